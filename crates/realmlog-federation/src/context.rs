@@ -52,6 +52,7 @@ pub(crate) struct Context {
     pub body_repairs: bodies::BodyRepairs,
     pub early_bodies: bodies::EarlyBodies,
     pub dropping: crate::dropping::Dropping,
+    pub station_shares: crate::dropping::StationShares,
     pub erasures: crate::erasure::Erasures,
     pub incidents: misbehaviour::Incidents,
     /// Asks for an fsync of the mirror.

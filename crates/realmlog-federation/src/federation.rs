@@ -56,6 +56,7 @@ impl Federation {
             workers: WorkerPool::new(config.replay_thread_count, ThreadPriority::Background),
             relay_workers: WorkerPool::new(config.replay_thread_count, ThreadPriority::Delivery),
             key_epochs: KeyEpochs(transport.directory().clone()),
+            station_shares: crate::dropping::StationShares::new(&ledgers),
             config,
             ledgers,
             evidence_cache,
@@ -247,7 +248,7 @@ impl Federation {
 
     /// Lists the realms for which a source claims commits that the mirror lacks.
     pub fn list_lagging_realms(&self) -> Vec<RealmId> {
-        self.0.catch_up.list_lagging_realms()
+        self.0.list_lagging_realms()
     }
 
     /// Lists the realms whose last attempt to fetch missing bodies failed, with the cause.
@@ -294,6 +295,7 @@ fn register_listeners(context: &Arc<Context>) {
         .add_listener(build_listener(|context, batch| context.handle_governed_batch(batch)));
     context.ledgers.mirror.add_listener(build_listener(|context, batch| {
         context.forget_outdated_blocks(batch);
+        context.record_batch_growth(batch);
         context.update_topology(batch);
         context.schedule_body_repairs(batch);
     }));

@@ -42,6 +42,7 @@ impl Context {
             self.announce_commits_from_siblings();
             self.enforce_byte_quota();
             self.resume_after_pause();
+            self.resume_paused_stations();
             self.announce_erasures();
             self.follow_announced_erasures();
             if let Err(error) = self.replay_resumed_realms() {

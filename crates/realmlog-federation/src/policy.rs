@@ -1,13 +1,17 @@
 //! Realms that this node does not advance for a local reason: policy, quota or an old build.
 
+use std::collections::hash_map::Entry;
+
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use realmlog_protocol::{OrganizationId, RealmId};
 
 use crate::RealmCondition;
 use crate::context::Context;
+use crate::erasure::CLOSED_REDACTION_BYTES;
 
-/// Beyond this count a refusal is not remembered, and is decided again when the realm is offered.
+/// Beyond this count the refusal of a new realm is not remembered, and is decided again when the realm
+/// is offered. Those of mirrored realms are always remembered.
 const MAX_PAUSED_REALMS: usize = 65_536;
 
 #[derive(Default)]
@@ -29,14 +33,10 @@ impl PolicyState {
     /// Stops `realm` until the process restarts, which a new policy or build requires.
     pub fn pause_realm(&self, realm: RealmId, condition: RealmCondition) {
         let mut paused_realms = self.paused_realms.write();
-        if paused_realms.len() < MAX_PAUSED_REALMS && !paused_realms.contains_key(&realm) {
+        if let Entry::Vacant(entry) = paused_realms.entry(realm) {
             tracing::warn!(%realm, ?condition, "the realm is not mirrored further");
-            paused_realms.insert(realm, condition);
+            entry.insert(condition);
         }
-    }
-
-    pub fn count_new_realm(&self, station: OrganizationId) {
-        *self.realm_counts.lock().entry(station).or_default() += 1;
     }
 
     fn refuse_realm(&self, realm: RealmId, reason: String) {
@@ -45,6 +45,17 @@ impl PolicyState {
 }
 
 impl Context {
+    /// Returns the account whose quotas the realms of `station` use. Anyone can invent a station, so all
+    /// those outside the directory share one.
+    pub fn get_quota_account(&self, station: &OrganizationId) -> OrganizationId {
+        let record = self.transport.directory().get_organization(station);
+        record.map_or(OrganizationId::ZERO, |record| record.id)
+    }
+
+    pub fn count_new_realm(&self, station: &OrganizationId) {
+        *self.policy.realm_counts.lock().entry(self.get_quota_account(station)).or_default() += 1;
+    }
+
     /// Applies the policy to the realms that the mirror already holds.
     pub fn load_policy_state(&self) {
         for realm in &self.config.mirror_policy.denied_realms {
@@ -52,7 +63,7 @@ impl Context {
         }
         self.policy.realm_counts.lock().clear();
         for head in self.ledgers.mirror.list_heads() {
-            self.policy.count_new_realm(head.station);
+            self.count_new_realm(&head.station);
             self.enforce_station_policy(head.realm, &head.station);
         }
     }
@@ -67,12 +78,17 @@ impl Context {
     /// Returns whether a new `realm` of `station` may be mirrored, and records a refusal.
     pub fn admit_new_realm(&self, realm: RealmId, station: &OrganizationId) -> bool {
         let limit = self.config.mirror_policy.max_realms_per_station;
-        let realm_count = self.policy.realm_counts.lock().get(station).copied().unwrap_or(0);
+        let account = self.get_quota_account(station);
+        let realm_count = self.policy.realm_counts.lock().get(&account).copied().unwrap_or(0);
         let refusal = self.find_station_refusal(station).or_else(|| {
             (realm_count >= limit && *station != self.organization)
                 .then(|| format!("station {station} has reached max_realms_per_station = {limit}"))
         });
-        refusal.map(|reason| self.policy.refuse_realm(realm, reason)).is_none()
+        let Some(reason) = refusal else { return self.has_station_share(station) };
+        if self.policy.paused_realms.read().len() < MAX_PAUSED_REALMS {
+            self.policy.refuse_realm(realm, reason);
+        }
+        false
     }
 
     /// Pauses the realms of every station that has reached `max_bytes_per_station`.
@@ -82,7 +98,9 @@ impl Context {
         let mut byte_counts = HashMap::<OrganizationId, u64>::default();
         for head in &heads {
             let usage = self.ledgers.mirror.get_realm_usage(&head.realm).unwrap_or_default();
-            *byte_counts.entry(head.station).or_default() += usage.get_total_bytes();
+            let redaction_count = self.ledgers.mirror.get_closed_redactions(&head.realm).count;
+            *byte_counts.entry(self.get_quota_account(&head.station)).or_default() +=
+                usage.get_total_bytes() + redaction_count * CLOSED_REDACTION_BYTES;
         }
         byte_counts
             .retain(|station, byte_count| *byte_count + self.get_evidence_bytes(station) >= limit);
@@ -100,7 +118,8 @@ impl Context {
         } else if !policy.allowed_stations.is_empty() && !policy.allowed_stations.contains(station)
         {
             "is not in allowed_stations"
-        } else if self.policy.stations_over_quota.lock().contains(station) {
+        } else if self.policy.stations_over_quota.lock().contains(&self.get_quota_account(station))
+        {
             "has reached max_bytes_per_station"
         } else {
             return None;

@@ -119,7 +119,7 @@ pub struct FederationStatus {
 impl Context {
     pub fn build_status(&self) -> FederationStatus {
         let stopped = self.list_stopped_realms();
-        let mut catching_up = self.catch_up.list_lagging_realms();
+        let mut catching_up = self.list_lagging_realms();
         catching_up.retain(|realm| self.get_stop_condition(realm).is_none());
         let build_realm_status = |realm: &RealmId| {
             let commit = self.ledgers.mirror.get_head(realm).map(|head| head.number);
@@ -138,7 +138,17 @@ impl Context {
     }
 
     pub fn get_realm_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
-        self.get_stop_condition(realm).or_else(|| self.get_catch_up_progress(realm))
+        self.get_stop_condition(realm)
+            .or_else(|| self.get_share_condition(realm))
+            .or_else(|| self.get_catch_up_progress(realm))
+    }
+
+    /// Lists the realms that are being pulled, or that wait for their station's share of the disk.
+    pub fn list_lagging_realms(&self) -> Vec<RealmId> {
+        let mut realms = self.list_realms_without_share();
+        realms.retain(|realm| !self.catch_up.is_lagging(realm));
+        realms.extend(self.catch_up.list_lagging_realms());
+        realms
     }
 
     /// Returns why this node accepts no more commits of `realm` from other organizations.

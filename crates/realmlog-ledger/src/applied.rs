@@ -35,11 +35,14 @@ pub struct AppliedRun {
     pub missing_body_circles: Vec<CircleId>,
     /// Whether the commits were written to this ledger's copy stream.
     pub is_in_copy_stream: bool,
+    /// The realm's [`crate::RealmUsage::get_total_bytes`] before the first commit.
+    pub previous_total_bytes: u64,
 }
 
 impl AppliedRun {
     pub(crate) fn begin(realm: &Realm) -> Self {
-        Self { first_number: realm.get_commit_count(), ..Self::default() }
+        let previous_total_bytes = realm.summary.usage.get_total_bytes();
+        Self { first_number: realm.get_commit_count(), previous_total_bytes, ..Self::default() }
     }
 
     pub(crate) fn include_commit(&mut self, commit: &CommitFacts) {

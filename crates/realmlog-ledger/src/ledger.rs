@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RecursiveRwLock, RecursiveRwLockReadGuard, RwLock};
 use realmlog_core::EvidenceCache;
-use realmlog_store::disk::{Disk, DiskBudget};
+use realmlog_store::disk::{Disk, DiskBudget, DiskShares};
 use realmlog_store::{DEFAULT_SEGMENT_BYTES, StoreError};
 
 use crate::applied::AppliedBatch;
@@ -203,6 +203,13 @@ impl Ledger {
     /// Returns the bytes that the ledger's files occupy. Blocks for one `stat` per file.
     pub fn measure_disk_usage(&self) -> Result<u64> {
         self.shared.read(|content| content.store.measure_disk_usage())
+    }
+
+    /// Returns an empty table of the bytes that each party adds to this ledger's files.
+    pub fn create_disk_shares<Party: Eq + std::hash::Hash>(self: &Arc<Self>) -> DiskShares<Party> {
+        let ledger = Arc::downgrade(self);
+        let measure_ledger = move || ledger.upgrade()?.measure_disk_usage().ok();
+        DiskShares::new(self.get_disk_budget().clone(), measure_ledger)
     }
 
     /// Makes everything written so far survive a kill of a mirror's process. Blocks.

@@ -41,6 +41,8 @@ pub(crate) struct Node {
     pub deferred_proposals: DeferredProposals,
     pub response_pool: ResponsePool,
     pub acceptance_answers: AcceptanceAnswers,
+    /// What the events of each other organization have added to a nearly full disk.
+    pub disk_shares: realmlog_store::disk::DiskShares<OrganizationId>,
     pub send_windows: SendWindows,
     /// Bounds the events that wait for each unreachable station, so that it delays no other.
     pub retry_budget: Arc<Budget<OrganizationId>>,

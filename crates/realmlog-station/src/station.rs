@@ -90,6 +90,7 @@ impl Station {
             proposer,
             transport,
             evidence: ledgers.governed.get_evidence_cache().clone(),
+            disk_shares: ledgers.governed.create_disk_shares(),
             ledgers,
             keys: KeyRing::new(keys),
             peers: OnceLock::new(),

@@ -7,6 +7,7 @@ mod budget;
 mod counted_extent;
 mod name_log;
 mod pacing;
+mod shares;
 
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};
@@ -24,6 +25,7 @@ use self::counted_extent::CountedExtent;
 use self::name_log::NameLog;
 use self::pacing::Pacing;
 pub use self::pacing::PacingSuspension;
+pub use self::shares::{DiskShares, SMALL_LEDGER_DIVISOR};
 
 /// The faults that a [`Disk`] injects. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use foldhash::{HashMap, HashSet};
 use futures::future::BoxFuture;
 use realmlog_protocol::{
-    OrganizationId, PersonId, RealmId, Rejection, decode, encode, reject, require,
+    ErrorCode, OrganizationId, PersonId, RealmId, Rejection, decode, encode, reject, require,
 };
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::broadcast::error::TryRecvError;
@@ -28,6 +28,9 @@ const RESEND_INTERVAL: Duration = Duration::from_secs(600);
 const MAX_CHANGES_PER_POLL: usize = 2_048;
 const MAX_CHANGES_PER_REQUEST: usize = 1_024;
 const MAX_REQUEST_BYTES: usize = 512 << 10;
+/// How long a request waits for the commit that makes its sender a member. The caller waits for 3 s.
+const MEMBERSHIP_TIMEOUT: Duration = Duration::from_millis(1_500);
+const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Reaches other organizations.
 pub trait DisplayNameSender {
@@ -165,22 +168,23 @@ impl Delivery {
 async fn send_changes(
     api: Arc<ApiState>,
     organization: OrganizationId,
-    mut changes: Vec<NameChange>,
+    changes: Vec<NameChange>,
 ) -> (OrganizationId, Vec<NameChange>) {
-    while !changes.is_empty() {
-        let start = changes.len().saturating_sub(MAX_CHANGES_PER_REQUEST);
-        if !api.node.send_display_names(organization, encode(&&changes[start..])).await {
+    let mut unconfirmed_changes = Vec::new();
+    // A request fails while the peer lacks one of its realms, which must not block the other requests.
+    for changes in changes.chunks(MAX_CHANGES_PER_REQUEST) {
+        if !api.node.send_display_names(organization, encode(&changes)).await {
+            unconfirmed_changes.extend_from_slice(changes);
             tokio::time::sleep(RETRY_DELAY).await;
-            break;
         }
-        changes.truncate(start);
     }
-    (organization, changes)
+    (organization, unconfirmed_changes)
 }
 
 impl Api {
     /// Stores the names in a `request` of [`DisplayNameSender::send_display_names`] as those of the persons
-    /// of `sender`, which the connection has authenticated.
+    /// of `sender`, which the connection has authenticated. It stores only those of realms in which `sender` is
+    /// or was a member, and fails with a retryable error if another realm may yet become one of them.
     pub async fn store_display_names(
         &self,
         sender: OrganizationId,
@@ -192,8 +196,32 @@ impl Api {
             RequestTooLarge,
             "the display names have {byte_count} bytes, and the limit is {MAX_REQUEST_BYTES}"
         );
-        let changes = decode(request)
+        let mut changes: Vec<NameChange> = decode(request)
             .map_err(|error| reject!(Malformed, "cannot decode display names: {error}"))?;
-        self.state.store_name_changes(sender, changes).await.map_err(|error| error.0)
+        let state = &self.state;
+        changes.retain(|change| {
+            !state
+                .node
+                .check_realm(&change.realm)
+                .is_err_and(|error| error.code == ErrorCode::Forbidden)
+        });
+        let is_shared = |change: &NameChange| {
+            let ledger = state.ledgers.select_ledger(&change.realm);
+            ledger
+                .and_then(|ledger| ledger.get_last_visible_commit(&change.realm, &sender))
+                .is_some()
+        };
+        let deadline = Instant::now() + MEMBERSHIP_TIMEOUT;
+        while !changes.iter().all(is_shared) && Instant::now() < deadline {
+            tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+        }
+        let (shared, unshared): (Vec<_>, Vec<_>) = changes.into_iter().partition(is_shared);
+        state.store_name_changes(sender, shared).await.map_err(|error| error.0)?;
+        unshared.first().map_or(Ok(()), |NameChange { realm, .. }| {
+            Err(reject!(
+                ReplicaBehind,
+                "this node has no commit that admits organization {sender} to realm {realm}"
+            ))
+        })
     }
 }

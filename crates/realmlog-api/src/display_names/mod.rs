@@ -26,6 +26,10 @@ use crate::error::Result;
 
 const MAX_CHANGES_PER_MEMBER: u32 = 100;
 const MAX_CHANGES_PER_ORGANIZATION: usize = 100_000;
+/// The two annotations of the largest change, with their index entries.
+const STORED_BYTES_PER_CHANGE: u64 = 2 << 10;
+/// The changes of another organization may fill this fraction of the disk budget.
+const PEER_BUDGET_DIVISOR: u64 = 16;
 
 /// A stored record, and an item of a peer's request.
 #[derive(Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -158,12 +162,13 @@ impl ApiState {
         mut changes: Vec<&NameChange>,
     ) -> Result<()> {
         let get_key = |index| AnnotationKey::OrganizationNameChange(organization, index);
+        let max_count = self.get_change_limit(organization);
         while !changes.is_empty() {
             let (change_count, _) = self.read_last_annotation::<NameChange>(get_key)?;
             require!(
-                change_count as usize + changes.len() <= MAX_CHANGES_PER_ORGANIZATION,
+                change_count as usize + changes.len() <= max_count,
                 LimitExceeded,
-                "organization {organization} can change display names {MAX_CHANGES_PER_ORGANIZATION} times"
+                "organization {organization} can change display names {max_count} times"
             );
             let items = Vec::from_iter((change_count..).map(get_key).zip(changes.drain(..)));
             let annotations = items.iter().map(|(key, change)| key.with_value(change));
@@ -175,6 +180,15 @@ impl ApiState {
             }
         }
         Ok(())
+    }
+
+    fn get_change_limit(&self, organization: OrganizationId) -> usize {
+        if organization == self.organization {
+            return MAX_CHANGES_PER_ORGANIZATION;
+        }
+        let budget_bytes = self.ledgers.governed.get_disk_budget().get_limit_bytes();
+        let affordable_count = budget_bytes / PEER_BUDGET_DIVISOR / STORED_BYTES_PER_CHANGE;
+        affordable_count.min(MAX_CHANGES_PER_ORGANIZATION as u64) as usize
     }
 
     fn read_last_change(

@@ -3,6 +3,7 @@
 mod denials;
 mod early;
 mod repair;
+mod sources;
 
 pub(crate) use denials::find_removed_organization;
 pub(crate) use early::EarlyBodies;
@@ -64,6 +65,10 @@ impl Context {
         cursor: Cursor,
     ) -> Result<Option<Body>> {
         let Some(ledger) = self.ledgers.select_ledger(realm) else { return Ok(None) };
+        // Checked before the read, which may fetch remote history.
+        if *caller != self.organization && !ledger.has_current_organization(realm, caller) {
+            return Ok(None);
+        }
         // A former station's mirror is ahead of its governed copy, but may lack earlier bodies.
         let governed = &self.ledgers.governed;
         let mut stored = ledger.read_entry(realm, cursor)?;

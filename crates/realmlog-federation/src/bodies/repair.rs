@@ -14,10 +14,13 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::is_entitled_to_circle;
+use super::sources::BodySources;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::hedging::run_hedged;
-use crate::wire::{MAX_REQUEST_ITEMS, Message, PageRequest, Request, Response, STREAM_CHANNEL};
+use crate::wire::{
+    MAX_PAGE_BYTES, MAX_REQUEST_ITEMS, Message, PageRequest, Request, Response, STREAM_CHANNEL,
+};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -37,6 +40,16 @@ pub(crate) struct BodyRepair {
     wake_up: Arc<Notify>,
     /// Why the last attempt failed.
     failure: Option<String>,
+}
+
+/// The result of one response.
+struct BodyBatch {
+    /// How many of the first cursors it has answered.
+    answer_count: usize,
+    /// Those of them that are still missing.
+    missing: Vec<Cursor>,
+    /// Whether it ends early without filling a page. An honest source does that only at a read error.
+    is_truncated: bool,
 }
 
 pub(crate) type BodyRepairs = Mutex<HashMap<RealmId, BodyRepair>>;
@@ -133,7 +146,9 @@ impl Context {
         let count_missing =
             || self.ledgers.mirror.get_realm_usage(&realm).map(|usage| usage.missing_body_count);
         let initial_count = count_missing();
-        if self.fetch_planned_bodies(realm, &plan, &mut sources.clone()).await? == 0 {
+        let authority = self.find_body_authority(&realm, plan.commit_count - 1);
+        let mut sources = BodySources::new(sources, authority.map(Link::Organization));
+        if self.fetch_planned_bodies(realm, &plan, &mut sources).await? == 0 {
             return Ok(());
         }
         let build_error =
@@ -142,7 +157,7 @@ impl Context {
             return Err(build_error("the gateway is still fetching them".to_owned(), true));
         }
         // A realm that is behind may have another station by now.
-        if self.catch_up.is_lagging(&realm) {
+        if self.has_authoritative_claim(&realm) {
             return Err(build_error("the realm is catching up".to_owned(), true));
         }
         let Some(plan) = self.plan_body_repair(&realm, scope)? else {
@@ -181,11 +196,11 @@ impl Context {
     ) -> Result<()> {
         let settle = async |link| -> Result<()> {
             let session = self.probe_authority(link, realm, plan.commit_count - 1).await?;
-            let mut sources = vec![link];
+            let mut sources = BodySources::new(vec![link], Some(link));
             if self.fetch_planned_bodies(realm, plan, &mut sources).await? == 0 {
                 return Ok(());
             }
-            if sources.is_empty() {
+            if sources.links.is_empty() {
                 return Err(FederationError::Unavailable);
             }
             self.confirm_denials(link, realm, plan.commit_count).await?;
@@ -253,7 +268,7 @@ impl Context {
         if bodies.is_empty() {
             return Ok(HashSet::default());
         }
-        if self.is_paused_for_space() {
+        if self.is_paused_for_space(&realm) {
             return Err(FederationError::RealmStopped(realm));
         }
         let mut stored = Vec::new();
@@ -264,6 +279,8 @@ impl Context {
             }
         }
         batch.finish()?;
+        let byte_count = stored.iter().map(|(_, body)| body.content.len() as u64).sum();
+        self.record_realm_growth(&realm, byte_count);
         self.counters.bodies_fetched.add(stored.len());
         let cursors = stored.iter().map(|(cursor, _)| *cursor).collect();
         if self.get_link_organization(source) != self.organization && !stored.is_empty() {
@@ -291,7 +308,7 @@ impl Context {
             self.repair_bodies_in_transit(realm, &wake_up).await;
             if Instant::now() >= gone_retry_time {
                 if let Ok(Some(plan)) = self.plan_body_repair(&realm, RepairScope::All) {
-                    let sources = &mut self.list_body_sources(&realm);
+                    let sources = &mut BodySources::new(self.list_body_sources(&realm), None);
                     let _ = self.fetch_planned_bodies(realm, &plan, sources).await;
                 }
                 gone_delay = MAX_GONE_RETRY_DELAY.min(4 * gone_delay);
@@ -336,7 +353,7 @@ impl Context {
         self: &Arc<Self>,
         realm: RealmId,
         plan: &RepairPlan,
-        sources: &mut Vec<Link>,
+        sources: &mut BodySources,
     ) -> Result<u64> {
         let body_count = self.fetch_bodies(realm, plan.cursors.clone(), sources).await?;
         Ok(body_count + self.scan_and_fetch(realm, plan, sources).await?)
@@ -347,13 +364,13 @@ impl Context {
         self: &Arc<Self>,
         realm: RealmId,
         plan: &RepairPlan,
-        sources: &mut Vec<Link>,
+        sources: &mut BodySources,
     ) -> Result<u64> {
         let (circles, range) = (Arc::new(plan.circles.clone()), &plan.scan_range);
         let mut start = Cursor { commit_number: range.start, entry_index: 0 };
         let mut body_count = 0;
         while start.commit_number < range.end.min(self.get_next_number(&realm))
-            && (body_count == 0 || !sources.is_empty())
+            && (body_count == 0 || !sources.links.is_empty())
         {
             let (mirror, circles) = (self.ledgers.mirror.clone(), circles.clone());
             let read_page = move || {
@@ -375,47 +392,62 @@ impl Context {
         self: &Arc<Self>,
         realm: RealmId,
         mut cursors: Vec<Cursor>,
-        sources: &mut Vec<Link>,
+        sources: &mut BodySources,
     ) -> Result<u64> {
-        for source in sources.clone() {
+        for source in sources.links.clone() {
             let mut unresolved = Vec::new();
             while !cursors.is_empty() {
-                let backups = sources.iter().copied().filter(|link| *link != source).collect();
+                let backups =
+                    sources.links.iter().copied().filter(|link| *link != source).collect();
                 let fetch_batch = |link| self.fetch_body_batch(link, realm, &cursors);
                 // What a backup lacks may be on its way from `source`.
                 let fetch_backup = |link| async move {
                     let batch = fetch_batch(link).await.ok()??;
-                    batch.1.is_empty().then_some(Some(batch))
+                    (batch.missing.is_empty() && !batch.is_truncated).then_some(Some(batch))
                 };
-                let batch = run_hedged(fetch_batch(source), backups, fetch_backup).await?;
-                let Some((answer_count, missing)) = batch else {
-                    sources.retain(|link| *link != source);
+                let start_time = Instant::now();
+                let fetch = run_hedged(fetch_batch(source), backups, fetch_backup);
+                let batch = timeout(sources.get_timeout(source), fetch).await;
+                let Some(batch) = batch.unwrap_or(Ok(None))? else {
+                    sources.remove_source(source);
                     break;
                 };
-                cursors.drain(..answer_count);
-                unresolved.extend(missing);
+                if batch.missing.len() == batch.answer_count {
+                    sources.record_unproductive_response(source, start_time.elapsed());
+                }
+                cursors.drain(..batch.answer_count);
+                unresolved.extend(batch.missing);
+                if batch.is_truncated {
+                    sources.remove_source(source);
+                    break;
+                }
             }
             cursors.splice(..0, unresolved);
         }
         Ok(cursors.len() as u64)
     }
 
-    /// Stores one response of `source`. Returns how many of the first `cursors` it answered and
-    /// which of those are still missing, or `None` if the request failed.
+    /// Stores one response of `source`. Returns `None` if the request failed.
     async fn fetch_body_batch(
         self: &Arc<Self>,
         source: Link,
         realm: RealmId,
         cursors: &[Cursor],
-    ) -> Result<Option<(usize, Vec<Cursor>)>> {
+    ) -> Result<Option<BodyBatch>> {
         let Ok(bodies) = self.request_bodies(source, realm, cursors).await else { return Ok(None) };
-        let byte_count = bodies.iter().flatten().map(|body| body.content.len() as u64).sum();
-        let _room = self.reserve_history_room(realm, byte_count).await?;
         let answers: Vec<_> = cursors.iter().copied().zip(bodies).collect();
+        let mut lengths: HashMap<_, _> = answers
+            .iter()
+            .filter_map(|(cursor, body)| Some((*cursor, body.as_ref()?.content.len() as u64)))
+            .collect();
+        let _room = self.reserve_history_room(realm, lengths.values().sum()).await?;
         let (context, answer_count) = (self.clone(), answers.len());
         let store = move || context.store_answers(source, realm, answers);
         let missing = self.workers.run_job(answer_count > MAX_INLINE_BODIES, store).await?;
-        Ok(Some((answer_count, missing)))
+        missing.iter().for_each(|cursor| _ = lengths.remove(cursor));
+        let is_truncated = answer_count < cursors.len().min(MAX_REQUEST_ITEMS)
+            && lengths.values().sum::<u64>() < u64::from(MAX_PAGE_BYTES / 2);
+        Ok(Some(BodyBatch { answer_count, missing, is_truncated }))
     }
 
     /// Returns one unchecked item for each of the first `cursors`, and at least one.

@@ -99,13 +99,18 @@ impl Context {
         let session = self.get_call_session(link, REQUEST_TIMEOUT).await?;
         let fetch_closed_redactions = async {
             let mut index = mirror.get_closed_redactions(&realm).count;
-            while let Ok(count) = self.fetch_redaction_page(&session, realm, index).await {
-                index += count;
+            loop {
+                match self.fetch_redaction_page(&session, realm, index).await {
+                    Ok(count) => index += count,
+                    Err(error) => return error,
+                }
             }
         };
-        // A station of version 0.1 has none, and does not answer.
-        let _ = timeout(REDACTION_TIMEOUT, fetch_closed_redactions).await;
-        Ok(())
+        match timeout(REDACTION_TIMEOUT, fetch_closed_redactions).await {
+            Ok(error @ FederationError::RealmStopped(_)) => Err(error),
+            // A station of version 0.1 has none, and does not answer.
+            _ => Ok(()),
+        }
     }
 
     /// Like [`Self::fetch_dropped_block`], but needs and keeps no body.
@@ -251,7 +256,7 @@ impl Context {
         }
         let commits = self.fetch_verified_commits(link, realm, block).await?;
         // A realm that is behind may have removed this organization from a circle by now.
-        if session.is_closed() || (needs_authority && self.catch_up.is_lagging(&realm)) {
+        if session.is_closed() || (needs_authority && self.has_authoritative_claim(&realm)) {
             return Err(FederationError::Unavailable);
         }
         Ok(commits)

@@ -4,6 +4,7 @@ mod fetch;
 mod lookup;
 mod policy;
 mod room;
+mod station_shares;
 mod summaries;
 
 use std::sync::atomic::AtomicBool;
@@ -17,6 +18,7 @@ use realmlog_ledger::{
 };
 use realmlog_protocol::{OrganizationId, RealmId, Timestamp};
 
+pub(crate) use self::station_shares::StationShares;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use realmlog_protocol::RealmId;
-use realmlog_store::disk::{RoomReservation, WriteClass};
+use realmlog_store::disk::{RoomReservation, SMALL_LEDGER_DIVISOR, WriteClass};
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
@@ -15,8 +15,6 @@ const MAX_UNCHECKED_BYTES: u64 = 4 << 20;
 const UNCHECKED_BUDGET_DIVISOR: u64 = 16;
 /// A page of at most this size fills a gap in the live stream, and has the same limit.
 const MAX_LIVE_PAGE_BYTES: u64 = 128 << 10;
-/// A mirror below this share of the budget is not what fills the disk, and cannot make room.
-const SMALL_MIRROR_DIVISOR: u64 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const ROOM_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -28,13 +26,13 @@ impl Context {
         budget.has_room(WriteClass::Mirror, byte_count)
     }
 
-    /// Returns whether the mirror takes no commits, because it cannot drop enough or fast enough.
-    pub fn is_paused_for_space(&self) -> bool {
+    /// Returns whether the mirror stores no more of `realm`, because it cannot drop enough or fast enough.
+    pub fn is_paused_for_space(&self, realm: &RealmId) -> bool {
         let is_paused = !self.has_live_room();
         if is_paused {
             self.record_pause();
         }
-        is_paused
+        is_paused || self.is_share_exhausted(realm)
     }
 
     fn record_pause(&self) {
@@ -55,7 +53,7 @@ impl Context {
     pub fn try_reserve_history_room(&self, byte_count: u64) -> Option<RoomReservation> {
         let (mirror, budget) = (&self.ledgers.mirror, self.ledgers.mirror.get_disk_budget());
         let is_mirror_small = || {
-            let max_bytes = budget.get_limit_bytes() / SMALL_MIRROR_DIVISOR;
+            let max_bytes = budget.get_limit_bytes() / SMALL_LEDGER_DIVISOR;
             mirror.measure_disk_usage().is_ok_and(|byte_count| byte_count < max_bytes)
         };
         let is_admitted = budget.has_room(WriteClass::Bulk, byte_count)

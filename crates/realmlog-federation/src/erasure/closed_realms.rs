@@ -8,8 +8,10 @@ use foldhash::HashMap;
 use realmlog_core::{CheckError, Pending, SignaturePolicy, Verifier};
 use realmlog_ledger::{ClosedRedactions, Ledger, LedgerError, LogId};
 use realmlog_protocol::{Entry, EvidenceId, OrganizationId, RealmId, decode, encode};
+use realmlog_store::disk::WriteClass;
 use realmlog_transport::{Link, NodeId, Session, TransportError};
 
+use crate::RealmCondition;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{
@@ -19,6 +21,10 @@ use crate::wire::{
 use crate::workers::run_remote_read;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Follows a page with an invalid redaction, which limits the warnings that a peer can cause.
+const INVALID_PAGE_DELAY: Duration = Duration::from_secs(1);
+/// What one stored redaction counts for in its station's quotas: the record and its index entries.
+pub(crate) const CLOSED_REDACTION_BYTES: u64 = 768;
 
 /// For each stored copy of a realm, how much of one peer's list has been judged.
 pub(super) type RedactionCursors = HashMap<LogId, u64>;
@@ -96,9 +102,21 @@ impl Context {
         if is_closed != Some(true) {
             return Err(FederationError::Unavailable);
         }
+        if self
+            .policy
+            .get_condition(&realm)
+            .is_some_and(|condition| matches!(condition, RealmCondition::RefusedByPolicy { .. }))
+            || self.is_share_exhausted(&realm)
+            || !self.ledgers.mirror.get_disk_budget().has_room(WriteClass::Erasure, 0)
+        {
+            return Err(FederationError::RealmStopped(realm));
+        }
         let entries = self.download_redactions(session, realm, first_index).await?;
         let (context, entry_count) = (self.clone(), entries.len() as u64);
-        self.workers.run_job(true, move || context.store_redactions(&realm, entries)).await?;
+        let store = move || context.store_redactions(&realm, entries);
+        if self.workers.run_job(true, store).await? < entry_count {
+            tokio::time::sleep(INVALID_PAGE_DELAY).await;
+        }
         Ok(entry_count)
     }
 
@@ -145,11 +163,14 @@ impl Context {
         Ok(entries)
     }
 
-    fn store_redactions(&self, realm: &RealmId, entries: Vec<Entry>) -> Result<()> {
+    /// Returns the number of valid `entries`.
+    fn store_redactions(&self, realm: &RealmId, entries: Vec<Entry>) -> Result<u64> {
         let entries = self.select_valid_redactions(&self.ledgers.mirror, realm, entries)?;
         let mut batch = self.ledgers.mirror.begin_batch();
         entries.iter().try_for_each(|entry| batch.store_closed_redaction(entry))?;
-        Ok(batch.finish().map(drop)?)
+        batch.finish()?;
+        self.record_realm_growth(realm, entries.len() as u64 * CLOSED_REDACTION_BYTES);
+        Ok(entries.len() as u64)
     }
 
     /// Judges each of `entries` by the state of `realm` in `ledger`.
@@ -160,7 +181,7 @@ impl Context {
         entries: Vec<Entry>,
     ) -> Result<Vec<Entry>> {
         let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
-        let mut valid_entries = Vec::new();
+        let (mut valid_entries, mut last_rejection) = (Vec::new(), None);
         for result in verifier.verify_entries(entries) {
             let verdict = match result {
                 Ok(entry) => ledger
@@ -172,9 +193,7 @@ impl Context {
             };
             match verdict {
                 Ok(entry) => valid_entries.push(entry.get_entry().clone()),
-                Err(CheckError::Invalid(rejection)) => {
-                    tracing::warn!(%realm, %rejection, "ignoring an invalid redaction of a closed realm")
-                }
+                Err(CheckError::Invalid(rejection)) => last_rejection = Some(rejection),
                 Err(CheckError::Pending(pending)) => {
                     if let Pending::MissingEvidence(id) = &pending {
                         self.load_local_evidence(id)?;
@@ -182,6 +201,9 @@ impl Context {
                     return Err(LedgerError::from(pending).into());
                 }
             }
+        }
+        if let Some(rejection) = last_rejection {
+            tracing::warn!(%realm, %rejection, "ignoring an invalid redaction of a closed realm");
         }
         Ok(valid_entries)
     }

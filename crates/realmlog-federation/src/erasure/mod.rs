@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use realmlog_protocol::{OrganizationId, decode, encode};
 use realmlog_transport::{Frame, Link, Session, SessionId, create_frame_handler};
 
+pub(crate) use self::closed_realms::CLOSED_REDACTION_BYTES;
 use self::closed_realms::RedactionCursors;
 use crate::context::Context;
 use crate::wire::{ERASURE_CHANNEL, ErasureSummary};

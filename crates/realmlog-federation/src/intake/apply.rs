@@ -52,7 +52,7 @@ impl Context {
         if origin.route.is_recovery()
             || self.get_link_organization(origin.link) == self.organization
         {
-            return self.policy.get_condition(realm).is_none() && !self.is_paused_for_space();
+            return self.policy.get_condition(realm).is_none() && !self.is_paused_for_space(realm);
         }
         self.is_accepting_peer_commits(realm)
     }
@@ -60,7 +60,7 @@ impl Context {
     /// Like [`Self::is_accepting_commits`], for the log of any other organization.
     pub fn is_accepting_peer_commits(&self, realm: &RealmId) -> bool {
         self.get_stop_condition(realm).is_none()
-            && !self.is_paused_for_space()
+            && !self.is_paused_for_space(realm)
             && self
                 .ledgers
                 .governed
@@ -290,7 +290,7 @@ impl Context {
         self.counters.events_applied.add(event_count);
         for run in applied.runs.iter().filter(|run| run.membership_changed) {
             if run.first_number == 0 {
-                self.policy.count_new_realm(run.head.station);
+                self.count_new_realm(&run.head.station);
                 self.realm_added.notify_one();
             }
             self.enforce_station_policy(run.head.realm, &run.head.station);

@@ -2,11 +2,13 @@
 
 use foldhash::HashMap;
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::{Action, ErrorCode, EvidenceId, KeyStanding, Rejection, reject};
+use realmlog_protocol::{
+    Action, ErrorCode, EvidenceId, KeyStanding, OrganizationId, Rejection, reject,
+};
 
 use super::{Cycle, Lookup};
 use crate::node::Node;
-use crate::scheduling::Job;
+use crate::scheduling::{Job, Sender};
 
 /// Refuses the entries that a retired key or a conflicting lineage has admitted.
 pub(super) fn refuse_noncurrent_keys(node: &Node, cycle: &mut Cycle) {
@@ -33,30 +35,59 @@ pub(super) fn refuse_noncurrent_keys(node: &Node, cycle: &mut Cycle) {
     cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
 }
 
+/// Refuses the entries of a withdrawn organization, which any remaining member can submit.
+pub(super) fn refuse_withdrawn_signers(node: &Node, cycle: &mut Cycle) {
+    let directory = node.transport.directory();
+    let is_refused = |job: &mut Job<VerifiedEntry>| {
+        directory.is_peer_withdrawn(&job.item.get_bundle().get_organization())
+    };
+    let refuse_entry = |entry: VerifiedEntry| {
+        let organization = entry.get_bundle().get_organization();
+        let rejection =
+            reject!(Forbidden, "organization {organization} is not a member of the consortium");
+        Lookup::new(entry.get_event(), entry.get_event_id(), rejection)
+    };
+    let refused_jobs = cycle.verified_entries.extract_if(.., is_refused);
+    cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
+}
+
 /// Refuses the new realms of other organizations beyond the operator's quota. Cycles that overlap
 /// can exceed it by their own events.
 pub(super) fn enforce_realm_quota(node: &Node, cycle: &mut Cycle) {
+    let is_listed = |id: &OrganizationId| node.transport.directory().get_organization(id).is_some();
+    // Anyone can invent a creator, so all those outside the directory count against each sender.
+    let find_payer = |job: &Job<VerifiedEntry>| {
+        let creator = job.item.get_bundle().get_organization();
+        match job.slot.get_sender() {
+            Sender::Peer(sender) if !is_listed(&creator) => (sender, true),
+            _ => (creator, false),
+        }
+    };
+    let read_count = |&(payer, includes_unlisted): &(OrganizationId, bool)| -> u64 {
+        let counts = &node.read_state().created_realm_counts;
+        let is_counted =
+            |id: &OrganizationId| *id == payer || (includes_unlisted && !is_listed(id));
+        counts.iter().filter(|(id, _)| is_counted(id)).map(|(_, count)| count).sum()
+    };
     let mut counts = HashMap::default();
     let exceeds_quota = |job: &mut Job<VerifiedEntry>| {
         if !matches!(job.item.get_event().action, Action::RealmCreate(_)) {
             return false;
         }
-        let creator = job.item.get_bundle().get_organization();
-        let read_count =
-            || node.read_state().created_realm_counts.get(&creator).copied().unwrap_or(0);
-        let count = counts.entry(creator).or_insert_with(read_count);
+        let account @ (payer, _) = find_payer(job);
+        let count = counts.entry(account).or_insert_with_key(read_count);
         *count += 1;
-        *count > node.config.get_hosted_realm_limit(&creator)
+        *count > node.config.get_hosted_realm_limit(&payer)
     };
-    let refuse_entry = |entry: VerifiedEntry| {
-        let creator = entry.get_bundle().get_organization();
-        let max_count = node.config.get_hosted_realm_limit(&creator);
+    let refuse_job = |job: Job<VerifiedEntry>| {
+        let (payer, _) = find_payer(&job);
+        let max_count = node.config.get_hosted_realm_limit(&payer);
         let rejection = reject!(
             Forbidden,
-            "this station hosts at most {max_count} realms created by organization {creator}"
+            "this station hosts at most {max_count} realms created by organization {payer}"
         );
-        Lookup::new(entry.get_event(), entry.get_event_id(), rejection)
+        job.map_item(|entry| Lookup::new(entry.get_event(), entry.get_event_id(), rejection))
     };
     let refused_jobs = cycle.verified_entries.extract_if(.., exceeds_quota);
-    cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
+    cycle.lookups.extend(refused_jobs.map(refuse_job));
 }

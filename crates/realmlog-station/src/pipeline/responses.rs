@@ -16,6 +16,8 @@ use crate::node::Node;
 
 /// Verifying more receipts than this costs more than waking a worker.
 const MAX_INLINE_RECEIPTS: usize = 64;
+/// A peer's message is copied for each event, and kept in the list of denials.
+const MAX_MESSAGE_BYTES: usize = 2 << 10;
 
 type Response = (Message, Result<Bytes, TransportError>);
 
@@ -69,6 +71,7 @@ fn deliver_responses(node: &Arc<Node>, responses: Vec<Response>) {
             let outcomes = is_complete.then(|| decode::<Vec<Outcome>>(payload).ok());
             let mut outcomes = outcomes.flatten().ok_or(&TransportError::NoResponse)?;
             outcomes.truncate(jobs.len());
+            outcomes.iter_mut().for_each(truncate_message);
             Ok(outcomes)
         });
         outcomes.extend(decoded.unwrap_or_else(|error| {
@@ -78,6 +81,16 @@ fn deliver_responses(node: &Arc<Node>, responses: Vec<Response>) {
     replace_invalid_receipts(node, expected.into_iter(), &mut outcomes);
     let mut outcomes = outcomes.into_iter();
     responses.into_iter().for_each(|(message, _)| answer_message(node, message, &mut outcomes));
+}
+
+fn truncate_message(outcome: &mut Outcome) {
+    if let Outcome::Refused(rejection) | Outcome::Expired(rejection) | Outcome::Unknown(rejection) =
+        outcome
+        && rejection.message.len() > MAX_MESSAGE_BYTES
+    {
+        let length = rejection.message.floor_char_boundary(MAX_MESSAGE_BYTES);
+        rejection.message = rejection.message[..length].to_owned();
+    }
 }
 
 /// Takes one of `outcomes` for each event of `message`.
@@ -97,5 +110,22 @@ fn answer_message(node: &Arc<Node>, message: Message, outcomes: impl Iterator<It
     }
     if let Some(failure) = failure {
         retry_later(node, message.route.organization, failed_jobs, || failure);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use realmlog_protocol::Rejection;
+
+    use super::*;
+
+    #[test]
+    fn long_message_is_truncated_and_releases_its_allocation() {
+        let mut outcome =
+            Outcome::Refused(Rejection::new(ErrorCode::NotAuthor, "€".repeat(1 << 20)));
+        truncate_message(&mut outcome);
+        let Outcome::Refused(Rejection { message, .. }) = outcome else { unreachable!() };
+        assert_eq!(message, "€".repeat(MAX_MESSAGE_BYTES / 3));
+        assert!(message.capacity() <= MAX_MESSAGE_BYTES);
     }
 }

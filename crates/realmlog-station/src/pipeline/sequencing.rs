@@ -16,7 +16,7 @@ use crate::errors::convert_consensus_error;
 use crate::machine::{EntryWithBody, Proposal, list_entry_evidence};
 use crate::node::Node;
 use crate::replication::{EncodedProposal, EvidenceCollector};
-use crate::scheduling::{Job, Slot, estimate_job_bytes};
+use crate::scheduling::{Job, Slot, estimate_event_bytes, estimate_job_bytes};
 
 pub(super) struct Sequence {
     pub proposal: EncodedProposal,
@@ -56,10 +56,13 @@ pub(super) fn continue_sequence(
     let is_disk_full = node.consensus.check_disk_space(Priority::Normal, byte_count)
         == Err(ConsensusError::DiskFull);
     if is_disk_full {
-        refuse_all_but_erasures(node, &mut jobs, &mut lookups);
-        if jobs.is_empty() && lookups.is_empty() {
-            return None;
-        }
+        let rejection = convert_consensus_error(ConsensusError::DiskFull);
+        refuse_content(node, &mut jobs, &mut lookups, &rejection, |_| false);
+    } else if node.disk_shares.is_enforced() {
+        enforce_disk_shares(node, &mut jobs, &mut lookups);
+    }
+    if jobs.is_empty() && lookups.is_empty() {
+        return None;
     }
     let priority = if is_disk_full { Priority::Erasure } else { Priority::Normal };
     let mut evidence = EvidenceCollector::for_new_events();
@@ -145,29 +148,55 @@ pub(super) fn continue_sequence(
     })
 }
 
-/// Keeps the erasures that follow no other event of their request and realm. A refusal would cost a
-/// log entry too, so the other events get their earlier receipt or `unknown`.
-fn refuse_all_but_erasures(
+/// Refuses the content of the other organizations that have used their share of the disk budget.
+fn enforce_disk_shares(
     node: &Node,
     jobs: &mut Vec<Job<VerifiedEntry>>,
     lookups: &mut Vec<Job<Lookup>>,
+) {
+    let (shares, now) = (&node.disk_shares, Instant::now().into_std());
+    let has_share = |entry: &VerifiedEntry| {
+        let organization = entry.get_bundle().get_organization();
+        organization == node.organization || shares.has_share(&organization, now)
+    };
+    if !jobs.iter().all(|job| has_share(&job.item)) {
+        let rejection = reject!(
+            StorageUnavailable,
+            "the disk of the realm's station is nearly full, and the signer's organization has used its share"
+        );
+        refuse_content(node, jobs, lookups, &rejection, has_share);
+    }
+    for job in jobs {
+        let byte_count = estimate_event_bytes(&job.body) as u64;
+        shares.record_growth(job.item.get_bundle().get_organization(), byte_count);
+    }
+}
+
+/// Keeps the erasures and the entries with `has_room`, unless they follow a refused event of their
+/// request and realm. A refusal would cost a log entry too, so the other events get their earlier
+/// receipt or `rejection`.
+fn refuse_content(
+    node: &Node,
+    jobs: &mut Vec<Job<VerifiedEntry>>,
+    lookups: &mut Vec<Job<Lookup>>,
+    rejection: &Rejection,
+    has_room: impl Fn(&VerifiedEntry) -> bool,
 ) {
     let mut refused = Vec::<Job<VerifiedEntry>>::new();
     for job in std::mem::take(jobs) {
         let event = job.item.get_event();
         let mut earlier =
             refused.iter().rev().take_while(|other| other.slot.is_in_batch_of(&job.slot));
-        let is_kept = event.action.is_erasure()
+        let is_kept = (event.action.is_erasure() || has_room(&job.item))
             && earlier.all(|other| other.item.get_event().realm != event.realm);
         if is_kept { jobs.push(job) } else { refused.push(job) }
     }
-    let rejection = convert_consensus_error(ConsensusError::DiskFull);
     let convert = |entry: VerifiedEntry| {
         Lookup::new(entry.get_event(), entry.get_event_id(), rejection.clone())
     };
     lookups.extend(refused.into_iter().map(|job| job.map_item(convert)));
     if jobs.is_empty() {
-        answer_without_proposal(node, std::mem::take(lookups), &rejection);
+        answer_without_proposal(node, std::mem::take(lookups), rejection);
     }
 }
 

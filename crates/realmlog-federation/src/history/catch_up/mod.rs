@@ -100,6 +100,12 @@ impl CatchUp {
         self.0.lock().realms.get(realm).is_some_and(|tracked| tracked.machine.is_lagging())
     }
 
+    fn list_claimants(&self, realm: &RealmId) -> Vec<Link> {
+        let state = self.0.lock();
+        let claims = state.realms.get(realm).map(|tracked| tracked.machine.list_claims());
+        claims.into_iter().flatten().map(|(source, _)| source).collect()
+    }
+
     /// Returns the last commit of `realm` that any source claims, or 0.
     pub fn get_highest_claim(&self, realm: &RealmId) -> u64 {
         let state = self.0.lock();
@@ -196,6 +202,9 @@ impl Context {
             return false;
         }
         if !self.is_accepting_commits(&realm, source.into()) {
+            if self.is_authoritative_source(&realm, source) {
+                self.record_refused_head(realm, head.number);
+            }
             // A restored station learns only later that it has transferred the realm.
             let governed_head = self.ledgers.governed.get_head(&realm);
             if governed_head
@@ -230,8 +239,29 @@ impl Context {
         tracked.and_then(|tracked| tracked.machine.get_claimed_number(source)) >= Some(next_number)
     }
 
+    fn is_authoritative_source(&self, realm: &RealmId, source: Link) -> bool {
+        matches!(source, Link::Sibling(_))
+            || self.get_mirrored_station(realm).map(Link::Organization) == Some(source)
+    }
+
+    /// Returns whether the station of `realm` or a sibling claims commits that the mirror lacks. Any
+    /// other organization's claim may be false, and so must delay nothing.
+    pub fn has_authoritative_claim(&self, realm: &RealmId) -> bool {
+        let mut claimants = self.catch_up.list_claimants(realm).into_iter();
+        claimants.any(|source| self.is_authoritative_source(realm, source))
+    }
+
     pub fn get_catch_up_progress(&self, realm: &RealmId) -> Option<RealmCondition> {
         let head = self.ledgers.mirror.get_head(realm);
+        // A mirror that is replaying may not have reached the commit that admits the claimant.
+        let is_credible = |source| {
+            let claimant = self.get_link_organization(source);
+            self.get_last_visible_commit(realm, &claimant).is_some()
+                || !self.ledgers.mirror.has_current_organization(realm, &self.organization)
+        };
+        if !self.catch_up.list_claimants(realm).into_iter().any(is_credible) {
+            return None;
+        }
         let is_waiting_for_evidence = self.live_runs.is_waiting_for_evidence(realm);
         let applied_commit_count = head.map_or(0, |head| head.number + 1);
         let event_count = head.map_or(0, |head| head.event_count);

@@ -1,0 +1,108 @@
+//! Pauses the realms of the stations that fill the disk, before they displace any other realm.
+
+use std::time::Instant;
+
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use realmlog_ledger::{AppliedBatch, Ledgers};
+use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_store::disk::DiskShares;
+
+use crate::RealmCondition;
+use crate::context::Context;
+
+pub(crate) struct StationShares {
+    shares: DiskShares<OrganizationId>,
+    /// The accounts whose commits have been refused, and not been asked for again.
+    paused_accounts: Mutex<HashSet<OrganizationId>>,
+    /// The last commit that the station or a sibling has offered, of each mirrored realm that is paused.
+    refused_numbers: Mutex<HashMap<RealmId, u64>>,
+}
+
+impl StationShares {
+    pub fn new(ledgers: &Ledgers) -> Self {
+        Self {
+            shares: ledgers.mirror.create_disk_shares(),
+            paused_accounts: Mutex::default(),
+            refused_numbers: Mutex::default(),
+        }
+    }
+}
+
+impl Context {
+    /// The mirror's listener.
+    pub fn record_batch_growth(&self, batch: &AppliedBatch) {
+        if !self.station_shares.shares.is_enforced() {
+            return;
+        }
+        let mut realms = HashSet::default();
+        for run in batch.runs.iter().filter(|run| realms.insert(run.head.realm)) {
+            let usage = self.ledgers.mirror.get_realm_usage(&run.head.realm).unwrap_or_default();
+            let byte_count = usage.get_total_bytes().saturating_sub(run.previous_total_bytes);
+            self.record_realm_growth(&run.head.realm, byte_count);
+        }
+    }
+
+    /// Counts `byte_count` stored bytes against the station of `realm`.
+    pub fn record_realm_growth(&self, realm: &RealmId, byte_count: u64) {
+        if let Some(station) = self.get_mirrored_station(realm) {
+            self.station_shares.shares.record_growth(self.get_quota_account(&station), byte_count);
+        }
+    }
+
+    /// Returns whether the mirror may store more for the realms of `station`.
+    pub fn has_station_share(&self, station: &OrganizationId) -> bool {
+        let account = self.get_quota_account(station);
+        let has_share = account == self.organization
+            || self.station_shares.shares.has_share(&account, Instant::now());
+        if !has_share && self.station_shares.paused_accounts.lock().insert(account) {
+            tracing::warn!(%station, "a station has used its share of the disk budget, so its realms do not advance");
+        }
+        has_share
+    }
+
+    /// Returns whether `realm` is mirrored and its station has used its share of the disk budget.
+    pub fn is_share_exhausted(&self, realm: &RealmId) -> bool {
+        self.station_shares.shares.is_enforced()
+            && self.get_mirrored_station(realm).is_some_and(|id| !self.has_station_share(&id))
+    }
+
+    /// Notes that commit `number` of `realm` exists, if the share is why it was refused.
+    pub fn record_refused_head(&self, realm: RealmId, number: u64) {
+        if self.is_share_exhausted(&realm) {
+            self.station_shares.refused_numbers.lock().insert(realm, number);
+        }
+    }
+
+    pub fn list_realms_without_share(&self) -> Vec<RealmId> {
+        self.station_shares.refused_numbers.lock().keys().copied().collect()
+    }
+
+    pub fn get_share_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
+        let number = *self.station_shares.refused_numbers.lock().get(realm)?;
+        let applied_commit_count = self.get_next_number(realm);
+        (applied_commit_count <= number).then(|| RealmCondition::CatchingUp {
+            applied_commit_count,
+            target_commit_count: number.saturating_add(1),
+            events_per_second: 0.0,
+            seconds_left: None,
+            is_waiting_for_evidence: false,
+            last_error: Some(
+                "its station has used its share of this node's disk_budget".to_owned(),
+            ),
+        })
+    }
+
+    /// Catches up with the stations that have a share again.
+    pub fn resume_paused_stations(&self) {
+        let StationShares { shares, paused_accounts, refused_numbers } = &self.station_shares;
+        let mut realms = self.list_realms_without_share();
+        realms.retain(|realm| !self.is_share_exhausted(realm));
+        realms.iter().for_each(|realm| _ = refused_numbers.lock().remove(realm));
+        let has_share = |account: &OrganizationId| shares.has_share(account, Instant::now());
+        let resumed_count = paused_accounts.lock().extract_if(has_share).count();
+        if resumed_count > 0 {
+            self.resubscribe_to_all();
+        }
+    }
+}
