@@ -16,6 +16,15 @@ const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// An upload can be evicted sooner, after this long without new bytes.
 const MAX_UPLOAD_PAUSE: Duration = Duration::from_millis(50);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BodyKind {
+    Upload,
+    /// It is refused if no other body has stalled.
+    ReadResponse,
+    /// It reports an outcome, or goes to an operator, so it evicts the oldest body of any age.
+    PriorityResponse,
+}
+
 #[derive(Default)]
 pub(crate) struct BodyMemory(Mutex<HeldBodies>);
 
@@ -51,9 +60,18 @@ impl HeldBodies {
         self.bodies.iter().rfind(|(_, body)| is_paused(body)).map(|(key, _)| *key)
     }
 
-    fn evict_until_free(&mut self, byte_count: usize, now: Instant) -> Result<(), Rejection> {
+    fn evict_until_free(
+        &mut self,
+        byte_count: usize,
+        kind: BodyKind,
+        now: Instant,
+    ) -> Result<(), Rejection> {
         while self.byte_count + byte_count > MAX_BUFFERED_BYTES {
-            let stalled = self.find_stalled_body(now).and_then(|key| self.remove_body(key));
+            let oldest = self.bodies.keys().next().filter(|_| kind == BodyKind::PriorityResponse);
+            let stalled = self
+                .find_stalled_body(now)
+                .or(oldest.copied())
+                .and_then(|key| self.remove_body(key));
             let create_error = || {
                 reject!(Overloaded, "this node buffers {MAX_BUFFERED_BYTES} bytes of such bodies")
             };
@@ -63,21 +81,21 @@ impl HeldBodies {
     }
 }
 
+pub(crate) fn create_eviction_error() -> Rejection {
+    reject!(Overloaded, "the request body stalled while this node's buffers were full")
+}
+
 /// One body's share of the budget.
 pub(crate) struct Charge {
     memory: Arc<BodyMemory>,
     eviction: Arc<Notify>,
-    is_upload: bool,
+    kind: BodyKind,
     key: Option<u64>,
 }
 
 impl Charge {
-    pub fn for_upload(memory: Arc<BodyMemory>) -> Self {
-        Self { memory, eviction: Arc::default(), is_upload: true, key: None }
-    }
-
-    pub fn for_response(memory: Arc<BodyMemory>, eviction: Arc<Notify>) -> Self {
-        Self { memory, eviction, is_upload: false, key: None }
+    pub fn new(memory: Arc<BodyMemory>, kind: BodyKind, eviction: Arc<Notify>) -> Self {
+        Self { memory, eviction, kind, key: None }
     }
 
     /// Returns what is notified when the body must be dropped.
@@ -94,9 +112,10 @@ impl Charge {
         let key = *self.key.get_or_insert(held.next_key);
         held.next_key += 1;
         let held_since = held.remove_body(key).map_or(now, |body| body.held_since);
-        held.evict_until_free(byte_count, now)?;
+        held.evict_until_free(byte_count, self.kind, now)?;
         held.byte_count += byte_count;
-        let (eviction, grown_at) = (self.eviction.clone(), self.is_upload.then_some(now));
+        let (eviction, grown_at) =
+            (self.eviction.clone(), (self.kind == BodyKind::Upload).then_some(now));
         held.bodies.insert(key, HeldBody { eviction, byte_count, held_since, grown_at });
         Ok(())
     }
@@ -124,7 +143,7 @@ mod tests {
     fn a_full_budget_refuses_large_responses_until_the_oldest_one_has_stalled() {
         let (memory, now) = (Arc::<BodyMemory>::default(), Instant::now());
         let [mut oldest, mut newer, mut waiting] =
-            [(); 3].map(|()| Charge::for_response(memory.clone(), Arc::default()));
+            [(); 3].map(|()| Charge::new(memory.clone(), BodyKind::ReadResponse, Arc::default()));
         oldest.grow_to(MAX_BUFFERED_BYTES / 2, now).unwrap();
         newer.grow_to(MAX_BUFFERED_BYTES / 2, now).unwrap();
 
@@ -139,10 +158,20 @@ mod tests {
     }
 
     #[test]
+    fn a_priority_response_evicts_a_body_that_has_not_stalled() {
+        let (memory, now) = (Arc::<BodyMemory>::default(), Instant::now());
+        let [mut page, mut receipts] = [BodyKind::ReadResponse, BodyKind::PriorityResponse]
+            .map(|kind| Charge::new(memory.clone(), kind, Arc::default()));
+        page.grow_to(MAX_BUFFERED_BYTES, now).unwrap();
+        receipts.grow_to(MIN_CHARGED_BYTES, now).unwrap();
+        assert!(is_evicted(&page));
+    }
+
+    #[test]
     fn the_newest_paused_upload_is_evicted_for_another() {
         let (memory, now) = (Arc::<BodyMemory>::default(), Instant::now());
         let [mut oldest, mut paused, mut active, mut waiting] =
-            [(); 4].map(|()| Charge::for_upload(memory.clone()));
+            [(); 4].map(|()| Charge::new(memory.clone(), BodyKind::Upload, Arc::default()));
         oldest.grow_to(MAX_BUFFERED_BYTES / 4, now).unwrap();
         paused.grow_to(MAX_BUFFERED_BYTES / 4, now).unwrap();
         active.grow_to(MAX_BUFFERED_BYTES / 2, now + MAX_UPLOAD_PAUSE / 2).unwrap();

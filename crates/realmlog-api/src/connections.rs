@@ -1,7 +1,9 @@
 //! Bounds what client connections hold together, and closes those that only hold.
 //!
-//! When the file descriptors run out, the connection that has been idle for longest is closed.
+//! Large bodies in transit count against `body_memory`. All else that a request holds, from its
+//! head to the last byte of its response, is its connection's backlog.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Instant;
@@ -13,50 +15,126 @@ use realmlog_protocol::Rejection;
 use slab::Slab;
 use tokio::sync::Notify;
 
-use crate::body_memory::{BodyMemory, Charge, MIN_CHARGED_BYTES};
+use crate::body_memory::{BodyKind, BodyMemory, Charge, MIN_CHARGED_BYTES};
 use crate::placement::Placement;
+
+/// Above this sum, the connection with the largest backlog is closed.
+const MAX_BACKLOG_BYTES: usize = 256 << 20;
+/// This much of each backlog is not counted, so a connection with a few small requests stays open.
+const UNCOUNTED_BACKLOG_BYTES: usize = 48 << 10;
 
 #[derive(Default)]
 struct Activity {
-    closed: Arc<Notify>,
+    eviction: Arc<Notify>,
+    usage: Mutex<Usage>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
     /// The value of [`Connections::request_count`] at the last request.
-    last_request: AtomicU64,
-    open_request_count: AtomicUsize,
+    last_request: u64,
+    open_request_count: usize,
+    backlog_bytes: usize,
+    /// Also set when the socket has closed by itself.
+    is_evicted: bool,
+}
+
+impl Usage {
+    fn get_counted_bytes(&self) -> usize {
+        if self.is_evicted { 0 } else { self.backlog_bytes.saturating_sub(UNCOUNTED_BACKLOG_BYTES) }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Connections {
+    /// One entry for each open socket.
     open: Mutex<Slab<Arc<Activity>>>,
+    socket_closed: Notify,
     request_count: AtomicU64,
+    /// The sum of [`Usage::get_counted_bytes`].
+    backlog_bytes: AtomicUsize,
     /// Separate budgets, so that unread responses delay no write.
     uploads: Arc<BodyMemory>,
     responses: Arc<BodyMemory>,
 }
 
 impl Connections {
-    pub fn register(self: &Arc<Self>, placement: Placement) -> Arc<ClientConnection> {
-        let activity = Arc::<Activity>::default();
+    /// Runs `serve` until it ends or the node needs the connection's resources.
+    pub fn spawn_connection<Task: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        placement: Placement,
+        serve: impl FnOnce(Arc<ClientConnection>) -> Task,
+    ) {
+        let (all, activity) = (self.clone(), Arc::<Activity>::default());
         let key = self.open.lock().insert(activity.clone());
         let connection = ClientConnection {
-            all: self.clone(),
-            key,
-            activity,
-            placement,
+            all: all.clone(),
+            activity: activity.clone(),
+            placement: placement.clone(),
             is_deferrable: Arc::default(),
         };
         connection.record_request();
-        Arc::new(connection)
+        let task = serve(Arc::new(connection));
+        placement.execute(async move {
+            tokio::select! {
+                () = task => {}
+                () = activity.eviction.notified() => {}
+            }
+            // A cancelled request can keep its `ClientConnection` after the socket is closed.
+            all.update_usage(&activity, |usage| usage.is_evicted = true);
+            all.open.lock().remove(key);
+            all.socket_closed.notify_waiters();
+        });
     }
 
-    /// Closes the connection whose last request is oldest, if possible one with none in progress.
-    pub fn close_idlest_connection(&self) {
-        let get_rank = |activity: &&Arc<Activity>| {
-            let is_busy = activity.open_request_count.load(Ordering::Relaxed) > 0;
-            (is_busy, activity.last_request.load(Ordering::Relaxed))
-        };
+    /// Returns once at most `max_count` sockets are open. It closes those whose last request is
+    /// oldest, if possible ones with none in progress.
+    pub async fn close_excess_connections(&self, max_count: usize) {
+        loop {
+            let socket_closed = self.socket_closed.notified();
+            {
+                let open = self.open.lock();
+                if open.len() <= max_count {
+                    return;
+                }
+                self.evict_first_connection(&open, |usage| {
+                    (!usage.is_evicted, usage.open_request_count > 0, usage.last_request)
+                });
+            }
+            socket_closed.await;
+        }
+    }
+
+    fn evict_first_connection<Rank: Ord>(
+        &self,
+        open: &Slab<Arc<Activity>>,
+        get_rank: impl Fn(&Usage) -> Rank,
+    ) {
+        let activities = open.iter().map(|(_, activity)| activity);
+        if let Some(activity) = activities.min_by_key(|activity| get_rank(&activity.usage.lock())) {
+            self.update_usage(activity, |usage| usage.is_evicted = true);
+            activity.eviction.notify_one();
+        }
+    }
+
+    /// Returns whether `update` has raised `backlog_bytes` above [`MAX_BACKLOG_BYTES`].
+    fn update_usage(&self, activity: &Activity, update: impl FnOnce(&mut Usage)) -> bool {
+        let usage = &mut *activity.usage.lock();
+        let old_bytes = usage.get_counted_bytes();
+        update(usage);
+        let new_bytes = usage.get_counted_bytes();
+        let change = new_bytes.abs_diff(old_bytes);
+        if new_bytes < old_bytes {
+            self.backlog_bytes.fetch_sub(change, Ordering::Relaxed);
+        }
+        new_bytes > old_bytes
+            && self.backlog_bytes.fetch_add(change, Ordering::Relaxed) + change > MAX_BACKLOG_BYTES
+    }
+
+    fn evict_largest_backlog(&self) {
         let open = self.open.lock();
-        if let Some(activity) = open.iter().map(|(_, activity)| activity).min_by_key(get_rank) {
-            activity.closed.notify_one();
+        if self.backlog_bytes.load(Ordering::Relaxed) > MAX_BACKLOG_BYTES {
+            self.evict_first_connection(&open, |usage| Reverse(usage.get_counted_bytes()));
         }
     }
 }
@@ -64,100 +142,150 @@ impl Connections {
 /// One client's connection, from its acceptance on.
 pub struct ClientConnection {
     all: Arc<Connections>,
-    key: usize,
     activity: Arc<Activity>,
     pub(crate) placement: Placement,
     /// Set while the connection carries only submissions, which wait for the tick anyway.
     pub is_deferrable: Arc<AtomicBool>,
 }
 
-impl Drop for ClientConnection {
-    fn drop(&mut self) {
-        self.all.open.lock().remove(self.key);
-    }
-}
-
 impl ClientConnection {
-    /// Spawns the task that serves this connection, on threads that suit its traffic.
-    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.placement.execute(task);
-    }
-
-    /// Resolves when the node needs this connection's resources. The caller must then drop its socket.
-    pub async fn wait_until_evicted(&self) {
-        self.activity.closed.notified().await;
+    fn update_usage(&self, update: impl FnOnce(&mut Usage)) {
+        if self.all.update_usage(&self.activity, update) {
+            self.all.evict_largest_backlog();
+        }
     }
 
     pub(crate) fn record_request(&self) {
         let request_count = self.all.request_count.fetch_add(1, Ordering::Relaxed);
-        self.activity.last_request.store(request_count, Ordering::Relaxed);
+        self.activity.usage.lock().last_request = request_count;
     }
 
-    /// Counts the connection as busy until the result is dropped.
-    pub(crate) fn open_request(&self) -> OpenRequest {
-        self.record_request();
-        self.activity.open_request_count.fetch_add(1, Ordering::Relaxed);
-        OpenRequest(self.activity.clone())
+    /// Counts the connection as busy, and `byte_count` in its backlog, until the result is dropped.
+    pub(crate) fn open_request(self: &Arc<Self>, byte_count: usize) -> OpenRequest {
+        self.update_usage(|usage| {
+            usage.open_request_count += 1;
+            usage.backlog_bytes += byte_count;
+        });
+        OpenRequest { connection: self.clone(), byte_count }
     }
 
-    /// Returns the share of a request body. Its eviction fails only that request.
-    pub(crate) fn start_upload(&self) -> Charge {
-        Charge::for_upload(self.all.uploads.clone())
-    }
-
-    /// Returns `bytes`, which count against the budget until their last copy is dropped.
-    pub(crate) fn charge_bytes(&self, bytes: Bytes) -> Result<Bytes, Rejection> {
-        struct ChargedBytes(Bytes, Charge);
-
-        impl AsRef<[u8]> for ChargedBytes {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
+    /// The eviction of an upload fails only that request. That of a response closes the connection.
+    pub(crate) fn create_charge(&self, kind: BodyKind) -> Charge {
+        match kind {
+            BodyKind::Upload => Charge::new(self.all.uploads.clone(), kind, Arc::default()),
+            _ => Charge::new(self.all.responses.clone(), kind, self.activity.eviction.clone()),
         }
-
-        if bytes.len() < MIN_CHARGED_BYTES {
-            return Ok(bytes);
-        }
-        self.placement.record_body(bytes.len());
-        let charge = Charge::for_response(self.all.responses.clone(), self.activity.closed.clone());
-        let mut charged = ChargedBytes(bytes, charge);
-        charged.1.grow_to(charged.0.len(), Instant::now())?;
-        Ok(Bytes::from_owner(charged))
     }
 }
 
-pub(crate) struct OpenRequest(Arc<Activity>);
+/// A part of a connection's backlog.
+pub(crate) struct OpenRequest {
+    pub connection: Arc<ClientConnection>,
+    byte_count: usize,
+}
+
+impl OpenRequest {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn set_byte_count(&mut self, byte_count: usize) {
+        let old_count = std::mem::replace(&mut self.byte_count, byte_count);
+        self.connection.update_usage(|usage| {
+            usage.backlog_bytes = usage.backlog_bytes - old_count + byte_count;
+        });
+    }
+
+    /// Returns `bytes`. They and this request stay counted until their last copy is dropped.
+    pub fn charge_bytes(mut self, bytes: Bytes, kind: BodyKind) -> Result<Bytes, Rejection> {
+        let mut charge = None;
+        if bytes.len() < MIN_CHARGED_BYTES {
+            self.set_byte_count(self.byte_count + bytes.len());
+        } else {
+            self.connection.placement.record_body(bytes.len());
+            let charge = charge.insert(self.connection.create_charge(kind));
+            charge.grow_to(bytes.len(), Instant::now())?;
+        }
+        Ok(self.attach_to_bytes(bytes, charge))
+    }
+
+    /// Returns `bytes`, whose last copy releases this request and `charge`.
+    pub fn attach_to_bytes(self, bytes: Bytes, charge: Option<Charge>) -> Bytes {
+        struct ChargedBytes {
+            bytes: Bytes,
+            _charges: (OpenRequest, Option<Charge>),
+        }
+
+        impl AsRef<[u8]> for ChargedBytes {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+
+        Bytes::from_owner(ChargedBytes { bytes, _charges: (self, charge) })
+    }
+}
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
-        self.0.open_request_count.fetch_sub(1, Ordering::Relaxed);
+        self.connection.update_usage(|usage| {
+            usage.open_request_count -= 1;
+            usage.backlog_bytes -= self.byte_count;
+        });
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use realmlog_transport::IoThreads;
 
     use super::*;
     use crate::side_runtime::SideRuntime;
 
-    fn is_evicted(connection: &ClientConnection) -> bool {
-        connection.wait_until_evicted().now_or_never().is_some()
+    fn open_connections<const COUNT: usize>() -> (Arc<Connections>, [Arc<ClientConnection>; COUNT])
+    {
+        let connections = Arc::<Connections>::default();
+        let runtime = Arc::new(SideRuntime::start("heavy").unwrap());
+        let open_connection = |_| {
+            let mut result = None;
+            let placement = Placement::new(IoThreads::new(0), runtime.clone());
+            connections.spawn_connection(placement, |connection| {
+                result = Some(connection);
+                std::future::pending()
+            });
+            result.unwrap()
+        };
+        (connections.clone(), std::array::from_fn(open_connection))
     }
 
-    #[test]
-    fn an_idle_connection_is_closed_before_an_older_busy_one() {
-        let connections = Arc::<Connections>::default();
-        let placement = Placement::new(IoThreads::new(0), Arc::new(SideRuntime::new("heavy")));
-        let busy = connections.register(placement.clone());
-        let _request = busy.open_request();
-        let [used, idle] = [(); 2].map(|()| connections.register(placement.clone()));
+    fn is_evicted(connection: &Arc<ClientConnection>) -> bool {
+        connection.activity.usage.lock().is_evicted
+    }
+
+    #[tokio::test]
+    async fn an_idle_connection_is_closed_before_an_older_busy_one() {
+        let (connections, [busy, used, idle]) = open_connections();
+        let _request = busy.open_request(0);
         used.record_request();
-        connections.close_idlest_connection();
-        assert_eq!(
-            [&busy, &used, &idle].map(|connection| is_evicted(connection)),
-            [false, false, true]
-        );
+        connections.close_excess_connections(2).await;
+        assert_eq!([&busy, &used, &idle].map(is_evicted), [false, false, true]);
+        // `idle` outlives its socket, and must not be selected again.
+        connections.close_excess_connections(1).await;
+        assert_eq!([&busy, &used].map(is_evicted), [false, true]);
+    }
+
+    #[tokio::test]
+    async fn a_full_backlog_closes_the_connection_that_holds_most() {
+        let (connections, [medium, large, small]) = open_connections();
+        let requests = [
+            medium.open_request(MAX_BACKLOG_BYTES / 4 + UNCOUNTED_BACKLOG_BYTES),
+            large.open_request(MAX_BACKLOG_BYTES / 4 * 3 + UNCOUNTED_BACKLOG_BYTES),
+            small.open_request(UNCOUNTED_BACKLOG_BYTES),
+        ];
+        assert_eq!([&medium, &large, &small].map(is_evicted), [false; 3]);
+        let response = small.open_request(0).charge_bytes("x".into(), BodyKind::ReadResponse);
+        assert_eq!([&medium, &large, &small].map(is_evicted), [false, true, false]);
+        drop((requests, response.unwrap()));
+        assert_eq!(connections.backlog_bytes.load(Ordering::Relaxed), 0);
     }
 }

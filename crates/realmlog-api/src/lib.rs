@@ -18,8 +18,10 @@ mod extract;
 mod outbox;
 mod pipeline;
 mod placement;
+mod read_memory;
 mod read_pool;
 mod reader;
+mod request_limits;
 mod routes;
 mod scan;
 mod server;
@@ -27,6 +29,7 @@ mod side_runtime;
 mod subscriptions;
 mod views;
 
+use std::io;
 use std::sync::Arc;
 
 use axum::Router;
@@ -108,8 +111,8 @@ struct ApiState {
 }
 
 impl Api {
-    /// Builds the routes and registers a listener on the ledgers.
-    pub fn new(ApiConfig { station, ledgers, node, extra_routes }: ApiConfig) -> Self {
+    /// Builds the routes, starts their threads and registers a listener on the ledgers.
+    pub fn new(ApiConfig { station, ledgers, node, extra_routes }: ApiConfig) -> io::Result<Self> {
         let state = Arc::new(ApiState {
             organization: station.read_control_state(|control| control.get_organization()),
             hub: Hub::start(station.clone(), ledgers.clone(), node.clone()),
@@ -120,12 +123,12 @@ impl Api {
             denials: DenialLog::default(),
             views: ViewCache::default(),
             search_index: SearchIndex::default(),
-            read_pool: ReadPool::new(),
-            heavy_runtime: Arc::new(SideRuntime::new("connections")),
+            read_pool: ReadPool::start()?,
+            heavy_runtime: Arc::new(SideRuntime::start("connections")?),
         });
         tokio::spawn(acceptance::record_earlier_realms_at_start(Arc::downgrade(&state)));
         tokio::spawn(display_names::deliver_display_names(Arc::downgrade(&state)));
-        Self { router: routes::build_router(state.clone(), extra_routes), state }
+        Ok(Self { router: routes::build_router(state.clone(), extra_routes), state })
     }
 
     /// Returns a function that says whether any subscription or read is waiting for a commit.

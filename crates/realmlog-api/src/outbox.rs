@@ -6,11 +6,12 @@ use std::task::{Context, Waker};
 
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
+use realmlog_client::pipelining::MAX_IDLE_BUFFER_BYTES;
 use realmlog_protocol::{Outcome, Rejection};
 
 use crate::denials::select_denials;
 
-/// A connection keeps a buffer of this size after a burst.
+/// A busy connection keeps a buffer of this size after a burst.
 const MAX_RETAINED_BYTES: usize = 256 << 10;
 
 /// The outcomes of one request.
@@ -42,6 +43,21 @@ impl Outbox {
         let waker = waker.take();
         drop(guard);
         waker.into_iter().for_each(Waker::wake);
+    }
+
+    /// Returns the bytes of the answers that were not taken yet. The next push wakes the task.
+    pub fn count_queued_bytes(&self, context: &Context<'_>) -> usize {
+        let (pushed, waker) = &mut *self.0.lock();
+        *waker = Some(context.waker().clone());
+        pushed.bodies.len()
+    }
+
+    /// Frees the large buffers of a connection that has no unanswered request.
+    pub fn shrink_buffers(&self, answers: &mut Answers) {
+        for Answers { queue, bodies } in [answers, &mut self.0.lock().0] {
+            queue.shrink_to(MAX_IDLE_BUFFER_BYTES / size_of::<Answer>());
+            bodies.shrink_to(MAX_IDLE_BUFFER_BYTES);
+        }
     }
 
     /// Replaces the drained `answers` with those pushed since. The next push wakes the task.

@@ -13,8 +13,8 @@ use std::task::{Context, Poll, ready};
 
 use axum::http::StatusCode;
 use realmlog_client::pipelining::{
-    MAX_HEAD_BYTES, MAX_HEADERS, MAX_PIPELINED_BODY_BYTES, PIPELINE_PATH, PIPELINE_PROTOCOL,
-    PipelineSocket, REQUEST_ID_HEADER, parse_decimal,
+    MAX_HEAD_BYTES, MAX_HEADERS, MAX_IDLE_BUFFER_BYTES, MAX_PIPELINED_BODY_BYTES, PIPELINE_PATH,
+    PIPELINE_PROTOCOL, PipelineSocket, REQUEST_ID_HEADER, parse_decimal,
 };
 use realmlog_client::{BATCH_PATH, LEADER_HEADER, Problem};
 use realmlog_protocol::Rejection;
@@ -22,10 +22,12 @@ use realmlog_station::{ClientId, Submitter};
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::futures::OwnedNotified;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::ApiState;
-use crate::connections::ClientConnection;
+use crate::body_memory::{BodyKind, Charge, MIN_CHARGED_BYTES, create_eviction_error};
+use crate::connections::{ClientConnection, OpenRequest};
 use crate::denials::Attempt;
 use crate::outbox::{Answer, Answers, Outbox};
 use crate::routes::decode_batch;
@@ -48,6 +50,8 @@ struct RequestHead {
 #[derive(Debug, PartialEq, Eq)]
 enum Parsed {
     Incomplete,
+    /// A submission whose body has not arrived completely.
+    PartialSubmission(RequestHead),
     Submission(RequestHead),
     /// A request for [`PIPELINE_PROTOCOL`], with its length.
     Upgrade(usize),
@@ -68,10 +72,17 @@ struct PendingRequest {
     attempts: SmallVec<[Attempt; 1]>,
 }
 
+/// The charge for a large body that has not arrived completely.
+struct Upload {
+    charge: Charge,
+    byte_count: usize,
+    eviction: Pin<Box<OwnedNotified>>,
+}
+
 struct Connection<'a, S> {
     state: &'a ApiState,
     socket: PipelineSocket<S>,
-    client_connection: &'a ClientConnection,
+    client_connection: &'a Arc<ClientConnection>,
     submitter: Submitter,
     outbox: Arc<Outbox>,
     /// Taken from `outbox`, and waiting for space in the socket's output.
@@ -79,6 +90,13 @@ struct Connection<'a, S> {
     /// The keys are the tokens of the requests.
     in_flight: Slab<PendingRequest>,
     in_flight_bytes: usize,
+    upload: Option<Upload>,
+    /// The bytes of a refused body that have not arrived yet.
+    discarded_length: usize,
+    /// Set while requests are unanswered or the client does not read.
+    backlog: Option<OpenRequest>,
+    /// Set while the client does not read.
+    output_charge: Option<Charge>,
     /// The last request had no id, so it runs alone and its response is in order.
     is_ordered: bool,
     /// A proxy may now be a tunnel, so other routes would escape its access rules.
@@ -92,7 +110,7 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
     state: &ApiState,
     client: ClientId,
     socket: S,
-    client_connection: &ClientConnection,
+    client_connection: &Arc<ClientConnection>,
 ) -> io::Result<Option<(S, Vec<u8>)>> {
     let outbox = Arc::<Outbox>::default();
     let (station_outbox, placement) = (outbox.clone(), client_connection.placement.clone());
@@ -109,6 +127,10 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
         answers: Answers::default(),
         in_flight: Slab::new(),
         in_flight_bytes: 0,
+        upload: None,
+        discarded_length: 0,
+        backlog: None,
+        output_charge: None,
         is_ordered: false,
         is_upgraded: false,
         ending: None,
@@ -116,6 +138,9 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
     };
     let mut idle_timer = pin!(sleep(IDLE_TIMEOUT));
     let ending = poll_fn(|context| match connection.poll_requests(context) {
+        Poll::Pending if connection.charge_buffers(context).is_err() => {
+            Poll::Ready(Ok(Ending::Close))
+        }
         Poll::Pending => connection.poll_idle_timeout(context, idle_timer.as_mut()).map(Ok),
         ending => ending,
     });
@@ -127,10 +152,11 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     fn poll_requests(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Ending>> {
         for _ in 0..MAX_READS_PER_POLL {
-            let needs_input = self.accept_requests();
+            let needs_input = self.accept_requests(context);
             let has_answered = self.queue_responses(context);
             let was_full = !self.socket.has_output_space();
             let is_flushed = self.socket.poll_flush(context, self.in_flight.len())?.is_ready();
+            self.output_charge.take_if(|_| is_flushed);
             if let Some(ending) = self.ending.filter(|_| is_flushed && self.in_flight.is_empty()) {
                 return Poll::Ready(Ok(ending));
             }
@@ -149,12 +175,69 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         Poll::Pending
     }
 
+    /// Counts what the connection holds while its task waits.
+    fn charge_buffers(&mut self, context: &Context<'_>) -> Result<(), Rejection> {
+        let (connection, mut output_bytes) =
+            (self.client_connection, self.socket.count_blocked_bytes());
+        if self.in_flight.is_empty() && output_bytes == 0 {
+            self.backlog = None;
+            self.socket.shrink_buffers();
+            self.outbox.shrink_buffers(&mut self.answers);
+            if self.in_flight.capacity() * size_of::<PendingRequest>() > MAX_IDLE_BUFFER_BYTES {
+                self.in_flight = Slab::new();
+            }
+            return Ok(());
+        }
+        if output_bytes > 0 {
+            output_bytes += self.answers.bodies.len() + self.outbox.count_queued_bytes(context);
+            let create_charge = || connection.create_charge(BodyKind::PriorityResponse);
+            let charge = self.output_charge.get_or_insert_with(create_charge);
+            charge.grow_to(output_bytes, Instant::now().into_std())?;
+        }
+        let backlog = self.backlog.get_or_insert_with(|| connection.open_request(0));
+        backlog.set_byte_count(self.in_flight_bytes + self.socket.get_input_capacity());
+        Ok(())
+    }
+
+    /// Counts the partial body in the input. Fails if the node has no room for it.
+    fn charge_upload(
+        &mut self,
+        head: RequestHead,
+        context: &mut Context<'_>,
+    ) -> Result<(), Rejection> {
+        let byte_count = self.socket.get_input().len() - head.head_length;
+        if byte_count < MIN_CHARGED_BYTES {
+            return Ok(());
+        }
+        let upload = self.upload.get_or_insert_with(|| {
+            let charge = self.client_connection.create_charge(BodyKind::Upload);
+            let eviction = Box::pin(charge.get_eviction_signal().notified_owned());
+            Upload { charge, byte_count: 0, eviction }
+        });
+        if upload.eviction.as_mut().poll(context).is_ready() {
+            return Err(create_eviction_error());
+        }
+        if std::mem::replace(&mut upload.byte_count, byte_count) < byte_count {
+            self.has_recent_request = true;
+            upload.charge.grow_to(byte_count, Instant::now().into_std())?;
+        }
+        Ok(())
+    }
+
+    /// Skips the input that belongs to a refused body.
+    fn discard_input(&mut self) {
+        let length = self.discarded_length.min(self.socket.get_input().len());
+        self.socket.consume_input(length);
+        self.discarded_length -= length;
+    }
+
     /// Starts the complete requests in the input. Returns whether it stopped for lack of input.
-    fn accept_requests(&mut self) -> bool {
+    fn accept_requests(&mut self, context: &mut Context<'_>) -> bool {
         while self.ending.is_none()
             && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
             && self.socket.has_output_space()
         {
+            self.discard_input();
             match parse_request(self.socket.get_input()) {
                 Parsed::Incomplete => return true,
                 Parsed::Upgrade(_) | Parsed::OtherRequest if self.is_upgraded => {
@@ -164,12 +247,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 Parsed::Upgrade(_) | Parsed::OtherRequest => {
                     self.ending = Some(Ending::PassToHyper)
                 }
-                Parsed::Submission(head)
+                Parsed::Submission(head) | Parsed::PartialSubmission(head)
                     if (self.is_ordered || head.id.is_none()) && !self.in_flight.is_empty() =>
                 {
                     break;
                 }
                 Parsed::Submission(head) => self.start_request(head),
+                Parsed::PartialSubmission(head) => {
+                    let Err(rejection) = self.charge_upload(head, context) else { return true };
+                    (self.upload, self.discarded_length) =
+                        (None, head.head_length + head.body_length);
+                    self.queue_problem(head.id, rejection);
+                }
             }
         }
         false
@@ -186,6 +275,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     fn start_request(&mut self, RequestHead { id, head_length, body_length }: RequestHead) {
         let batch = decode_batch(&self.socket.get_input()[head_length..][..body_length]);
         self.socket.consume_input(head_length + body_length);
+        self.upload = None;
         (self.is_ordered, self.has_recent_request) = (id.is_none(), true);
         self.client_connection.record_request();
         self.client_connection.is_deferrable.store(id.is_some(), Ordering::Relaxed);
@@ -262,7 +352,9 @@ fn parse_request(input: &[u8]) -> Parsed {
     };
     match head {
         None => Parsed::OtherRequest,
-        Some(head) if input.len() < head.head_length + head.body_length => Parsed::Incomplete,
+        Some(head) if input.len() < head.head_length + head.body_length => {
+            Parsed::PartialSubmission(head)
+        }
         Some(head) => Parsed::Submission(head),
     }
 }
@@ -308,10 +400,13 @@ mod tests {
     fn submission_is_incomplete_until_its_last_byte() {
         let request =
             b"POST /v1/batch HTTP/1.1\r\nContent-Length: 3\r\nRealmlog-Request-Id: 7\r\n\r\nabc";
-        for length in 0..request.len() {
+        let expected = RequestHead { id: Some(7), head_length: request.len() - 3, body_length: 3 };
+        for length in 0..expected.head_length {
             assert_eq!(parse_request(&request[..length]), Parsed::Incomplete);
         }
-        let expected = RequestHead { id: Some(7), head_length: request.len() - 3, body_length: 3 };
+        for length in expected.head_length..request.len() {
+            assert_eq!(parse_request(&request[..length]), Parsed::PartialSubmission(expected));
+        }
         assert_eq!(parse_request(request), Parsed::Submission(expected));
     }
 

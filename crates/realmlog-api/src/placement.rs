@@ -81,7 +81,8 @@ mod tests {
             (MAX_PIPELINED_BODY_BYTES + 1, create_outcome(reject!(Timeout, "")), true),
             (0, create_outcome(reject!(Overloaded, "")), true),
         ] {
-            let placement = Placement::new(IoThreads::new(0), Arc::new(SideRuntime::new("heavy")));
+            let placement =
+                Placement::new(IoThreads::new(0), Arc::new(SideRuntime::start("heavy").unwrap()));
             placement.record_body(byte_count);
             placement.record_outcomes(&outcomes);
             // The test's own delays must not end the heavy use.

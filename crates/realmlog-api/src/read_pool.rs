@@ -1,5 +1,6 @@
 //! Runs clients' reads on threads of a lower priority, which serve neither connections nor Raft.
 
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,6 +13,7 @@ use tokio::sync::Semaphore;
 use crate::ApiState;
 use crate::body_wait::BodyWait;
 use crate::error::Result;
+use crate::read_memory::ReadMemory;
 use crate::reader::{Reader, RealmSource};
 use crate::side_runtime::SideRuntime;
 use crate::views::RealmResponse;
@@ -43,17 +45,30 @@ pub(crate) async fn repeat_while_fetching<T>(mut read: impl FnMut() -> Result<T>
 
 pub(crate) struct ReadPool {
     pub runtime: SideRuntime,
+    pub memory: ReadMemory,
     thread_permits: Arc<Semaphore>,
     unanswered_permits: Semaphore,
 }
 
 impl ReadPool {
-    pub fn new() -> Self {
-        Self {
-            runtime: SideRuntime::new("reads"),
+    pub fn start() -> io::Result<Self> {
+        Ok(Self {
+            runtime: SideRuntime::start("reads")?,
+            memory: ReadMemory::default(),
             thread_permits: Arc::new(Semaphore::new(MAX_READER_THREADS)),
             unanswered_permits: Semaphore::new(MAX_UNANSWERED_READS),
-        }
+        })
+    }
+
+    /// Runs `read` on one of [`MAX_READER_THREADS`] threads that may block.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        let permit = self.thread_permits.clone().acquire_owned().await;
+        let permit = permit.expect("the semaphore is never closed");
+        let task = tokio::task::spawn_blocking(move || allow_remote_wait(permit, read));
+        Ok(task.await.map_err(|error| reject!(Internal, "a read failed: {error}"))?)
     }
 }
 
@@ -73,18 +88,9 @@ impl Reader {
             self.check_mirroring(state, &realm).await?;
             let start = self.start_read(state, realm, query).await?;
             let unanswered = state.read_pool.unanswered_permits.acquire().await;
-            let permit = state
-                .read_pool
-                .thread_permits
-                .clone()
-                .acquire_owned()
-                .await
-                .expect("the semaphore is never closed");
             let (api, read, query) = (state.clone(), read.clone(), start.query);
-            let task = tokio::task::spawn_blocking(move || {
-                allow_remote_wait(permit, || read(&RealmSource::open(&api, realm)?, query))
-            });
-            let result = task.await.map_err(|error| reject!(Internal, "a read failed: {error}"))?;
+            let read = move || read(&RealmSource::open(&api, realm)?, query);
+            let result = state.read_pool.run_blocking(read).await?;
             if let Some(page) = self.finish_read(state, &start, result).await? {
                 return self.build_response(state, realm, page);
             }

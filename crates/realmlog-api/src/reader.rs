@@ -17,6 +17,7 @@ use realmlog_station::AuthorityView;
 
 use crate::denials::TokenSigner;
 use crate::error::{ApiError, Result};
+use crate::read_memory::ReadResult;
 use crate::read_pool::repeat_while_fetching;
 use crate::{ApiState, NodeView};
 
@@ -147,7 +148,7 @@ impl Reader {
     /// Runs `read` once `realm` has reached the token `min_commit`. Returns its result only if the reader's
     /// grants were live under a barrier that began after the last commit that `read` could see.
     /// `read` checks membership and scope.
-    pub async fn read_realm<T>(
+    pub async fn read_realm<T: ReadResult>(
         &self,
         state: &ApiState,
         realm: RealmId,
@@ -166,7 +167,7 @@ impl Reader {
     }
 
     /// Like [`Self::read_realm`], also for a realm that this node no longer mirrors.
-    pub async fn read_stored_realm<T>(
+    pub async fn read_stored_realm<T: ReadResult>(
         &self,
         state: &ApiState,
         realm: RealmId,
@@ -175,7 +176,9 @@ impl Reader {
     ) -> Result<T> {
         let query = EventQuery { min_commit, ..EventQuery::default() };
         let start = self.start_read(state, realm, query).await?;
-        let result = repeat_while_fetching(|| read(&RealmSource::open(state, realm)?)).await;
+        let read = || repeat_while_fetching(|| read(&RealmSource::open(state, realm)?));
+        let measure = |result: &Result<T>| result.as_ref().map_or(0, T::estimate_heap_bytes);
+        let (result, _reservation) = state.read_pool.memory.reserve_result(read, measure).await;
         self.finish_read(state, &start, result).await
     }
 

@@ -1,15 +1,15 @@
 //! Serves one connection: in `pipeline` while it carries only submissions, and then with hyper.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{HeaderValue, Method, Request};
 use axum::response::{IntoResponse, Response};
-use futures::TryStreamExt;
-use http_body_util::BodyExt;
-use hyper::body::{Body as _, Incoming};
+use bytes::Bytes;
+use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -19,9 +19,10 @@ use realmlog_transport::IoThreads;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tower_service::Service;
 
-use crate::connections::{ClientConnection, OpenRequest};
-use crate::error::ApiError;
+use crate::body_memory::BodyKind;
+use crate::connections::ClientConnection;
 use crate::placement::Placement;
+use crate::request_limits::{charge_response, classify_response, receive_request};
 use crate::{Api, ApiState, pipeline, routes};
 
 const MAX_CONCURRENT_STREAMS: u32 = 65_536;
@@ -33,25 +34,30 @@ const MAX_STREAM_BUFFER_BYTES: usize = 64 << 10;
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Api {
-    /// Counts an accepted connection among those that share the node's resources.
-    pub fn register_connection(&self, io_threads: IoThreads) -> Arc<ClientConnection> {
-        self.state
-            .connections
-            .register(Placement::new(io_threads, self.state.heavy_runtime.clone()))
+    /// Runs `serve` for an accepted socket, on threads that suit its traffic. The task is dropped
+    /// when the node needs the connection's resources.
+    pub fn spawn_connection<Task: Future<Output = ()> + Send + 'static>(
+        &self,
+        io_threads: IoThreads,
+        serve: impl FnOnce(Arc<ClientConnection>) -> Task,
+    ) {
+        let placement = Placement::new(io_threads, self.state.heavy_runtime.clone());
+        self.state.connections.spawn_connection(placement, serve);
     }
 
-    /// Evicts the connection that has been idle for longest, to free its file descriptor.
-    pub fn close_idlest_connection(&self) {
-        self.state.connections.close_idlest_connection();
+    /// Closes the connections that have been idle for longest, until at most `max_count` are open.
+    pub async fn close_excess_connections(&self, max_count: usize) {
+        self.state.connections.close_excess_connections(max_count).await;
     }
 
-    /// Serves HTTP/1.1 or HTTP/2 on an accepted TCP or TLS stream until the client closes it.
+    /// Serves HTTP/1.1 or HTTP/2 on an accepted TCP or TLS stream from `address` until the client closes it.
     pub async fn serve_connection(
         self,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        address: IpAddr,
         connection: &Arc<ClientConnection>,
     ) {
-        let client = ClientId::generate();
+        let client = ClientId::generate_for_address(address);
         let result = async {
             let Some((socket, input)) =
                 pipeline::serve_submissions(&self.state, client, socket, connection).await?
@@ -73,67 +79,48 @@ impl Api {
     }
 
     async fn handle_request(
-        mut self,
+        self,
         client: ClientId,
         connection: Arc<ClientConnection>,
-        mut request: Request<Incoming>,
+        request: Request<Incoming>,
     ) -> Result<Response, Infallible> {
-        let open_request = connection.open_request();
-        let mut response = if request.method() == Method::POST && request.uri().path() == BATCH_PATH
-        {
-            let body = request.into_body();
-            routes::submit_batch(&self.state, client, &connection, body).await.into_response()
-        } else {
-            request.extensions_mut().insert(client);
-            request.extensions_mut().insert(connection.clone());
-            match is_client_read(&request) {
-                true => {
-                    // Otherwise responses would accumulate uncharged while this runtime is busy.
-                    let response = self.router.call(request);
-                    let read = async move {
-                        let Ok(response) = response.await;
-                        charge_response(response, connection, open_request).await
-                    };
-                    self.state.read_pool.runtime.run_task(read).await
+        let state = self.state.clone();
+        let mut response = match receive_request(&connection, request).await {
+            Ok((request, open_request)) => {
+                let kind = classify_response(request.method(), request.uri().path());
+                let respond = async move {
+                    let response = self.call_route(client, &connection, request).await;
+                    charge_response(response, open_request, kind).await
+                };
+                match kind {
+                    // The charge runs there too, or responses would accumulate while this runtime is busy.
+                    BodyKind::ReadResponse => state.read_pool.runtime.run_task(respond).await,
+                    _ => respond.await,
                 }
-                false => Box::pin(self.router.call(request)).await?,
             }
+            Err(response) => *response,
         };
-        if let Some(url) = self.state.get_leader_hint() {
+        if let Some(url) = state.get_leader_hint() {
             response.headers_mut().insert(LEADER_HEADER, url);
         }
         Ok(response)
     }
-}
 
-/// A writer needs its realm's head, and a health check the node's description. Both are short and
-/// must not wait behind long reads.
-fn is_client_read(request: &Request<Incoming>) -> bool {
-    let path = request.uri().path();
-    let is_short = path == "/v1/node" || path.ends_with("/head");
-    path == "/v1/audit/proofs"
-        || (request.method() == Method::GET && path.starts_with("/v1/") && !is_short)
-}
-
-/// Counts the body against the memory budget until it is sent. Without room, a whole body becomes a
-/// retryable error, and a stream ends, so that its client resumes later.
-async fn charge_response(
-    response: Response,
-    connection: Arc<ClientConnection>,
-    open_request: OpenRequest,
-) -> Response {
-    let (parts, body) = response.into_parts();
-    if body.size_hint().exact().is_none() {
-        let chunks = body.into_data_stream().and_then(move |chunk| {
-            let _open_request = &open_request;
-            std::future::ready(connection.charge_bytes(chunk).map_err(axum::Error::new))
-        });
-        return Response::from_parts(parts, Body::from_stream(chunks));
-    }
-    let bytes = body.collect().await.expect("a body of known length is in memory").to_bytes();
-    match connection.charge_bytes(bytes) {
-        Ok(bytes) => Response::from_parts(parts, bytes.into()),
-        Err(rejection) => ApiError::from(rejection).into_response(),
+    async fn call_route(
+        mut self,
+        client: ClientId,
+        connection: &ClientConnection,
+        mut request: Request<Bytes>,
+    ) -> Response {
+        if request.method() == Method::POST && request.uri().path() == BATCH_PATH {
+            let body = request.into_body();
+            return routes::submit_batch(&self.state, client, connection, body)
+                .await
+                .into_response();
+        }
+        request.extensions_mut().insert(client);
+        let Ok(response) = Box::pin(self.router.call(request.map(Body::from))).await;
+        response
     }
 }
 

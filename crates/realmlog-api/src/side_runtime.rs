@@ -1,6 +1,6 @@
 //! Threads of a lower priority than the node's event loop, which serves Raft.
 
-use std::sync::OnceLock;
+use std::io;
 
 use realmlog_ledger::{ThreadPriority, lower_thread_priority};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -8,25 +8,20 @@ use tokio::task::JoinSet;
 
 const THREAD_COUNT: usize = 2;
 
-/// A runtime that its first task starts.
-pub(crate) struct SideRuntime {
-    thread_name: &'static str,
-    runtime: OnceLock<Runtime>,
-}
+/// Holds `None` only while it is dropped.
+pub(crate) struct SideRuntime(Option<Runtime>);
 
 impl SideRuntime {
-    pub fn new(thread_name: &'static str) -> Self {
-        Self { thread_name, runtime: OnceLock::new() }
+    /// Call it when the node starts, because a runtime needs file descriptors.
+    pub fn start(thread_name: &'static str) -> io::Result<Self> {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(THREAD_COUNT).thread_name(thread_name).enable_all();
+        builder.on_thread_start(|| lower_thread_priority(ThreadPriority::Delivery));
+        Ok(Self(Some(builder.build()?)))
     }
 
     pub fn get_handle(&self) -> &Handle {
-        let runtime = self.runtime.get_or_init(|| {
-            let mut builder = Builder::new_multi_thread();
-            builder.worker_threads(THREAD_COUNT).thread_name(self.thread_name).enable_all();
-            builder.on_thread_start(|| lower_thread_priority(ThreadPriority::Delivery));
-            builder.build().expect("cannot start the threads for clients")
-        });
-        runtime.handle()
+        self.0.as_ref().expect("the runtime is not dropped yet").handle()
     }
 
     /// Dropping the result cancels `task`.
@@ -43,7 +38,7 @@ impl SideRuntime {
 impl Drop for SideRuntime {
     fn drop(&mut self) {
         // A plain drop blocks, which panics in an async context.
-        if let Some(runtime) = self.runtime.take() {
+        if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
         }
     }

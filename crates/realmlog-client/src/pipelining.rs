@@ -25,6 +25,8 @@ pub const MAX_PIPELINED_BODY_BYTES: usize = 128 << 10;
 pub const MAX_HEAD_BYTES: usize = 16 << 10;
 /// Headers in one message.
 pub const MAX_HEADERS: usize = 32;
+/// What each buffer of an idle connection keeps.
+pub const MAX_IDLE_BUFFER_BYTES: usize = 8 << 10;
 
 /// Output is written once it holds one in this many of the requests in flight.
 const FLUSH_DIVISOR: usize = 8;
@@ -88,6 +90,24 @@ impl<S: AsyncRead + AsyncWrite + Unpin> PipelineSocket<S> {
         let length = ready!(pin!(self.socket.read_buf(&mut self.input)).poll(context))?;
         self.read_size = self.read_size.max(2 * length).min(MAX_READ_BYTES);
         Poll::Ready(Ok(length))
+    }
+
+    /// Frees the capacity that a burst has left in the buffers.
+    pub fn shrink_buffers(&mut self) {
+        self.input.drain(..std::mem::take(&mut self.consumed_length));
+        self.input.shrink_to(MAX_IDLE_BUFFER_BYTES.max(2 * self.input.len()));
+        self.output.shrink_to(MAX_IDLE_BUFFER_BYTES);
+        self.read_size = MIN_READ_BYTES;
+    }
+
+    /// Returns the size of the input buffer.
+    pub fn get_input_capacity(&self) -> usize {
+        self.input.capacity()
+    }
+
+    /// Returns the bytes in the output buffer if the socket has not taken all of them, or else 0.
+    pub fn count_blocked_bytes(&self) -> usize {
+        if self.is_flushing { self.output.len() } else { 0 }
     }
 
     /// Returns whether the output can take another message.

@@ -1,15 +1,13 @@
 //! The listening sockets, and the loop that accepts clients.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use realmlog_api::{Api, ClientConnection};
-use realmlog_transport::{IoThreads, TickSocket, Ticker, Transport};
-use rustix::process::{Resource, getrlimit};
+use realmlog_transport::{DescriptorBudget, IoThreads, TickSocket, Ticker, Transport};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
 use crate::client_tls::ClientTls;
@@ -17,7 +15,6 @@ use crate::config::NodeConfig;
 use crate::identity::NodeSecrets;
 
 const LISTEN_BACKLOG: u32 = 4096;
-const MAX_CLIENT_CONNECTIONS: u64 = 65_536;
 /// What the kernel queues for a client that does not read, instead of its default of up to 4 MiB.
 /// Bytes in flight do not count, so it does not limit throughput.
 #[cfg(target_os = "linux")]
@@ -41,6 +38,7 @@ pub(crate) struct ClientListener {
     tls: Option<ClientTls>,
     ticker: Ticker,
     io_threads: IoThreads,
+    descriptors: DescriptorBudget,
 }
 
 impl ClientListener {
@@ -54,38 +52,37 @@ impl ClientListener {
             tls: tls.transpose()?,
             ticker: transport.ticker().clone(),
             io_threads: transport.io_threads().clone(),
+            descriptors: transport.get_descriptor_budget().clone(),
         })
     }
 
     pub async fn serve(mut self, api: Api) {
-        let (permits, mut permit_count) = (Arc::new(Semaphore::new(0)), 0);
+        let mut peer_sockets = self.descriptors.watch_peer_sockets();
         loop {
-            match self.listener.accept().await {
-                Ok((socket, _)) => {
-                    // The limit of a running process can be changed.
-                    let max_count = compute_max_connections();
-                    permits.add_permits(max_count.saturating_sub(permit_count));
-                    permit_count = permit_count.max(max_count);
-                    permit_count -= permits.forget_permits(permit_count - max_count);
-                    if permits.available_permits() == 0 {
-                        api.close_idlest_connection();
-                    }
-                    let (permit, connection) = (
-                        permits.clone().acquire_owned().await,
-                        api.register_connection(self.io_threads.clone()),
-                    );
-                    let (api, acceptor) =
-                        (api.clone(), self.tls.as_mut().map(ClientTls::get_acceptor));
-                    let ticker = self.ticker.clone();
-                    connection.clone().spawn_task(async move {
-                        tokio::select! {
-                            result = serve_client(api, socket, &connection, ticker, acceptor) => if let Err(error) = result {
-                                tracing::debug!(%error, "client handshake failed");
-                            },
-                            () = connection.wait_until_evicted() => {}
+            let accepted = tokio::select! {
+                accepted = self.listener.accept() => accepted,
+                _ = peer_sockets.changed() => {
+                    api.close_excess_connections(self.descriptors.compute_max_clients()).await;
+                    continue;
+                }
+            };
+            match accepted {
+                Ok((socket, address)) => {
+                    api.close_excess_connections(self.descriptors.compute_max_clients() - 1).await;
+                    let acceptor = self.tls.as_mut().map(ClientTls::get_acceptor);
+                    let (server, ticker) = (api.clone(), self.ticker.clone());
+                    api.spawn_connection(self.io_threads.clone(), |connection| async move {
+                        let result = serve_client(
+                            server,
+                            socket,
+                            address.ip(),
+                            &connection,
+                            ticker,
+                            acceptor,
+                        );
+                        if let Err(error) = result.await {
+                            tracing::debug!(%error, "client handshake failed");
                         }
-                        drop(connection);
-                        drop(permit);
                     });
                 }
                 Err(error) => {
@@ -97,15 +94,10 @@ impl ClientListener {
     }
 }
 
-/// Clients must leave file descriptors for storage and peers.
-fn compute_max_connections() -> usize {
-    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (file_limit / 4 * 3).min(MAX_CLIENT_CONNECTIONS) as usize
-}
-
 async fn serve_client(
     api: Api,
     socket: TcpStream,
+    address: IpAddr,
     connection: &Arc<ClientConnection>,
     ticker: Ticker,
     acceptor: Option<TlsAcceptor>,
@@ -118,9 +110,9 @@ async fn serve_client(
         Some(acceptor) => {
             let stream =
                 tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
-            api.serve_connection(stream, connection).await;
+            api.serve_connection(stream, address, connection).await;
         }
-        None => api.serve_connection(socket, connection).await,
+        None => api.serve_connection(socket, address, connection).await,
     }
     Ok(())
 }

@@ -91,7 +91,8 @@ pub async fn run_node(
         ledgers: node.ledgers.clone(),
         node: node.clone(),
         extra_routes: operator::build_router(&node, &secrets.operator_token),
-    });
+    })
+    .context("cannot start the threads for clients")?;
     node.federation.set_reader_probe(api.create_reader_probe());
     sibling_denials::register_handler(&node.transport, api.clone());
     display_names::register_handler(&node.transport, api.clone());

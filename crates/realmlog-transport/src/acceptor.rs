@@ -6,9 +6,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::descriptors::{SocketReservation, compute_max_handshakes};
 use crate::duplicates::check_sibling_process;
 use crate::handshake::{
     Greeting, HANDSHAKE_TIMEOUT, Purpose, Request, Response, SessionInfo, Verdict, read_message,
@@ -19,15 +20,19 @@ use crate::session_table::RegisteredSession;
 use crate::tls::TlsStream;
 use crate::transport::Shared;
 
-const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
+/// At the limit on handshakes, a new connection closes those that have sent nothing in this time,
+const FIRST_BYTE_GRACE_PERIOD: Duration = Duration::from_millis(50);
+/// and those whose first byte is older than this.
+const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// How long a request for the gateway waits for an election to end.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListener) {
-    let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
+    let handshake_count = Arc::new(watch::Sender::new(0));
+    let is_full = watch::Sender::new(false);
+    loop {
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -36,14 +41,50 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: TcpListene
                 continue;
             }
         };
-        let handshake = timeout(HANDSHAKE_TIMEOUT, answer_handshake(shared.clone(), socket));
+        let max_count = compute_max_handshakes();
+        if *handshake_count.borrow() >= max_count {
+            is_full.send_replace(true);
+            let _ = handshake_count.subscribe().wait_for(|count| *count < max_count).await;
+            is_full.send_replace(false);
+        }
+        let reservation = SocketReservation::new(&handshake_count);
+        let handshake = answer_unless_evicted(shared.clone(), socket, is_full.subscribe());
+        let handshake = timeout(HANDSHAKE_TIMEOUT, handshake);
         shared.spawn(async move {
             if let Err(error) = handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 tracing::debug!(%address, %error, "inbound handshake failed");
             }
-            drop(permit);
+            drop(reservation);
         });
     }
+}
+
+async fn answer_unless_evicted(
+    shared: Arc<Shared>,
+    socket: TcpStream,
+    mut is_full: watch::Receiver<bool>,
+) -> io::Result<()> {
+    tokio::select! {
+        biased;
+        result = socket.readable() => result?,
+        error = wait_for_eviction(&mut is_full, FIRST_BYTE_GRACE_PERIOD) => return Err(error),
+    }
+    tokio::select! {
+        biased;
+        result = answer_handshake(shared, socket) => result,
+        error = wait_for_eviction(&mut is_full, HANDSHAKE_GRACE_PERIOD) => Err(error),
+    }
+}
+
+async fn wait_for_eviction(
+    is_full: &mut watch::Receiver<bool>,
+    grace_period: Duration,
+) -> io::Error {
+    tokio::time::sleep(grace_period).await;
+    let _ = is_full.wait_for(|is_full| *is_full).await;
+    io::Error::other(format!(
+        "evicted after {grace_period:?} at the limit on concurrent handshakes"
+    ))
 }
 
 async fn answer_handshake(shared: Arc<Shared>, socket: TcpStream) -> io::Result<()> {

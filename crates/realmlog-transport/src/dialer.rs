@@ -55,11 +55,15 @@ async fn request_session(
     target: NodeId,
     purpose: Purpose,
 ) -> io::Result<DialOutcome> {
+    let is_sibling = target.organization == shared.local_node.organization;
+    let reservation = shared.descriptors.reserve_peer_socket(is_sibling, purpose == Purpose::Bulk);
+    let reservation = reservation.map_err(io::Error::other)?;
     let mut stream = connect_tls(shared, address, target).await?;
     let (info, verdict) = exchange_greetings(shared, &mut stream, target, purpose).await?;
     if let Verdict::Redirected(gateway) = verdict {
         return Ok(DialOutcome::Redirected(gateway));
     }
+    drop(reservation);
     let session = RegisteredSession::register(shared, info).map_err(io::Error::other)?;
     Ok(DialOutcome::Connected(session.spawn_connection(stream)))
 }

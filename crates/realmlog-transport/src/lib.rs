@@ -9,6 +9,7 @@ mod acceptor;
 mod address_probe;
 mod connection;
 mod counters;
+mod descriptors;
 mod dialer;
 mod directory;
 mod duplicates;
@@ -35,6 +36,7 @@ mod transfer;
 mod transport;
 
 pub use counters::TransportCounters;
+pub use descriptors::DescriptorBudget;
 pub use directory::Directory;
 pub use error::{DirectoryError, TransportError};
 pub use faults::{LinkFaults, LinkRule, PeerSelector};

@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::connection::Connection;
+use crate::descriptors::SocketReservation;
 use crate::dialer::DialPacer;
 use crate::dialer::ensure_link;
 use crate::handshake::SessionInfo;
@@ -200,11 +201,15 @@ pub(crate) struct RegisteredSession {
     shared: Arc<Shared>,
     session: Session,
     predecessor: Option<Session>,
+    _reservation: SocketReservation,
 }
 
 impl RegisteredSession {
     /// Enters a new session in the table, in place of its link's previous one.
     pub fn register(shared: &Arc<Shared>, mut info: SessionInfo) -> Result<Self, &'static str> {
+        let is_sibling = info.peer.organization == shared.local_node.organization;
+        let is_bulk = matches!(info.link, Link::Bulk(_));
+        let _reservation = shared.descriptors.reserve_peer_socket(is_sibling, is_bulk)?;
         info.opened_at = Instant::now();
         let session = Session::new(info, shared.ticker.clone());
         let info = session.info();
@@ -229,7 +234,7 @@ impl RegisteredSession {
         drop(table);
         shared.counters.opened_sessions.fetch_add(1, Ordering::Relaxed);
         shared.sessions.session_opened.notify_waiters();
-        Ok(Self { shared: shared.clone(), session, predecessor })
+        Ok(Self { shared: shared.clone(), session, predecessor, _reservation })
     }
 
     /// Starts the task that tells the handlers about the session and moves its bytes.
@@ -257,7 +262,7 @@ impl RegisteredSession {
 
 impl Drop for RegisteredSession {
     fn drop(&mut self) {
-        let Self { shared, session, predecessor } = self;
+        let Self { shared, session, predecessor, .. } = self;
         session.close_with_reason("the handshake failed");
         let finished = session.finished().clone();
         match predecessor.take() {

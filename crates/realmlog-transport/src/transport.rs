@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::acceptor::accept_connections;
 use crate::address_probe::SiblingAddresses;
 use crate::counters::{AtomicCounters, TransportCounters};
+use crate::descriptors::DescriptorBudget;
 use crate::dialer::{DialOutcome, dial_node, ensure_link};
 use crate::directory::Directory;
 use crate::duplicates::{DUPLICATE_CHANNEL, DuplicateNotices};
@@ -67,6 +68,7 @@ pub(crate) struct Shared {
     pub handlers: HandlerTable,
     pub ticker: Ticker,
     pub io_threads: IoThreads,
+    pub descriptors: DescriptorBudget,
     pub faults: FaultState,
     pub counters: AtomicCounters,
     runtime: OnceLock<Handle>,
@@ -119,6 +121,7 @@ impl Transport {
             handlers: HandlerTable::new(),
             ticker: Ticker::new(config.max_tick_interval),
             io_threads: IoThreads::new(config.io_thread_count),
+            descriptors: DescriptorBudget::default(),
             faults: FaultState::new(local_node.organization),
             counters: AtomicCounters::default(),
             runtime: OnceLock::new(),
@@ -164,6 +167,10 @@ impl Transport {
 
     pub fn io_threads(&self) -> &IoThreads {
         &self.0.io_threads
+    }
+
+    pub fn get_descriptor_budget(&self) -> &DescriptorBudget {
+        &self.0.descriptors
     }
 
     pub fn directory(&self) -> &Arc<Directory> {

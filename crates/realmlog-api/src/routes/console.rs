@@ -1,9 +1,11 @@
 //! Serves the web console's static files. Its data comes from the authenticated API.
 
-use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY};
 use axum::response::Redirect;
 use axum::routing::get;
+use axum::{Extension, Router};
+
+use crate::request_limits::StaticBody;
 
 /// Allows only the console's own files, and makes the browser refuse to parse a string as HTML.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
@@ -38,7 +40,8 @@ pub(super) fn build_router() -> Router {
             (CONTENT_SECURITY_POLICY, POLICY),
             (REFERRER_POLICY, "no-referrer"),
         ];
-        router = router.route(&format!("/console/{name}"), get((headers, content)));
+        router = router
+            .route(&format!("/console/{name}"), get((headers, Extension(StaticBody), content)));
     }
     router
 }

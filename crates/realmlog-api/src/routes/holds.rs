@@ -3,7 +3,7 @@
 use axum::Json;
 use realmlog_client::{ReadQuery, UnreadableHolds};
 use realmlog_core::RealmState;
-use realmlog_protocol::{GrantKind, Permission, RealmId, Record, reject, require};
+use realmlog_protocol::{GrantKind, Permission, RealmId, Record, require};
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -52,10 +52,9 @@ async fn list_unreadable_holds(
             .as_ref()
             .is_some_and(|hold| hold.holder.identity == identity && hold.until > time)
     };
-    let scan = tokio::task::spawn_blocking(move || {
+    let scan = state.read_pool.run_blocking(move || {
         copies.retain(|(_, records)| records.iter().any(|(_, record)| is_held(record)));
         copies.into_iter().map(|(id, _)| id).collect()
     });
-    let circles = scan.await.map_err(|error| reject!(Internal, "the scan failed: {error}"))?;
-    Ok(Json(UnreadableHolds { circles }))
+    Ok(Json(UnreadableHolds { circles: scan.await? }))
 }

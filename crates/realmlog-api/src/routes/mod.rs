@@ -17,11 +17,11 @@ mod submissions;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Extension, Router};
 use bytes::Bytes;
 use realmlog_client::Problem;
 use realmlog_protocol::reject;
@@ -34,6 +34,7 @@ pub(crate) use self::submissions::{decode_batch, submit_batch};
 use crate::ApiState;
 use crate::denials::record_denied_read;
 use crate::error::{ApiError, build_problem_response};
+use crate::request_limits::StaticBody;
 
 type Routes = OpenApiRouter<Arc<ApiState>>;
 
@@ -65,7 +66,11 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
     router
         .route(
             "/v1/openapi.json",
-            get(([(CONTENT_TYPE, "application/json")], render_document(document))),
+            get((
+                [(CONTENT_TYPE, "application/json")],
+                Extension(StaticBody),
+                render_document(document),
+            )),
         )
         .layer(axum::middleware::from_fn_with_state(state.clone(), record_denied_read))
         .with_state(state)

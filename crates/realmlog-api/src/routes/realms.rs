@@ -17,6 +17,7 @@ use super::Routes;
 use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
 use crate::extract::{JsonBody, Path, Query, State};
+use crate::read_memory::VIEW_BYTES;
 use crate::reader::{LiveReader, Reader, RealmSource};
 use crate::views::build_head;
 use crate::{ApiState, access};
@@ -55,10 +56,14 @@ pub(super) async fn build_realm_list(
     state.record_earlier_realms().await?;
     let (mut views, mut is_incomplete) = (Vec::new(), state.station.may_lack_realms());
     let person = reader.bundle.get_identity();
-    let realms = match &query.reference {
-        Some(name) if !may_be_id_prefix(name) => state.list_realms_by_name(&person, name).await,
-        _ => state.ledgers.list_realms_of_person(&person),
+    let list_realms = || async {
+        match &query.reference {
+            Some(name) if !may_be_id_prefix(name) => state.list_realms_by_name(&person, name).await,
+            _ => state.ledgers.list_realms_of_person(&person),
+        }
     };
+    let measure = |realms: &Vec<RealmId>| realms.len() * VIEW_BYTES;
+    let (realms, _reservation) = state.read_pool.memory.reserve_result(list_realms, measure).await;
     // Returns false if the realm does not pass the gate.
     let mut add_view = |realm| -> Result<bool> {
         if query.reference.is_none() && RealmSource::open(state, realm).is_err() {

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use hyper::body::Incoming;
+use bytes::Bytes;
 use realmlog_client::{Denial, SubmitRequest, SubmitResponse};
 use realmlog_protocol::{Outcome, Submission, decode};
 use realmlog_station::{ClientId, encode_outcomes};
@@ -33,9 +33,10 @@ pub(crate) async fn submit_batch(
     state: &ApiState,
     client: ClientId,
     connection: &ClientConnection,
-    body: Incoming,
+    body: Bytes,
 ) -> Result<Response> {
-    let submissions = decode_batch(&connection.read_body(body).await?)?;
+    let submissions = decode_batch(&body)?;
+    drop(body);
     let outcomes = submit_all(state, client, submissions).await;
     connection.placement.record_outcomes(&outcomes);
     Ok(Response::new(Body::from(encode_outcomes(&outcomes))))

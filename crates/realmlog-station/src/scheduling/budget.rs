@@ -1,5 +1,6 @@
 //! A memory bound that many owners share fairly.
 
+use std::iter::successors;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -11,6 +12,8 @@ use super::Party;
 const UNATTRIBUTED_DIVISOR: usize = 8;
 /// A group may hold this many times what remains free.
 const GROUP_FACTOR: usize = 4;
+/// An outer group may hold this many times what it leaves free. Of 64 MiB, it leaves over 4 MiB.
+const OUTER_GROUP_FACTOR: usize = 11;
 
 /// Grants reservations by the dynamic threshold rule: an owner may hold no more than remains free.
 /// One greedy owner thus gets about half of the capacity, `n` of them `1 / (n + 1)` each, one
@@ -54,10 +57,13 @@ impl<Owner: Party> Budget<Owner> {
             let group = owner.get_group();
             if exceeds_limit(owner, free_bytes)
                 || group.is_some_and(|group| exceeds_limit(group, GROUP_FACTOR * free_bytes))
+                || group.and_then(Party::get_group).is_some_and(|group| {
+                    exceeds_limit(group, OUTER_GROUP_FACTOR * (free_bytes - byte_count))
+                })
             {
                 return None;
             }
-            for party in group.into_iter().chain([owner]) {
+            for party in successors(Some(owner), |party| party.get_group()) {
                 *usage.bytes_by_owner.entry(party).or_default() += byte_count;
             }
         }
@@ -74,7 +80,7 @@ impl<Owner: Party> Drop for Reservation<Owner> {
     fn drop(&mut self) {
         let mut usage = self.budget.usage.lock();
         usage.total_bytes -= self.byte_count;
-        for party in self.owner.and_then(Party::get_group).into_iter().chain(self.owner) {
+        for party in successors(self.owner, |party| party.get_group()) {
             match usage.bytes_by_owner.get_mut(&party) {
                 Some(bytes) if *bytes > self.byte_count => *bytes -= self.byte_count,
                 _ => drop(usage.bytes_by_owner.remove(&party)),
@@ -86,6 +92,20 @@ impl<Owner: Party> Drop for Reservation<Owner> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::scheduling::sender::create_test_sender;
+
+    #[test]
+    fn an_address_with_many_connections_leaves_room_for_the_largest_request() {
+        let budget = Budget::new(64 << 20);
+        let byte_counts = [4 << 20, 1 << 20, 1 << 10].into_iter().flat_map(|count| [count; 2000]);
+        let reserve = |(index, byte_count)| {
+            budget.try_reserve(create_test_sender(&format!("2001:db8::{index:x}")), byte_count)
+        };
+        let reservations = Vec::from_iter(byte_counts.enumerate().filter_map(reserve));
+        assert!(budget.try_reserve(create_test_sender("2001:db8:0:1::1"), 4 << 20).is_some());
+        drop(reservations);
+        assert!(budget.usage.lock().bytes_by_owner.is_empty());
+    }
 
     #[test]
     fn a_greedy_owner_leaves_room_for_others() {

@@ -9,22 +9,27 @@ use super::Party;
 
 /// Items by group and sender. The caller bounds the size.
 pub(crate) struct FairQueue<Sender, Item> {
-    /// One turn for each item. A group spends a turn on whichever of its items is first.
+    /// One turn for each item. An outer group spends a turn on whichever of its groups is first.
     turns: Schedule<Sender, ()>,
+    /// By outer group. A group spends a turn on whichever of its items is first.
+    group_turns: HashMap<Sender, Schedule<Sender, ()>>,
     groups: HashMap<Sender, Schedule<Sender, (Item, usize)>>,
     total_bytes: usize,
 }
 
 impl<Sender, Item> Default for FairQueue<Sender, Item> {
     fn default() -> Self {
-        Self { turns: Schedule::default(), groups: HashMap::default(), total_bytes: 0 }
+        let (turns, group_turns, groups) = Default::default();
+        Self { turns, group_turns, groups, total_bytes: 0 }
     }
 }
 
 impl<Sender: Party, Item> FairQueue<Sender, Item> {
     pub fn push(&mut self, sender: Sender, byte_count: usize, item: Item) {
         let group = sender.get_group().unwrap_or(sender);
-        self.turns.push(group, byte_count, ());
+        let outer_group = group.get_group().unwrap_or(group);
+        self.turns.push(outer_group, byte_count, ());
+        self.group_turns.entry(outer_group).or_default().push(group, byte_count, ());
         self.groups.entry(group).or_default().push(sender, byte_count, (item, byte_count));
         self.total_bytes += byte_count;
     }
@@ -42,12 +47,18 @@ impl<Sender: Party, Item> FairQueue<Sender, Item> {
     }
 
     fn pop_within(&mut self, max_bytes: usize) -> Option<(Item, usize)> {
-        let group = self.turns.peek()?.0;
+        let outer_group = self.turns.peek()?.0;
+        let group_turns = self.group_turns.get_mut(&outer_group)?;
+        let group = group_turns.peek()?.0;
         let schedule = self.groups.get_mut(&group)?;
         schedule.peek().filter(|(_, (_, byte_count))| *byte_count <= max_bytes)?;
         let (item, byte_count) = schedule.pop()?;
         if schedule.items.is_empty() {
             self.groups.remove(&group);
+        }
+        group_turns.pop();
+        if group_turns.items.is_empty() {
+            self.group_turns.remove(&outer_group);
         }
         self.turns.pop();
         self.total_bytes -= byte_count;
@@ -107,8 +118,9 @@ impl<Sender: Party, Item> Schedule<Sender, Item> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::scheduling::sender::create_test_sender;
 
-    fn drain_items<Item>(queue: &mut FairQueue<(u32, u32), Item>) -> Vec<Item> {
+    fn drain_items<Item>(queue: &mut FairQueue<impl Party, Item>) -> Vec<Item> {
         std::iter::from_fn(|| queue.pop_within(usize::MAX)).map(|(item, _)| item).collect()
     }
 
@@ -130,6 +142,15 @@ mod tests {
         (1..=50).for_each(|member| queue.push((1, member), 100, 'a'));
         (0..3).for_each(|_| queue.push((2, 1), 100, 'b'));
         assert!(String::from_iter(drain_items(&mut queue)).starts_with("ababab"));
+    }
+
+    #[test]
+    fn an_address_gains_nothing_by_opening_many_connections() {
+        let (mut queue, other_sender) = (FairQueue::default(), create_test_sender("192.0.2.2"));
+        (0..50).for_each(|_| queue.push(create_test_sender("192.0.2.1"), 100, 'a'));
+        (0..3).for_each(|_| queue.push(other_sender, 100, 'b'));
+        assert!(String::from_iter(drain_items(&mut queue)).starts_with("ababab"));
+        assert!(queue.group_turns.is_empty());
     }
 
     #[test]
