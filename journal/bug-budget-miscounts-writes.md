@@ -8,6 +8,4 @@
 | `join_transfer_and_refill_stay_within_the_budget_while_own_realms_commit` | The station refused its own realm's events as full in 3 of 13 runs | A write in progress counted as reserved and as written. A compaction reserved nothing. Two imported runs did not fit between the limits for history and for content | Each write counts once, compactions reserve, and an imported page is at most 1/128 of the budget: `write_in_progress_does_not_count_twice_toward_exhaustion` |
 | `mirror_without_room_for_the_basis_window_fetches_an_old_basis` | No pack after 60 s. Blocking the link reproduced it | The test was wrong: a mirror drops nothing while its station is away, and its first compaction raced the connection | The test connects first. Its assertions and limits are unchanged |
 
-**Still open.** After these fixes, 1 of 4 runs of the Rust tests on a loaded machine still had three timeouts of 60 s, all as in the first report: "has a pack" in the third test above,
-`not_realm_member` in the second, and "does not hold the whole log" in `realm_larger_than_the_budget_is_transferred_in`. So the race with the connection was not the third test's only cause.
-Each of the three needs a mirror to drop history, which suggests one stall in the product. Its cause is unknown.
+Three timeouts that remained had [other causes](bug-history-waits-for-pacing.md).

@@ -202,6 +202,20 @@ impl Consensus {
         status
     }
 
+    /// Makes a leader defer none of the entries that it has applied, for a caller that waits until
+    /// every member has stored them.
+    pub fn expedite_replication(&self) {
+        let Some(running) = self.node.get_running() else { return };
+        let (replica, applied) = (&running.replica, self.node.machine.get_applied());
+        for member in replica.get_membership().members.iter() {
+            replica.deferred_appends.expedite_through(
+                replica,
+                *member,
+                get_index_or_zero(applied.last),
+            );
+        }
+    }
+
     /// Reports damage that a reader found in the state machine's files, which starts recovery.
     pub fn report_corruption(&self, description: &str) {
         self.node.report_doubt(Doubt::CorruptState, description);

@@ -60,7 +60,10 @@ impl Store {
     /// Returns the backlog that a step of `step_bytes` leaves.
     fn compute_kept_bytes(&self, logs: impl Iterator<Item = usize>, step_bytes: u64) -> u64 {
         let backlog = self.measure_backlog(logs);
-        let is_last_step = backlog <= STEP_BYTES || self.directory.disk.pacing.is_suspended();
+        let disk = &self.directory.disk;
+        // History is released only after a checkpoint, so a refused writer would wait for each pause.
+        let is_urgent = disk.pacing.is_suspended() || disk.get_budget().is_room_awaited();
+        let is_last_step = backlog <= STEP_BYTES || is_urgent;
         if is_last_step { 0 } else { backlog - step_bytes }
     }
 
@@ -110,7 +113,7 @@ impl Store {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::Disk;
+    use crate::disk::{Disk, WriteClass};
     use crate::store::{BodyLog, DEFAULT_SEGMENT_BYTES, LOG_COUNT};
 
     #[test]
@@ -135,7 +138,7 @@ mod tests {
     }
 
     #[test]
-    fn one_step_takes_the_whole_backlog_only_while_pacing_is_suspended() {
+    fn one_step_takes_the_whole_backlog_only_while_pacing_is_suspended_or_room_is_awaited() {
         let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::new());
         let store = Store::open(directory.path(), disk.clone(), DEFAULT_SEGMENT_BYTES).unwrap();
         for _ in 0..3 {
@@ -147,5 +150,8 @@ mod tests {
         assert_eq!(store.compute_kept_bytes(0..LOG_COUNT, STEP_BYTES), 0);
         drop(suspension);
         assert!(store.compute_kept_bytes(0..LOG_COUNT, STEP_BYTES) >= 2 * STEP_BYTES);
+        disk.get_budget().set_usage(85, 100);
+        assert!(!disk.get_budget().has_room(WriteClass::Bulk, 1));
+        assert_eq!(store.compute_kept_bytes(0..LOG_COUNT, STEP_BYTES), 0);
     }
 }

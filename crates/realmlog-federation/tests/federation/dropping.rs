@@ -12,7 +12,6 @@ use realmlog_protocol::{
     Action, CircleId, Cursor, EventId, Hash, MessageReference, Role, Signable,
 };
 use realmlog_store::disk::DiskFaults;
-use realmlog_transport::Link;
 
 use crate::forged_history::transfer_with_conflicting_handoff;
 use crate::support::{Consortium, Node, Organization, wait_until};
@@ -225,20 +224,12 @@ async fn mirror_without_room_for_the_basis_window_fetches_an_old_basis() {
     let mut realm = consortium.create_realm(0, &[1]);
     consortium.wait_for_head(&realm, &[1]).await;
     enable_dropping(&mut consortium, 1, false).await;
-    // Without its station a mirror compacts a span but drops nothing, and this one is too small for a sweep.
-    let station_link = Link::Organization(consortium.get_keys(0).id);
-    consortium
-        .wait_for_nodes(&[1], "is connected", |node| {
-            node.transport.get_session(station_link).is_some()
-        })
-        .await;
     let disk = &consortium.get_gateway(1).disk;
     disk.set_faults(DiskFaults { is_short: true, ..DiskFaults::default() });
     disk.get_budget().set_usage(0, 1);
+    // The remote prefix stays empty if this compaction precedes the station's listing of heads.
     consortium
-        .wait_for_nodes(&[1], "has a pack", |node| {
-            node.ledgers.mirror.count_remote_commits(&realm.id) > 0
-        })
+        .wait_for_nodes(&[1], "has a pack", |node| node.ledgers.mirror.get_released_time() > 0)
         .await;
     consortium.commit_posts(&mut realm, 0, 5);
     let Organization { keys, person, .. } = &consortium.organizations[0];

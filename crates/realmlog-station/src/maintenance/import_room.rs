@@ -50,6 +50,7 @@ impl ImportPacer {
     pub async fn wait_for_room(&mut self, node: &Node) -> Result<(), Rejection> {
         let applied_index = node.consensus.get_status().applied_index;
         let min_index = std::mem::replace(&mut self.previous_index, applied_index);
+        node.consensus.expedite_replication();
         let start_time = Instant::now();
         loop {
             let status = node.consensus.get_status();
