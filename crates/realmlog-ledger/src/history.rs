@@ -152,4 +152,10 @@ impl History for LedgerHistory<'_> {
     fn get_min_basis(&self) -> u64 {
         self.min_basis
     }
+
+    /// A station refuses an older basis in a new event. It imports only commits that it or its mirror
+    /// has checked, and its state machine must not wait for the archive.
+    fn get_min_checked_basis(&self) -> u64 {
+        if self.content.kind == LedgerKind::Governed { self.view.oldest_basis } else { 0 }
+    }
 }

@@ -281,6 +281,10 @@ impl<H: History> History for StagedHistory<'_, H> {
         Ok(basis_number + 1 < self.first_number
             && self.history.contains_event(event_id, basis_number)?)
     }
+
+    fn get_min_checked_basis(&self) -> u64 {
+        self.history.get_min_checked_basis()
+    }
 }
 
 /// Returns the index and the error of the first of `commits` whose digest is not that in `digests`.

@@ -41,6 +41,12 @@ pub trait History {
     fn get_min_basis(&self) -> u64 {
         0
     }
+
+    /// Returns a number below which a basis is not looked up. Only a history whose commits have
+    /// passed rules V6 and V7 elsewhere may raise it.
+    fn get_min_checked_basis(&self) -> u64 {
+        0
+    }
 }
 
 impl RealmState {
@@ -69,6 +75,7 @@ impl RealmState {
     ) -> Result<(), CheckError> {
         let Candidate { event, facts, cursor, timestamp } = candidate;
         let is_genesis = matches!(event.action, Action::RealmCreate(_));
+        let is_checked = event.basis.commit_number >= history.get_min_checked_basis();
         if !is_genesis {
             let (number, min_number) = (event.basis.commit_number, history.get_min_basis());
             require!(
@@ -76,16 +83,23 @@ impl RealmState {
                 StaleBasis,
                 "basis commit {number} is before {min_number}, the oldest one that is still accepted"
             );
-            check_basis(&event.basis, self.get_head(), cursor.entry_index, timestamp, |number| {
-                history.get_commit_summary(number).map_err(CheckError::from)
-            })?;
+            if is_checked {
+                check_basis(
+                    &event.basis,
+                    self.get_head(),
+                    cursor.entry_index,
+                    timestamp,
+                    |number| history.get_commit_summary(number).map_err(CheckError::from),
+                )?;
+            }
         }
         check_not_after(event.not_after, timestamp)?;
         let basis_number = event.basis.commit_number;
         let is_committed = match is_genesis {
             true => cursor.commit_number > 0,
             false => {
-                basis_number + 1 < cursor.commit_number
+                is_checked
+                    && basis_number + 1 < cursor.commit_number
                     && history.contains_event(&facts.id, basis_number)?
             }
         };

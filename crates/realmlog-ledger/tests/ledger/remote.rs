@@ -347,3 +347,26 @@ fn released_value_with_an_early_redaction_is_readable_until_it_is_replaced() {
     let targets = fixture.governed.list_deferred_targets(&next_put.entry.event).unwrap();
     assert_eq!(targets, [put.event_id]);
 }
+
+#[test]
+fn station_imports_a_commit_with_a_released_basis_without_a_source() {
+    let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+    let (realm, owner) = (fixture.realm.id, fixture.owner.clone());
+    let late_entry = fixture.build_entry(&owner, Action::MessagePost, "late");
+    fixture.commit_posts(4, 1);
+    let mut importer = TestLedger::new(LedgerKind::Governed, |_| {});
+    fixture.store_evidence(&importer);
+    fixture.synchronize(&importer, true);
+    let commit_count = source.copy_commits(&importer, &realm);
+    importer.write_batch(|batch| {
+        batch.extend_remote_prefix(&realm, commit_count, Some(commit_count - 1))
+    });
+    reopen_over_budget(&mut importer, &source);
+    wait_for_release(&importer);
+    assert_eq!(fixture.commit_entries(vec![late_entry]), [None]);
+
+    fixture.synchronize(&importer, true);
+
+    assert_eq!(importer.get_head(&realm), fixture.governed.get_head(&realm));
+    assert_eq!(source.call_count.load(Ordering::Relaxed), 0);
+}

@@ -60,9 +60,7 @@ impl Machine {
         self.load_required_evidence(&ids)?;
         let commits = self.restore_run(run)?;
         let last_number = commits.last().map_or(0, |commit| commit.get_header().number);
-        // A basis is in the archive only if `min_local_history` is shorter than the basis window.
-        let apply_commits = || batch.apply_commits(&realm, commits, bodies, certificate.clone());
-        let outcome = realmlog_ledger::allow_remote_wait((), apply_commits)?;
+        let outcome = batch.apply_commits(&realm, commits, bodies, certificate.clone())?;
         if outcome.applied_count > 0 {
             // A recovered log can end in the tenure of another station.
             batch.set_own_station(&realm, &self.organization)?;
