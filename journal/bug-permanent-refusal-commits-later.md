@@ -9,6 +9,6 @@
 **Fix.** The state machine records the id of each such event that it refuses to an admin, and refuses every later copy. The records do not move with a realm, so a new station refuses an admin's event of these two actions
 with `role_newer_than_basis` if its basis precedes the transfer; clients then sign it again. It is a rule of the station from machine version 5 on, so no log becomes invalid.
 
-**Cost.** One control record of about 100 bytes on disk for each such refusal, for good. A restore from a backup loses later records, as it loses later commits.
+**Cost.** One control record of about 100 bytes on disk for each such refusal, for good. A restore from a backup loses later records, which [another rule](bug-restore-loses-role-refusal.md) covers.
 
 **Test.** `history/permanent_refusal_commits_later`.

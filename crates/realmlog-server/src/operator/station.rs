@@ -38,6 +38,7 @@ pub(super) fn build_routes() -> Router<Arc<Node>> {
         .route("/resume", post(submit_resume))
         .route("/proofs/{realm}", get(get_proof))
         .route("/transfer-acceptance", post(accept_transfer))
+        .route("/transfer-body-skip", post(skip_transferred_bodies))
         .route("/state-acceptance", post(accept_state))
         .route("/backup", get(stream_backup))
         .route("/data-loss", post(declare_data_loss))
@@ -105,6 +106,13 @@ async fn accept_transfer(
     Json(realm): Json<RealmId>,
 ) -> RouteResult<Transfer> {
     Ok(Json(node.station.accept_transfer(realm).await?))
+}
+
+async fn skip_transferred_bodies(
+    State(node): NodeState,
+    Json(realm): Json<RealmId>,
+) -> RouteResult<()> {
+    Ok(Json(node.station.skip_transferred_bodies(realm).await?))
 }
 
 async fn accept_state(State(node): NodeState, Json(realm): Json<RealmId>) -> RouteResult<u64> {

@@ -78,6 +78,12 @@ impl Node {
         self.open_realms(&recovery, Some(&recovery), reopening, Instant::now() + CALL_TIMEOUT).await
     }
 
+    /// Opens the realms of which no unreported organization can hold later commits.
+    pub async fn reopen_recovered_realms(&self) -> Result<(), Rejection> {
+        let includes_all_reported = self.has_received_all_reports();
+        self.reopen_realms(&Reopening { realms: Vec::new(), includes_all_reported }).await
+    }
+
     /// Records what may be lost before the station signs again. Without `is_skip`, the operator has
     /// accepted no loss, so this fails if revocations are known to be lost.
     async fn prepare_signing(&self, is_skip: bool, deadline: Instant) -> Result<(), Rejection> {
@@ -239,19 +245,24 @@ impl Node {
     }
 
     /// Exchanges with each of `peers` the generations of its realms for which `is_affected` holds.
-    /// Until the station signs again, a peer that fails counts as unreported, so it can be skipped.
+    /// A peer that fails counts as unreported, so it can be skipped, and gets them with its next report.
     async fn exchange_with_members(
         &self,
         peers: &BTreeSet<OrganizationId>,
         is_affected: impl Fn(&OrganizationId, &RealmId) -> bool + Copy,
     ) -> Result<Vec<GenerationEntry>, Rejection> {
+        // In a recovery without marks, an unreported member would close realms that are open.
+        let can_revert_report = !self.shared_state.mode.borrow().is_operational
+            || MarkKind::Open
+                .has_mark(&self.ledgers.governed, &self.organization.derive_control_realm());
         let exchange = |peer: OrganizationId| async move {
             let mut realms = self.ledgers.governed.list_realms_of_organization(&peer);
             realms.retain(|realm| is_affected(&peer, realm));
             let mut result = self.deliver_generations(peer, &realms).await;
             if let Ok(entries) = &mut result {
                 entries.retain(|entry| realms.binary_search(&entry.realm).is_ok());
-            } else if !self.shared_state.mode.borrow().is_operational {
+            } else if can_revert_report {
+                self.record_reverted_report(peer);
                 let progress = RecoveryProgress::OrganizationLost(peer);
                 self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await?;
             }

@@ -1,9 +1,9 @@
 //! The generations in the replicated state, of governed and of mirrored realms.
 
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
-use realmlog_protocol::{Generation, RealmId, decode, encode};
+use realmlog_protocol::{Generation, RealmId, Timestamp, decode, encode};
 
-use super::{Machine, RecoveryProgress};
+use super::{Machine, RecordKey, RecoveryProgress, StationState};
 use crate::generations::HeadLog;
 
 /// The realm metadata of the governed ledger. It outlives a transfer, as clients' tokens do.
@@ -32,11 +32,20 @@ impl Machine {
     pub(super) fn advance_recovery(
         &self,
         batch: &mut LedgerBatch<'_>,
+        time: Timestamp,
         progress: RecoveryProgress,
     ) -> Result<(), LedgerError> {
         let mut state = self.shared.state.write();
         let was_recovering = state.recovery.is_some();
+        let was_operational = state.check_operational().is_ok();
         state.advance_recovery(progress);
+        if !was_operational
+            && let Ok(identity) = state.check_operational()
+            && state.has_machine_version(&self.ledger, StationState::INTEGRITY_VERSION)?
+        {
+            RecordKey::LastRecovery
+                .write_value(batch, &encode(&(identity.certificate.key_epoch, time)))?;
+        }
         if was_recovering && state.recovery.is_none() {
             let revocation_count = state.control.get_checkpoint().revocation_count;
             self.head_log

@@ -39,7 +39,7 @@ use realmlog_protocol::{
     AuthorityCheckpoint, EvidenceId, OrganizationId, Rejection, decode, encode, reject,
 };
 pub(crate) use records::{
-    ArchiveStep, MAX_REPLACED_CHECKPOINTS, RecordKey, read_replaced_checkpoints,
+    ArchiveStep, MAX_REPLACED_CHECKPOINTS, RecordKey, read_last_recovery, read_replaced_checkpoints,
 };
 pub(crate) use revoked_persons::is_person_revoked;
 pub(crate) use signed_checkpoint::SignedCheckpoint;
@@ -321,7 +321,7 @@ impl Machine {
                 self.halt_station(batch, max_key_epoch)?;
                 self.remove_recovery_marks(batch)?
             }
-            Command::AdvanceRecovery(progress) => self.advance_recovery(batch, progress)?,
+            Command::AdvanceRecovery(progress) => self.advance_recovery(batch, time, progress)?,
             Command::ImportClosedRedactions(entries) => {
                 self.import_closed_redactions(batch, &entries)?
             }

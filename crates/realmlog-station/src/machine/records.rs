@@ -8,7 +8,7 @@ use realmlog_core::RevocationHistory;
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{
     Domain, EventId, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId, PersonId, RealmId,
-    Rejection, decode, encode, reject,
+    Rejection, Timestamp, decode, encode, reject,
 };
 
 use super::{Machine, SignedCheckpoint};
@@ -45,6 +45,8 @@ pub(crate) enum RecordKey {
     GenerationSeed(EvidenceId),
     /// The code with which rule V8 has refused this event for its target's role.
     RoleRefusal(EventId),
+    /// The key epoch and the time at which a recovery last let the station sign again.
+    LastRecovery,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -94,6 +96,13 @@ pub(crate) fn read_replaced_checkpoints(
 ) -> Result<Vec<SignedCheckpoint>, LedgerError> {
     let value = RecordKey::ReplacedCheckpoints(organization).read_value(ledger)?;
     Ok(value.and_then(|value| decode(&value).ok()).unwrap_or_default())
+}
+
+/// Reads the value of [`RecordKey::LastRecovery`].
+pub(crate) fn read_last_recovery(
+    ledger: &Ledger,
+) -> Result<Option<(KeyEpoch, Timestamp)>, LedgerError> {
+    Ok(RecordKey::LastRecovery.read_value(ledger)?.and_then(|value| decode(&value).ok()))
 }
 
 /// The revocations that [`write_revocation_history`] has stored in a governed ledger.

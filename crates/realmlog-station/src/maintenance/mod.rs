@@ -15,6 +15,7 @@ mod recovery_progress;
 mod redaction_recovery;
 mod transfer_bodies;
 mod transfer_records;
+mod transfer_size;
 mod transfers;
 mod versions;
 

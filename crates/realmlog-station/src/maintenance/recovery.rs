@@ -13,11 +13,10 @@ use realmlog_protocol::{
 use realmlog_transport::{Channel, Link, create_call_handler};
 
 use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
-use crate::generations::Reopening;
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
     Command, MAX_REPLACED_CHECKPOINTS, Proposal, RecordKey, RecoveryProgress, SignedCheckpoint,
-    StationState, read_replaced_checkpoints,
+    StationState, read_last_recovery, read_replaced_checkpoints,
 };
 use crate::node::Node;
 
@@ -55,7 +54,9 @@ pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection>
             if node.list_unreported_organizations().is_some_and(|list| !list.is_empty()) {
                 continue;
             }
-            node.advance_recovery(RecoveryProgress::Completed).await?;
+            if let Err(rejection) = node.advance_recovery(RecoveryProgress::Completed).await {
+                return node.reopen_recovered_realms().await.and(Err(rejection));
+            }
             tracing::info!("the station has recovered from all its peers");
             break;
         }
@@ -66,7 +67,7 @@ pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection>
             // A skipped organization may never return, so the other realms must go on without it.
             if node.shared_state.mode.borrow().is_operational {
                 let result = node.recover_awaited_commits().await;
-                node.reopen_realms(&Reopening::default()).await.and(result)?;
+                node.reopen_recovered_realms().await.and(result)?;
             }
             return Err(rejection);
         }
@@ -319,7 +320,11 @@ impl Node {
         if self.consensus.get_health().leader.is_some() {
             self.wait_for_barrier().await?;
             // The leader may already have the new key, and a second halt would void it.
-            if self.read_state().has_declared_loss(new_key_epoch) {
+            if self.read_state().has_declared_loss(new_key_epoch)
+                || read_last_recovery(&self.ledgers.governed)
+                    .map_err(convert_ledger_error)?
+                    .is_some_and(|(key_epoch, _)| key_epoch == new_key_epoch)
+            {
                 return Ok(());
             }
             return self.call_leader(LeaderRequest::Halt { max_key_epoch: None }).await;

@@ -15,6 +15,8 @@ struct Observations {
     key_epoch: Option<KeyEpoch>,
     /// The nodes that have not answered, of each organization whose other nodes have reported.
     absent_nodes: BTreeMap<OrganizationId, Vec<NodeId>>,
+    /// The organizations that have reported, and have later failed to confirm a generation.
+    reverted_reports: BTreeSet<OrganizationId>,
     lost_revocation_count: u64,
 }
 
@@ -39,6 +41,22 @@ impl Node {
     /// Lists the nodes that have not reported although the gateway of their organization has.
     pub fn list_absent_nodes(&self) -> Vec<NodeId> {
         self.lock_observations().absent_nodes.values().flatten().copied().collect()
+    }
+
+    /// Remembers that `peer` has reported, if it has, before it counts as unreported again.
+    pub fn record_reverted_report(&self, peer: OrganizationId) {
+        let recovery = self.read_state().recovery.clone();
+        if recovery.is_some_and(|recovery| recovery.reported_organizations.contains(&peer)) {
+            self.lock_observations().reverted_reports.insert(peer);
+        }
+    }
+
+    /// Returns whether every organization has returned its commits and revocations in this recovery.
+    pub fn has_received_all_reports(&self) -> bool {
+        self.list_unreported_organizations().is_some_and(|organizations| {
+            let observations = self.lock_observations();
+            organizations.iter().all(|id| observations.reverted_reports.contains(id))
+        })
     }
 
     pub fn set_lost_revocation_count(&self, count: u64) {

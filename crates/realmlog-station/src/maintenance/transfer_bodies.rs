@@ -1,11 +1,55 @@
 //! Completes the pages of a transfer. No replica fetches a body after the import, and the former
 //! station then deletes its copy.
 
-use realmlog_protocol::{Body, CommitRun, Cursor, Rejection, reject, require};
+use bytes::Bytes;
+use realmlog_ledger::RealmHead;
+use realmlog_protocol::{
+    Body, CommitRun, Cursor, Domain, Hash, RealmId, Rejection, reject, require,
+};
 
+use crate::Station;
+use crate::errors::convert_ledger_error;
+use crate::machine::RecordKey;
 use crate::node::Node;
 
+/// Returns the annotation key of the operator's skip for the transfer in commit `mirror_head`.
+fn compute_skip_key(mirror_head: &RealmHead) -> Hash {
+    Domain::StateKey.hash(&("skipped bodies", mirror_head.realm, mirror_head.number))
+}
+
+impl Station {
+    /// Lets the committed transfer of `realm` to this station end without the bodies that only its
+    /// former station holds. Fails while that station answers.
+    pub async fn skip_transferred_bodies(&self, realm: RealmId) -> Result<(), Rejection> {
+        let node = &self.node;
+        let head = node.ledgers.mirror.get_head(&realm).filter(|head| {
+            node.is_incoming_transfer(head)
+                && node.ledgers.governed.get_commit_count(&realm) <= head.number
+        });
+        let (Some(head), Some(peers)) = (head, node.peers.get()) else {
+            return Err(reject!(
+                InvalidRequest,
+                "this node knows no unfinished transfer of realm {realm} to its station"
+            ));
+        };
+        let cursor = Cursor { commit_number: head.number, entry_index: 0 };
+        require!(
+            peers.request_transferred_bodies(realm, vec![cursor]).await.is_none(),
+            InvalidRequest,
+            "the former station of realm {realm} answers, so no body needs to be skipped"
+        );
+        self.write_annotations(vec![(compute_skip_key(&head), Bytes::new())]).await
+    }
+}
+
 impl Node {
+    /// Returns whether the operator has skipped the former station's bodies in the transfer at `mirror_head`.
+    pub(super) fn has_body_skip(&self, mirror_head: &RealmHead) -> Result<bool, Rejection> {
+        let value =
+            RecordKey::Annotation(compute_skip_key(mirror_head)).read_value(&self.ledgers.governed);
+        Ok(value.map_err(convert_ledger_error)?.is_some())
+    }
+
     /// Asks the former station for each unredacted body of `run` that `bodies` lacks. The mirror
     /// does not fetch again what its own retention has expired.
     pub(super) async fn fetch_absent_bodies(

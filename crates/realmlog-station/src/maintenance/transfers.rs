@@ -83,7 +83,7 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
         return Ok(());
     }
     node.check_own_acceptance(realm, mirror_head.number)?;
-    if !peers.complete_bodies(realm).await {
+    if !peers.complete_bodies(realm).await && !node.has_body_skip(&mirror_head)? {
         return Err(reject!(
             StationUnavailable,
             "the former station has not sent all bodies of realm {realm}"
@@ -178,7 +178,9 @@ impl Node {
         }
         let realm = mirror_head.realm;
         // A restored station can still have its copy from before the realm left, with erased bodies.
-        if let Some(former_station) = self.find_certifying_station(&mirror_head) {
+        if let Some(former_station) = self.find_certifying_station(&mirror_head)
+            && !self.has_body_skip(&mirror_head)?
+        {
             let numbers = 0..self.count_commits_before_departure(&realm);
             self.supplement_archive(former_station, realm, numbers).await?;
         }
@@ -195,7 +197,8 @@ impl Node {
         let RealmHead { realm, number: last_number, .. } = mirror_head;
         let (mut pacer, mut is_first) = (ImportPacer::default(), true);
         // Also in a recovery, to which the former station may have reported before the transfer.
-        let requires_bodies = self.is_incoming_transfer(&mirror_head);
+        let requires_bodies =
+            self.is_incoming_transfer(&mirror_head) && !self.has_body_skip(&mirror_head)?;
         loop {
             let _import_guard = self.maintenance.import_lock.lock().await;
             let first_number = self.ledgers.governed.get_commit_count(&realm);
@@ -274,6 +277,7 @@ impl Node {
             let message = format!("{message}, so this station would not apply its transfer");
             return Err(Rejection::new(code, message));
         }
+        self.check_transfer_size(realm).await?;
         let leaf = Transfer::hash_acceptance(realm, self.organization, tenure);
         self.record_signature(SignedLeaf::Acceptance(leaf)).await?;
         self.maintenance.request_work();

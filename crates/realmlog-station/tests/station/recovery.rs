@@ -246,3 +246,17 @@ async fn run_that_exceeds_a_proposal_is_imported_with_all_its_bodies() {
         assert!(commit.bodies == [Some(body.clone())], "commit {number} lacks its body");
     }
 }
+
+#[tokio::test]
+async fn declaration_that_is_repeated_after_its_recovery_halts_nothing() {
+    let cluster = Cluster::start(1).await;
+    let station = &cluster.wait_for_leader().await.station;
+    let key_epoch = commit_key(&cluster, 1, true).await.identity.certificate.key_epoch;
+    station.set_peer_services(Arc::<UnreachablePeers>::default());
+    let has_ended = || station.get_status().recovery.is_none();
+    wait_for("the end of the recovery", async || has_ended().then_some(())).await;
+
+    station.declare_data_loss(&[0], key_epoch).await.unwrap();
+
+    assert!(!station.get_status().is_halted);
+}

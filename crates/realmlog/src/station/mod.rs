@@ -53,6 +53,10 @@ pub struct AcceptArguments {
     /// Receives the acceptance, for an owner's `realmlog realm transfer`
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// After the transfer has committed: take the realm over although its former station is gone for
+    /// good. Bodies that no running member holds are lost
+    #[arg(long)]
+    skip_bodies: bool,
     #[command(flatten)]
     config: ConfigArgument,
 }
@@ -91,9 +95,12 @@ async fn accept_state(
 }
 
 async fn accept_transfer(arguments: AcceptArguments, output: Output) -> Result<()> {
-    let AcceptArguments { realm, output: path, config } = arguments;
+    let AcceptArguments { realm, output: path, skip_bodies, config } = arguments;
     check_json_output_is_replaceable::<TransferAcceptance>(&path)?;
     let transfer = config.connect()?.post("/operator/station/transfer-acceptance", &realm).await?;
+    if skip_bodies {
+        config.connect()?.post::<()>("/operator/station/transfer-body-skip", &realm).await?;
+    }
     let acceptance = TransferAcceptance { realm, transfer };
     write_json_file(&path, &acceptance)?;
     make_file_public(&path)?;

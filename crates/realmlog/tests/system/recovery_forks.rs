@@ -280,3 +280,31 @@ async fn repeated_genesis_of_a_lost_realm_gets_a_generation() {
         }
     }
 }
+
+#[tokio::test]
+async fn former_member_that_stops_after_its_report_keeps_no_realm_closed() {
+    let partners = Partners::start(1).await;
+    let Partners { persons, organizations, realm, .. } = &partners;
+    let former_member = persons[2].credential().identity();
+    persons[0].remove_member(*realm, realm.get_root_circle(), former_member).await.unwrap();
+    partners.run_station_command(0, "backup backup.bin").await;
+    organizations[1].node(0).stop().await.unwrap();
+    organizations[0].node(0).stop().await.unwrap();
+    fs::remove_file(organizations[0].node(0).directory().join("identity/heads.log")).unwrap();
+    partners.restore_station().await;
+    let wait_for_report = || async {
+        let result = partners.recover_with_skip("").await;
+        ensure!(result["unreported_organizations"] == json!([organizations[1].id()]), "{result}");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, wait_for_report).await.unwrap();
+    organizations[2].node(0).stop().await.unwrap();
+
+    organizations[1].start().await.unwrap();
+
+    post_text(&persons[0], *realm).await;
+    let result = partners.recover_with_skip("").await;
+    assert_eq!(result["unreported_organizations"], json!([organizations[2].id()]));
+    organizations[2].start().await.unwrap();
+    partners.wait_for_recovery_end().await;
+}

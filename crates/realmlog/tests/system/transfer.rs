@@ -1,5 +1,6 @@
 //! The life of a realm: its creation at another station, transfers under load, and its end.
 
+mod lost_former_station;
 mod node_settings;
 mod retry_outcomes;
 

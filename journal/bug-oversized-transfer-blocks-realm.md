@@ -1,0 +1,16 @@
+# A station accepted a realm that could not fit
+
+**Found by** a model that read the documents, and reproduced by a model acting as tester: `known/oversized_transfer_blocks_realm`.
+
+**How it showed.** The import stopped at the budget of a station without an archive. The realm took no commit, and could not be transferred back.
+
+**Cause.** Nothing compared the realm's size with the budget before the transfer committed.
+
+**Fix.** `accept-transfer` fails with `limit_exceeded` if the realm, with the bodies of foreign circles, exceeds what the governed realms leave of the leader's budget.
+
+**Cost.** Bodies that only the former station's retention has expired still count, so a realm that would just fit can be refused.
+
+**Tests.** The case, and `transfer::node_settings::station_without_an_archive_accepts_no_realm_whose_private_bodies_exceed_its_budget`.
+
+**What remains.** The estimate lacks growth after the acceptance, foreign circles' bodies in dropped commits or beyond a scan of 1 s, and all bodies if this station has `message_retention`.
+Such an import still waits for a larger budget or an archive.
