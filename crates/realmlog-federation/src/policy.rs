@@ -19,6 +19,8 @@ pub(crate) struct PolicyState {
     paused_realms: RwLock<HashMap<RealmId, RealmCondition>>,
     realm_counts: Mutex<HashMap<OrganizationId, u64>>,
     stations_over_quota: Mutex<HashSet<OrganizationId>>,
+    /// The commit through which a recovery copies each realm although the policy refuses it.
+    exempt_numbers: Mutex<HashMap<RealmId, u64>>,
 }
 
 impl PolicyState {
@@ -59,7 +61,7 @@ impl Context {
     /// Applies the policy to the realms that the mirror already holds.
     pub fn load_policy_state(&self) {
         for realm in &self.config.mirror_policy.denied_realms {
-            self.policy.refuse_realm(*realm, "the realm is in denied_realms".to_owned());
+            self.enforce_realm_policy(*realm);
         }
         self.policy.realm_counts.lock().clear();
         for head in self.ledgers.mirror.list_heads() {
@@ -68,9 +70,50 @@ impl Context {
         }
     }
 
+    /// Pauses `realm` if it is in `denied_realms`, or if the policy excludes the station of its mirror.
+    pub fn enforce_realm_policy(&self, realm: RealmId) {
+        if self.config.mirror_policy.denied_realms.contains(&realm)
+            && !self.is_exempt_from_policy(&realm)
+        {
+            self.policy.refuse_realm(realm, "the realm is in denied_realms".to_owned());
+        } else if let Some(head) = self.ledgers.mirror.get_head(&realm) {
+            self.enforce_station_policy(realm, &head.station);
+        }
+    }
+
+    pub fn is_refused_by_policy(&self, realm: &RealmId) -> bool {
+        matches!(self.policy.get_condition(realm), Some(RealmCondition::RefusedByPolicy { .. }))
+    }
+
+    /// Returns whether the policy refuses only an earlier station of `realm`, which this one now governs.
+    pub fn has_obsolete_refusal(&self, realm: &RealmId) -> bool {
+        self.is_refused_by_policy(realm)
+            && !self.config.mirror_policy.denied_realms.contains(realm)
+            && self
+                .ledgers
+                .governed
+                .get_head(realm)
+                .is_some_and(|head| head.station == self.organization)
+    }
+
+    /// Suspends the refusal of `realm` until the mirror has commit `last_number`.
+    pub fn exempt_from_policy(&self, realm: RealmId, last_number: u64) {
+        let mut exempt_numbers = self.policy.exempt_numbers.lock();
+        let number = exempt_numbers.entry(realm).or_default();
+        *number = last_number.max(*number);
+        self.policy.paused_realms.write().remove(&realm);
+    }
+
+    fn is_exempt_from_policy(&self, realm: &RealmId) -> bool {
+        let last_number = self.policy.exempt_numbers.lock().get(realm).copied();
+        last_number.is_some_and(|number| self.get_next_number(realm) <= number)
+    }
+
     /// Pauses `realm` if the policy excludes its `station`.
     pub fn enforce_station_policy(&self, realm: RealmId, station: &OrganizationId) {
-        if let Some(reason) = self.find_station_refusal(station) {
+        if let Some(reason) = self.find_station_refusal(station)
+            && !self.is_exempt_from_policy(&realm)
+        {
             self.policy.refuse_realm(realm, reason);
         }
     }
@@ -84,7 +127,9 @@ impl Context {
             (realm_count >= limit && *station != self.organization)
                 .then(|| format!("station {station} has reached max_realms_per_station = {limit}"))
         });
-        let Some(reason) = refusal else { return self.has_station_share(station) };
+        let Some(reason) = refusal.filter(|_| !self.is_exempt_from_policy(&realm)) else {
+            return self.has_station_share(station);
+        };
         if self.policy.paused_realms.read().len() < MAX_PAUSED_REALMS {
             self.policy.refuse_realm(realm, reason);
         }

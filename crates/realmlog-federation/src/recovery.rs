@@ -276,6 +276,17 @@ impl Context {
         {
             return Ok(());
         }
+        if self.is_refused_by_policy(&realm) {
+            // Without a certificate of this station, any peer could have a refused realm mirrored.
+            let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
+            if self.ledgers.governed.get_head(&realm).is_none()
+                && self.clone().fetch_page(origin, request).await?.run.certifier.organization
+                    != self.organization
+            {
+                return Ok(());
+            }
+            self.exempt_from_policy(realm, number);
+        }
         loop {
             match self.pull_commits(realm, origin, number).await {
                 Err(FederationError::RetiredKey) => {}
@@ -296,6 +307,7 @@ impl Context {
                 result => result?,
             }
         }
+        self.enforce_realm_policy(realm);
         match self.repair_bodies(realm, vec![link]).await {
             // Other peers hold the bodies of the circles that this one is not in.
             Err(FederationError::BodiesUnavailable { .. }) => Ok(()),

@@ -153,11 +153,15 @@ impl Context {
 
     /// Returns why this node accepts no more commits of `realm` from other organizations.
     pub fn get_stop_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
-        self.incidents.get_condition(realm).or_else(|| self.policy.get_condition(realm))
+        self.incidents.get_condition(realm).or_else(|| {
+            self.policy.get_condition(realm).filter(|_| !self.has_obsolete_refusal(realm))
+        })
     }
 
     fn list_stopped_realms(&self) -> Vec<RealmId> {
-        [self.incidents.list_stopped_realms(), self.policy.list_paused_realms()].concat()
+        let mut paused_realms = self.policy.list_paused_realms();
+        paused_realms.retain(|realm| !self.has_obsolete_refusal(realm));
+        [self.incidents.list_stopped_realms(), paused_realms].concat()
     }
 
     fn list_peer_statuses(&self) -> Vec<PeerStatus> {

@@ -1,6 +1,7 @@
 //! Transfers to a station whose own settings have kept its mirror incomplete.
 
-use realmlog_client::BodyStatus;
+use realmlog_client::{BodyStatus, Client};
+use realmlog_protocol::Action;
 
 use super::*;
 
@@ -74,4 +75,41 @@ async fn station_without_an_archive_accepts_no_realm_whose_private_bodies_exceed
 
     let command = partners.format_station_command(1, &arguments);
     partners.cli.assert_failure(&command, "raise the budget or add an archive").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_returns_a_realm_whose_first_station_is_denied() {
+    let partners = Partners::start(3).await;
+    let Partners { persons, organizations, .. } = &partners;
+    let realm = create_shared_realm(&persons[1], &persons[0]).await;
+    let root = realm.get_root_circle();
+    partners.run_station_command(0, "backup backup.bin").await;
+    let operators =
+        [0, 1].map(|index| organizations[index].nodes().iter().map(|node| node.operator().clone()));
+    let operators = Vec::from_iter(operators.into_iter().flatten());
+    wait_for_equal_heads(&operators, realm).await;
+    let arguments = format!("accept-transfer {realm} --output acceptance.json");
+    let transfer = partners.run_station_command(0, &arguments).await["transfer"].take();
+    let action = Action::RealmTransfer(serde_json::from_value(transfer).unwrap());
+    persons[1].send(realm, root, action, "").await.unwrap();
+    let post = persons[0].post_message(realm, root, "after the transfer").await.unwrap();
+    persons[1].wait_for_commit(realm, post.commit_number).await.unwrap();
+    let table =
+        format!("[federation.mirror_policy]\ndenied_stations = [\"{}\"]\n", organizations[1].id());
+    for node in organizations[0].nodes() {
+        let path = node.directory().join("node.toml");
+        fs::write(&path, format!("{}\n{table}", fs::read_to_string(&path).unwrap())).unwrap();
+    }
+    partners.restore_station().await;
+
+    partners.run_station_command(0, "recover key.json").await;
+
+    for node in organizations[0].nodes() {
+        let reader = crate::partners::create_reader(&persons[0], node);
+        let read_post = || async { anyhow::Ok(reader.get_event(realm, post.event_id).await?) };
+        let event = retry_until_ok(TIMEOUT, read_post).await.unwrap().event;
+        assert_eq!(event.body_status, BodyStatus::Available);
+        let writer = Client::new(crate::partners::connect_to_node(node), persons[0].credential());
+        writer.post_message(realm, root, "after the recovery").await.unwrap();
+    }
 }
