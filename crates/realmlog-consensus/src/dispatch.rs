@@ -6,7 +6,7 @@ use crate::message::{Body, Message, Response};
 use crate::node::Node;
 use crate::replica::{Requester, RunningReplica};
 use crate::snapshot::IncomingStep;
-use crate::{NodeIndex, barrier, commands, failover};
+use crate::{NodeIndex, barrier, commands, failover, recovery};
 
 pub(crate) fn dispatch_message(node: &Arc<Node>, sender: NodeIndex, bytes: &[u8]) {
     let message = match Message::decode(bytes) {
@@ -57,6 +57,10 @@ fn dispatch_to_replica(running: &RunningReplica, Message { header, request_id, b
         Body::Response(response) => replica.node.responses.deliver_response(request_id, response),
         Body::LeaderDisconnected { vote, last } => {
             failover::handle_leader_disconnected(running, requester, vote, last)
+        }
+        Body::VerifyState => recovery::handle_verify_state(replica, header.sender),
+        Body::StateVerdict { is_intact } => {
+            recovery::handle_state_verdict(replica, header.sender, is_intact)
         }
         Body::Report { .. } | Body::Command(_) => {}
     }

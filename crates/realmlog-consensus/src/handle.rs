@@ -216,7 +216,7 @@ impl Consensus {
         }
     }
 
-    /// Reports damage that a reader found in the state machine's files, which starts recovery.
+    /// Reports damage with which the state machine cannot continue, which starts recovery.
     pub fn report_corruption(&self, description: &str) {
         self.node.report_doubt(Doubt::CorruptState, description);
     }
@@ -226,9 +226,12 @@ impl Consensus {
         self.node.report_failure(description.to_owned());
     }
 
-    /// Returns whether the station has a quorum without this node, from which it could recover.
-    pub fn is_dispensable(&self) -> bool {
-        self.node.get_running().is_some_and(|running| running.replica.is_dispensable())
+    /// Reports damage that failed only a read. The node recovers once the station has a quorum
+    /// without it, and a sibling has verified its own state.
+    pub fn report_read_damage(&self) {
+        if let Some(running) = self.node.get_running() {
+            running.replica.damage_check.lock().is_damaged = true;
+        }
     }
 
     /// Writes a checkpoint and removes the entries that it covers from this node's log.

@@ -50,7 +50,7 @@ pub use state_machine::{
     CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
 };
 pub use status::{Health, Member, RecoveryReason, Role, Status};
-pub use wal::read_boot_id;
+pub use wal::{is_log_left_open, read_boot_id};
 
 /// The stable number of a node within its organization. It survives recovery; Raft ids do not.
 pub type NodeIndex = u16;

@@ -60,6 +60,11 @@ pub(crate) enum Body {
         vote: Vote,
         last: Option<LogId>,
     },
+    /// Asks a voter to verify its checkpoint. An earlier build drops it.
+    VerifyState,
+    StateVerdict {
+        is_intact: bool,
+    },
 }
 
 /// An operator's request, forwarded to the node that can execute it.

@@ -23,7 +23,7 @@ use crate::planted_bug::PlantedBug;
 use crate::proposals::{self, ProposalQueue};
 use crate::raft::{self, DeferredAppends, LogPins, Raft, RequestQueue};
 use crate::records::{Ballot, Lineage, LogId, Membership, RaftId, get_next_index, get_node_index};
-use crate::recovery::{self, Doubt, StateVerification};
+use crate::recovery::{self, DamageCheck, Doubt, StateVerification};
 use crate::snapshot::{self, IncomingStep};
 use crate::wal::{LoadedLog, Wal, WalOptions, Witness};
 use crate::{Health, Role, StateMachineError, compaction};
@@ -57,6 +57,7 @@ pub(crate) struct Replica {
     /// Per target of a damaged snapshot, how often this replica has handed over leadership.
     pub handover_counts: Mutex<BTreeMap<RaftId, u32>>,
     pub state_verification: Mutex<StateVerification>,
+    pub damage_check: Mutex<DamageCheck>,
     /// Once set, the replica sends, accepts and applies nothing.
     pub is_halted: AtomicBool,
     /// Set once a majority has had the chance to show that this disk is stale.
@@ -84,7 +85,8 @@ impl Replica {
         Ok(Self {
             raft_id: log.state.raft_id,
             lineage: log.state.lineage,
-            first_new_index: get_next_index(log.state.last.max(node.machine.get_applied().last)),
+            first_new_index: get_next_index(log.state.last)
+                .max(get_next_index(node.machine.get_applied().last)),
             wal: Wal::open(&recovery::get_log_directory(&node.config.directory), log, options)?,
             node,
             peers,
@@ -99,6 +101,7 @@ impl Replica {
             checkpoint_due: Default::default(),
             handover_counts: Mutex::default(),
             state_verification: Mutex::default(),
+            damage_check: Mutex::default(),
             is_halted: AtomicBool::new(false),
             is_confirmed: AtomicBool::new(false),
             leader_contact: Mutex::new(None),
@@ -345,6 +348,14 @@ impl RunningReplica {
     pub async fn start(node: &Arc<Node>, log: LoadedLog) -> io::Result<Self> {
         let node = Arc::clone(node);
         let replica = Arc::new(run_blocking(move || Replica::open(node, log)).await?);
+        // openraft completes a snapshot's purge only if the log does not end in a higher term.
+        let last = replica.wal.read_state(|state| state.last);
+        if let (Some(last), Some(applied)) = (last, replica.node.machine.get_applied().last)
+            && last.index < applied.index
+            && last > applied
+        {
+            replica.wal.purge_through(applied).await?;
+        }
         let raft = raft::start_raft(&replica).await?;
         replica.update_confirmation();
         let mut tasks = JoinSet::new();

@@ -341,6 +341,7 @@ impl Monitor {
                 node.measure_disk_space(replica.wal.is_out_of_space());
                 request_reports(&replica, health);
                 check_sole_voter(&replica);
+                recovery::request_state_verdicts(&replica);
                 // Every replica follows the clocks, so that a new leader knows of a jump too.
                 replica.compute_proposal_time();
                 if self.leader_link.report_disconnection(&replica) && health.leader.is_some() {

@@ -69,6 +69,7 @@ pub(crate) struct Content {
     pub failure: OnceLock<LedgerFailure>,
     /// Whether the failure handler has been called for `failure`.
     pub is_failure_reported: AtomicBool,
+    pub has_read_damage: AtomicBool,
 }
 
 impl Content {

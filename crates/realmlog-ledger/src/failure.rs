@@ -29,8 +29,8 @@ impl From<&LedgerError> for LedgerFailure {
 /// Runs on the thread that found the failure, so it must only signal another thread.
 pub type FailureHandler = Box<dyn Fn(&LedgerFailure) + Send + Sync>;
 
-/// Returns whether other nodes can now supply a replacement of the ledger. It must not block.
-pub type ReplacementProbe = Box<dyn Fn() -> bool + Send + Sync>;
+/// Runs on the thread of a read that found damage. It must not block.
+pub type DamageHandler = Box<dyn Fn() + Send + Sync>;
 
 impl Ledger {
     /// Sets the handler of failures. It is called at once if the ledger has already failed, and
@@ -41,9 +41,15 @@ impl Ledger {
         self.shared.call_failure_handler(&content);
     }
 
-    /// While `probe` returns false, damage that a read finds fails only that read.
-    pub fn set_replacement_probe(&self, probe: ReplacementProbe) {
-        *self.shared.replacement_probe.write() = Some(probe);
+    /// With a `handler`, damage that a read finds fails only that read.
+    pub fn set_damage_handler(&self, handler: DamageHandler) {
+        *self.shared.damage_handler.write() = Some(handler);
+    }
+
+    /// Returns whether stored bytes have failed a check since the ledger was opened or replaced.
+    pub fn has_found_damage(&self) -> bool {
+        self.shared.lock_content().has_read_damage.load(Ordering::Relaxed)
+            || self.get_failure().is_some_and(|failure| failure.is_corruption)
     }
 
     /// Returns why the ledger has stopped, if it has.
@@ -53,14 +59,17 @@ impl Ledger {
 }
 
 impl Shared {
-    /// Fails the ledger if `error` interrupted a change, or reports damage that a replacement of the
-    /// ledger can repair.
+    /// Fails the ledger if `error` interrupted a change, or is damage for which there is no handler.
     pub fn handle_read_error(&self, content: &Content, error: &LedgerError) {
-        let is_replaceable = || self.replacement_probe.read().as_ref().is_none_or(|probe| probe());
-        if error.is_interruption() || (error.is_corruption() && is_replaceable()) {
+        if error.is_corruption()
+            && !error.is_interruption()
+            && let Some(handler) = &*self.damage_handler.read()
+        {
+            tracing::error!(kind = ?self.kind, %error, "a read found damage");
+            content.has_read_damage.store(true, Ordering::Relaxed);
+            handler();
+        } else if error.is_corruption() || error.is_interruption() {
             self.report_failure(content, error);
-        } else if error.is_corruption() {
-            tracing::error!(%error, "a read found damage, and no other node can replace the ledger");
         }
     }
 

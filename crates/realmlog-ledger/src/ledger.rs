@@ -12,7 +12,7 @@ use realmlog_store::{DEFAULT_SEGMENT_BYTES, StoreError};
 use crate::applied::AppliedBatch;
 use crate::content::Content;
 use crate::error::{LedgerError, Result};
-use crate::failure::{FailureHandler, LedgerFailure, ReplacementProbe};
+use crate::failure::{DamageHandler, FailureHandler, LedgerFailure};
 use crate::maintenance::MaintenanceThread;
 use crate::retention::RetentionClock;
 
@@ -88,7 +88,7 @@ pub(crate) struct Shared {
     pub content: RecursiveRwLock<Content>,
     pub retention_clock: OnceLock<RetentionClock>,
     pub failure_handler: RwLock<Option<FailureHandler>>,
-    pub replacement_probe: RwLock<Option<ReplacementProbe>>,
+    pub damage_handler: RwLock<Option<DamageHandler>>,
 }
 
 impl Ledger {
@@ -135,7 +135,7 @@ impl Ledger {
             content: RecursiveRwLock::new(content),
             retention_clock: OnceLock::new(),
             failure_handler: RwLock::new(None),
-            replacement_probe: RwLock::new(None),
+            damage_handler: RwLock::new(None),
         });
         Self {
             maintenance: MaintenanceThread::default(),

@@ -64,7 +64,7 @@ pub use entry_reads::{
 };
 pub use error::{LedgerError, Result};
 pub use evidence_closure::{EvidenceClosure, EvidenceReader};
-pub use failure::{FailureHandler, LedgerFailure, ReplacementProbe};
+pub use failure::{DamageHandler, FailureHandler, LedgerFailure};
 pub use history::LedgerHistory;
 pub use history_reads::{HistoryPage, HistoryRequest, OversizedRun, StoredCommit};
 pub use ledger::{BatchListener, Ledger, LedgerKind, LedgerOptions};

@@ -70,6 +70,7 @@ impl Content {
             creation_lock: Mutex::new(()),
             failure: OnceLock::new(),
             is_failure_reported: Default::default(),
+            has_read_damage: Default::default(),
         })
     }
 }

@@ -338,7 +338,9 @@ fn register_handlers(node: &Arc<Node>) {
         None => {}
     }));
     let weak_node = Arc::downgrade(node);
-    node.ledgers.governed.set_replacement_probe(Box::new(move || {
-        weak_node.upgrade().is_some_and(|node| node.consensus.is_dispensable())
+    node.ledgers.governed.set_damage_handler(Box::new(move || {
+        if let Some(node) = weak_node.upgrade() {
+            node.consensus.report_read_damage();
+        }
     }));
 }

@@ -216,7 +216,11 @@ impl DirectoryState {
         received: &OrganizationRecord,
     ) -> Option<OrganizationRecord> {
         let (old, new) = (self.get_version(stored), self.get_version(received));
+        // A sibling that was down signs its outdated list with a new key. This node keeps the later
+        // list, which outranks that one everywhere once this node has the key too.
+        let is_outdated = stored.id == self.own_organization && new.addresses.1 < old.addresses.1;
         let has_newer_addresses = new.addresses > old.addresses
+            && !is_outdated
             && self.judge_key(received.get_lineage()) == KeyStanding::Current;
         if !has_newer_addresses && new.membership <= old.membership {
             return None;

@@ -43,6 +43,8 @@ pub enum DirectoryError {
     WrongOrganization { expected: OrganizationId, actual: OrganizationId },
     #[error("the root statement for organization {0} is not one of the pinned consortium key")]
     InvalidRootStatement(OrganizationId),
+    #[error("a sibling has a later station key than this node; use it, or install the key here")]
+    OutdatedKey,
     #[error("the directory is full: the limit is {0} organizations")]
     Full(usize),
 }

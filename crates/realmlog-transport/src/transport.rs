@@ -282,8 +282,11 @@ impl Transport {
     pub fn publish_addresses(&self, mut nodes: Vec<NodeAddress>) -> Result<(), DirectoryError> {
         nodes.sort_by_key(|node| node.index);
         let credential = self.0.credential.write();
-        let current_version =
-            self.0.directory.get_own_organization().entry.addresses.content.version;
+        let current = self.0.directory.get_own_organization();
+        if current.key_epoch > credential.addresses.content.identity.certificate.key_epoch {
+            return Err(DirectoryError::OutdatedKey);
+        }
+        let current_version = current.entry.addresses.content.version;
         // The clock outranks versions that a node restored from a backup has forgotten.
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let version = now_ms.max(current_version.saturating_add(1));

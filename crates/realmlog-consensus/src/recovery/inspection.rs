@@ -59,7 +59,8 @@ pub(crate) fn inspect_disk(node: &Node, mut new_doubts: Vec<Doubt>) -> io::Resul
     }
     let mut doubts = [list_doubts(config)?, new_doubts].concat();
     let base = if is_state_usable { node.machine.get_applied() } else { AppliedState::default() };
-    let usable_last = match find_history_end(&log, base.last)? {
+    let is_same_lineage = base.generation == log.state.lineage.generation;
+    let usable_last = match find_history_end(&log, base.last, is_same_lineage)? {
         Some(last) => last,
         None => {
             tracing::warn!(checkpoint = ?base.last, purged = ?log.state.purged, "the log does not continue the checkpoint");
@@ -78,11 +79,17 @@ pub(crate) fn inspect_disk(node: &Node, mut new_doubts: Vec<Doubt>) -> io::Resul
 
 /// Returns the end of the history that a state at `applied` and `log` form together, or `None` if
 /// they conflict or leave a gap.
-fn find_history_end(log: &LoadedLog, applied: Option<LogId>) -> io::Result<Option<Option<LogId>>> {
+fn find_history_end(
+    log: &LoadedLog,
+    applied: Option<LogId>,
+    is_same_lineage: bool,
+) -> io::Result<Option<Option<LogId>>> {
     let last = log.state.last;
     // A checkpoint can be ahead of the log, which a majority without this replica had stored.
     if get_next_index(last) < get_next_index(applied) || last == applied {
-        return Ok((last <= applied).then_some(applied));
+        // A snapshot can replace uncommitted entries of a higher term, and their purge follows it.
+        let is_replaced = is_same_lineage && log.state.committed.max(log.state.purged) <= applied;
+        return Ok((last <= applied || is_replaced).then_some(applied));
     }
     let logged = applied.map(|applied| log.read_entry(applied.index)).transpose()?.flatten();
     let is_prefix =

@@ -7,6 +7,7 @@
 //!   The node then discards its data and joins.
 //! - No quorum can exist. One node, the seed, then starts a new lineage from its own log.
 
+mod damage_check;
 mod directory;
 mod inspection;
 mod planning;
@@ -17,6 +18,9 @@ mod report;
 mod rollback;
 mod verification;
 
+pub(crate) use self::damage_check::{
+    DamageCheck, handle_state_verdict, handle_verify_state, request_state_verdicts,
+};
 pub use self::directory::initialize;
 pub(crate) use self::directory::{
     Doubt, get_log_directory, read_init_marker, record_doubt, remove_directory, remove_init_marker,

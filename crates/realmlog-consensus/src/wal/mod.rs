@@ -30,7 +30,7 @@ use tokio::sync::oneshot;
 use self::index::LogIndex;
 pub(crate) use self::load::LoadedLog;
 use self::skipped_counters::SkippedCounters;
-pub use self::state_file::read_boot_id;
+pub use self::state_file::{is_log_left_open, read_boot_id};
 pub(crate) use self::witness::{Witness, WitnessRecord};
 pub(crate) use self::writer::SEGMENT_BYTES;
 use self::writer::Writer;

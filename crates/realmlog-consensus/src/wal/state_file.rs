@@ -122,6 +122,12 @@ pub(super) fn read_saved_state(directory: &Path) -> io::Result<Option<SavedState
     }))
 }
 
+/// Returns whether the last process that had the log in `consensus_directory` ended without closing it.
+pub fn is_log_left_open(consensus_directory: &Path) -> io::Result<bool> {
+    let path = crate::recovery::get_log_directory(consensus_directory).join(STATE_NAME);
+    Ok(read_record::<StateRecord>(&path)?.is_some_and(|record| record.open_during_boot.is_some()))
+}
+
 fn read_record<T: BorshDeserialize>(path: &Path) -> io::Result<Option<T>> {
     if !path.try_exists()? {
         return Ok(None);

@@ -20,6 +20,8 @@ pub struct Links {
     pub blocked: BTreeSet<(NodeIndex, NodeIndex)>,
     /// Whether a sender sees a blocked link as a closed connection.
     pub is_blocking_visible: bool,
+    /// Whether messages with entries are lost.
+    pub drops_entries: bool,
     /// While set, how many more messages of snapshot transfers are delivered.
     pub snapshot_message_limit: Option<usize>,
     /// While set, one message in 50 is lost and one in 10 is delayed.
@@ -42,6 +44,7 @@ impl Network for Endpoint {
         let mut links = self.links.lock();
         let Some(inbox) = links.inboxes.get(&target).cloned() else { return false };
         if !links.inboxes.contains_key(&self.node_index)
+            || (links.drops_entries && class == MessageClass::Log)
             || links.blocked.contains(&(self.node_index, target))
         {
             return true;

@@ -146,3 +146,25 @@ async fn damaged_seed_does_not_replace_an_intact_state() {
     station.wait_for("a recovery from node 1", recover).await;
     assert_eq!(station.commit_payload("after the recovery").await, 1);
 }
+
+#[tokio::test]
+async fn read_damage_retires_a_node_only_once_a_sibling_is_intact() {
+    let station = start_compacted_station(3).await;
+    let [leader, reader, _] = station.wait_for_roles().await;
+    let get_marker_path = |index| station.get_directory(index).join(DAMAGE_MARKER_NAME);
+    (0..3).for_each(|index| fs::write(get_marker_path(index), "").unwrap());
+    let raft_id = station.get_status(reader).raft_id;
+
+    station.get_node(reader).consensus.report_read_damage();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(station.get_status(reader).raft_id, raft_id);
+
+    fs::remove_file(get_marker_path(leader)).unwrap();
+    station.kill_node(reader).await;
+    station.start_node(reader).await;
+    station.wait_until_converged().await;
+    station.get_node(reader).consensus.report_read_damage();
+    let is_retired = || station.get_status(reader).recovery_reason.is_some();
+    station.wait_until("the retirement", is_retired).await;
+    station.wait_until_converged().await;
+}

@@ -108,3 +108,47 @@ async fn transfer_that_outlasts_the_logs_age_limit_is_not_repeated() {
     station.wait_for("the follower's catch-up", is_following).await;
     assert_eq!(station.links.lock().limited_bytes >> 20, 4);
 }
+
+#[tokio::test]
+async fn crash_before_the_purge_of_a_higher_term_needs_no_recovery() {
+    let station = Station::start(3).await;
+    let [leader, second, third] = station.wait_for_roles().await;
+    station.kill_node(third).await;
+    let image = station.read_disk(second);
+    for _ in 0..20 {
+        station.commit_payload("payload").await;
+    }
+    station.get_node(leader).consensus.compact_log().await.unwrap();
+    let leader_status = station.get_status(leader);
+    station.kill_node(leader).await;
+    station.kill_node(second).await;
+    // One of the other nodes wins a later term, and appends an entry that it cannot replicate.
+    station.roll_back_disk(second, &image);
+    station.links.lock().drops_entries = true;
+    station.start_node(second).await;
+    station.wait_until("the replica's start", || station.get_status(second).fsync_count > 0).await;
+    let initial_index = station.get_status(second).last_log_index;
+    station.start_node(third).await;
+    let has_new_entry =
+        |index: &NodeIndex| station.get_status(*index).last_log_index > initial_index;
+    let find_winner = async || [second, third].into_iter().find(has_new_entry);
+    let winner = station.wait_for("an election", find_winner).await;
+    let raft_id = station.get_status(winner).raft_id;
+    station.kill_node(second + third - winner).await;
+    station.get_node(winner).consensus.shut_down().await;
+    let [source, destination] =
+        [leader, winner].map(|index| station.get_directory(index).join("checkpoint"));
+    std::fs::copy(source, destination).unwrap();
+
+    // The second start finds the completed purge.
+    for _ in 0..2 {
+        station.start_node(winner).await;
+        station
+            .wait_until("a verdict on the disk", || station.get_status(winner).raft_id != 0)
+            .await;
+        let status = station.get_status(winner);
+        assert_eq!((status.raft_id, status.recovery_reason), (raft_id, None));
+        assert_eq!(status.last_log_index, leader_status.checkpoint_index);
+        station.get_node(winner).consensus.shut_down().await;
+    }
+}

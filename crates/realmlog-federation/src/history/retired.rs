@@ -262,6 +262,12 @@ impl Context {
                 self.require_confirmations(transfers, source).await?;
                 return Ok(pages);
             }
+            if let Some(transfer) = transfers.last().filter(|_| ends_with_transfer)
+                && self.has_recoverable_confirmation(transfer, source).await?
+            {
+                self.refusals.forget_transfer(transfer);
+                return Ok(pages);
+            }
             request.first_number = end_number + 1;
         }
         Err(FederationError::RetiredKey)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_core::{SignaturePolicy, VerifiedStation, Verifier};
 use realmlog_ledger::TransferCommit;
 use realmlog_protocol::{
     CommitCertificate, Hash, KeyEpoch, OrganizationId, RealmId, decode, encode,
@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
+use crate::intake::Origin;
 use crate::wire::{CommitReference, PageRequest, Request, Response, TenureEnd, decode_page};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -72,10 +73,19 @@ impl Context {
         transfer: &TransferCommit,
         certificate: &CommitCertificate,
     ) -> Option<bool> {
+        self.verify_confirmation(transfer, certificate).map(|key| !self.key_epochs.is_retired(&key))
+    }
+
+    /// Returns the key of the former station that has signed `certificate` for `transfer`.
+    fn verify_confirmation(
+        &self,
+        transfer: &TransferCommit,
+        certificate: &CommitCertificate,
+    ) -> Option<Arc<VerifiedStation>> {
         self.load_station(&certificate.station_certificate)?;
         let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
         let key = verifier.verify_certificate(transfer.hash, certificate).ok()?;
-        (key.organization == transfer.former_station).then(|| !self.key_epochs.is_retired(&key))
+        (key.organization == transfer.former_station).then_some(key)
     }
 
     fn has_current_transfer_certificate(&self, transfer: &TransferCommit) -> bool {
@@ -120,13 +130,31 @@ impl Context {
         links
     }
 
-    /// Obtains a certificate of the former station from `link`. Returns whether its key is current,
-    /// and then stores it.
-    async fn fetch_transfer_certificate(
+    /// Returns whether the recovery's `source` holds a confirmation of the own `transfer`, under a key
+    /// whose commits the recovery accepts. A backup of version 0.1 has no record of the transfer.
+    pub(super) async fn has_recoverable_confirmation(
+        self: &Arc<Self>,
+        transfer: &TransferCommit,
+        source: Origin,
+    ) -> Result<bool> {
+        if transfer.former_station != self.organization {
+            return Ok(false);
+        }
+        let certificate = match self.request_transfer_certificate(transfer, source.link).await {
+            Err(error @ FederationError::Transport(_)) => return Err(error),
+            result => result.ok(),
+        };
+        let key =
+            certificate.and_then(|certificate| self.verify_confirmation(transfer, &certificate));
+        Ok(key.is_some_and(|key| self.covers_history(source.route, &key)))
+    }
+
+    /// Returns the unverified certificate that `link` has for `transfer`.
+    async fn request_transfer_certificate(
         self: &Arc<Self>,
         transfer: &TransferCommit,
         link: Link,
-    ) -> Result<bool> {
+    ) -> Result<CommitCertificate> {
         let TransferCommit { realm, number, hash, .. } = *transfer;
         let request =
             Request::TransferCertificate { commit: CommitReference { realm, number }, hash };
@@ -140,6 +168,18 @@ impl Context {
             Err(error) => return Err(error),
         };
         self.resolve_certificates(link, realm, &[certificate.station_certificate], &[]).await?;
+        Ok(certificate)
+    }
+
+    /// Obtains a certificate of the former station from `link`. Returns whether its key is current,
+    /// and then stores it.
+    async fn fetch_transfer_certificate(
+        self: &Arc<Self>,
+        transfer: &TransferCommit,
+        link: Link,
+    ) -> Result<bool> {
+        let TransferCommit { realm, number, .. } = *transfer;
+        let certificate = self.request_transfer_certificate(transfer, link).await?;
         let is_current = self.is_certificate_current(transfer, &certificate);
         if is_current == Some(true) {
             let (name, value) = (format_metadata_name(number), encode(&certificate).into());

@@ -55,7 +55,7 @@ fn damage_in_an_irreplaceable_ledger_fails_only_the_read() {
     let mut fixture = Fixture::new();
     fixture.commit_posts(1, 1);
     fixture.governed.write_checkpoint("");
-    fixture.governed.set_replacement_probe(Box::new(|| false));
+    fixture.governed.set_damage_handler(Box::new(|| {}));
     flip_bit(&fixture.governed.list_files(".messages")[0], 10);
 
     assert!(fixture.governed.read_all_entries(&fixture.realm.id).unwrap_err().is_corruption());

@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::exchange::Recipients;
+use crate::machine::StationState;
 use crate::node::Node;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -134,9 +135,15 @@ impl Node {
         if self.transport.directory().get_organization(&station).is_some()
             && with_commits.any(|(_, holder)| self.may_have_recovered(holder))
         {
+            // Until its upgrade ends, the organization can store no answer, and uses plain tokens.
+            let is_awaited =
+                self.has_machine_version(StationState::GENERATION_VERSION) != Ok(false);
             confirmations.add_work(|work| {
-                _ = work.questions.entry(station).or_default().insert(realm, true)
+                _ = work.questions.entry(station).or_default().insert(realm, is_awaited)
             });
+            if !is_awaited {
+                return Ok(());
+            }
             return Err(reject!(
                 ReplicaBehind,
                 "station {station} has not yet confirmed the generation of realm {realm} to this node"

@@ -207,8 +207,8 @@ fn trust_events(
 
 /// A failed read is this replica's own, so it must not become a verdict.
 fn convert_history_error(ledger: &Ledger, rejection: Rejection) -> Failure {
-    Failure::Fatal(match ledger.get_failure() {
-        Some(failure) if failure.is_corruption => StateMachineError::Corrupt(rejection.message),
-        _ => std::io::Error::other(rejection.message).into(),
+    Failure::Fatal(match ledger.has_found_damage() {
+        true => StateMachineError::Corrupt(rejection.message),
+        false => std::io::Error::other(rejection.message).into(),
     })
 }

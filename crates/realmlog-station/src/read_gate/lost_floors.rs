@@ -2,7 +2,9 @@
 //!
 //! Floors are valid only for the Raft id that wrote them, so every empty, stale or restored disk
 //! that the replica detects also voids them. A station's head is a proof only for a realm whose
-//! local state names that station, so no organization can block or open another one's realm.
+//! local state names that station, so no organization can block or open another one's realm. Only a
+//! copy that ends at this organization's removal can never learn of a later transfer. It needs the
+//! highest head among the reports of all organizations.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,6 +23,8 @@ use crate::node::Node;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// No station reports a realm during its transfer, so all are asked again at this interval.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_CALLS: usize = 64;
 
 #[derive(Default)]
@@ -45,6 +49,23 @@ impl StationReports {
         self.reports.get(&head.station)?.commit_counts.get(&head.realm).copied()
     }
 
+    /// Returns whether the station of `head` has stated that it does not govern that realm.
+    fn is_omitted_by_station(&self, head: &RealmHead) -> bool {
+        let report = self.reports.get(&head.station).filter(|report| report.is_complete);
+        report.is_some_and(|report| !report.commit_counts.contains_key(&head.realm))
+    }
+
+    /// Returns the highest count for a realm that has left the station of `head`. A false report can
+    /// only raise it above that of the present station.
+    pub fn find_successor_count(&self, head: &RealmHead) -> Option<u64> {
+        let is_complete = self.is_omitted_by_station(head)
+            && self.has_all_reports
+            && self.reports.values().all(|report| report.is_complete);
+        let counts =
+            self.reports.values().filter_map(|report| report.commit_counts.get(&head.realm));
+        is_complete.then(|| counts.max().copied())?
+    }
+
     /// Returns whether no station can govern `realm` for this organization.
     pub fn excludes_realm(&self, realm: &RealmId) -> bool {
         self.has_all_reports
@@ -60,7 +81,7 @@ impl StationReports {
 }
 
 /// Opens the gate for each Raft id that the replica takes, and closes it when the id ends or the
-/// station halts. `is_first_start` says that there was no file of floors.
+/// station halts. `is_first_start` says that there was no file of floors, and no unclean stop.
 pub(super) async fn supervise_floors(node: Arc<Node>, mut is_first_start: bool) {
     let started_at = Instant::now();
     let mut health = node.consensus.watch_health();
@@ -112,6 +133,8 @@ struct Backoff {
 async fn recover_floors(node: &Arc<Node>) {
     let (mut cursors, mut realms) = ([ChangeCursor::default(); 2], HashSet::default());
     let (mut backoffs, mut calls) = (HashMap::<_, Backoff>::default(), JoinSet::new());
+    let mut next_search_time = Instant::now() + SEARCH_INTERVAL;
+    let mut searched_stations = HashSet::default();
     while !node.read_gate.state.read().floors.get_header().is_complete {
         while let Some(Ok((station, heads))) = calls.try_join_next() {
             let has_progress = node.store_report(station, heads);
@@ -129,13 +152,22 @@ async fn recover_floors(node: &Arc<Node>) {
             realms.extend(heads.iter().map(|head| head.realm));
         }
         let now = Instant::now();
-        for (station, realms) in node.confirm_realms(&mut realms) {
+        let mut awaited_stations = node.confirm_realms(&mut realms);
+        if now >= next_search_time {
+            next_search_time = now + SEARCH_INTERVAL;
+            searched_stations = node.list_possible_successors(&realms);
+        }
+        for station in &searched_stations {
+            awaited_stations.entry(*station).or_default();
+        }
+        for (station, realms) in awaited_stations {
             let backoff = backoffs
                 .entry(station)
                 .or_insert(Backoff { delay: Duration::ZERO, due_at: Some(now) });
             if calls.len() < MAX_CONCURRENT_CALLS
                 && backoff.due_at.take_if(|due_at| *due_at <= now).is_some()
             {
+                searched_stations.remove(&station);
                 let node = node.clone();
                 calls.spawn(
                     async move { (station, node.request_station_heads(station, realms).await) },
@@ -162,6 +194,22 @@ impl Node {
         header.is_some_and(|header| {
             u128::from(time.saturating_sub(header.timestamp)) <= age.as_millis()
         })
+    }
+
+    /// Returns whether this node's copy of `realm` has this organization as a former member.
+    pub(super) fn has_left_realm(&self, realm: &RealmId) -> bool {
+        let mirror = &self.ledgers.mirror;
+        mirror.get_last_visible_commit(realm, &self.organization).is_some()
+            && !mirror.has_current_organization(realm, &self.organization)
+    }
+
+    /// Returns all stations that have reported, if one of them may have taken over one of `realms`.
+    fn list_possible_successors(&self, realms: &HashSet<RealmId>) -> HashSet<OrganizationId> {
+        let left_realms = realms.iter().filter(|realm| self.has_left_realm(realm));
+        let heads = Vec::from_iter(left_realms.filter_map(|realm| self.ledgers.get_head(realm)));
+        let reports = &self.read_gate.state.read().reports;
+        let is_needed = heads.iter().any(|head| reports.is_omitted_by_station(head));
+        reports.reports.keys().copied().filter(|_| is_needed).collect()
     }
 
     /// Returns whether `heads` has told this node anything new.

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
-use realmlog_consensus::ConsensusConfig;
+use realmlog_consensus::{ConsensusConfig, is_log_left_open};
 use realmlog_ledger::{Ledger, LedgerKind, RealmHead};
 use realmlog_protocol::{OrganizationId, RealmId, Rejection, reject, require};
 use tokio::sync::{Notify, watch};
@@ -82,8 +82,9 @@ impl ReadGate {
         config.disk.create_directory(&config.directory)?;
         let mut file = FloorFile::new(&config.directory, config.disk.clone());
         let content = file.load_floors()?;
-        let is_first_start = content.is_none();
-        if is_first_start {
+        // A build without floors that was killed may have lost commits that it had served.
+        let is_first_start = content.is_none() && !is_log_left_open(&config.directory)?;
+        if content.is_none() {
             file.replace_floors(Header::default(), &[])?;
         }
         let (header, records) = content.unwrap_or_default();
@@ -187,6 +188,12 @@ impl Node {
                 Some(head) => state
                     .reports
                     .get_commit_count(&head)
+                    .or_else(|| {
+                        state
+                            .reports
+                            .find_successor_count(&head)
+                            .filter(|_| self.has_left_realm(realm))
+                    })
                     .map(|count| count.max(self.get_tenure_start(realm))),
                 None => state.reports.excludes_realm(realm).then_some(0),
             });

@@ -91,7 +91,7 @@ async fn station_orders_no_transfer_that_a_retired_key_has_accepted() {
     [&node.transport, &target].into_iter().for_each(|gateway| gateway.set_gateway(Some(0), 1));
     cluster.network.start(&target);
     let link = Link::Organization(node.transport.local_node().organization);
-    let session = target.connect(link, CALL_TIMEOUT).await.unwrap();
+    target.connect(link, CALL_TIMEOUT).await.unwrap();
     wait_for("a refusal after the target's denial", async || {
         assert_eq!(expect_refusal(submit_transfer(&retired).await), ErrorCode::InvalidTransfer);
         (question_count.load(Ordering::Relaxed) > 0).then_some(())
@@ -99,7 +99,12 @@ async fn station_orders_no_transfer_that_a_retired_key_has_accepted() {
     .await;
     // The station itself confirms no acceptance that its operator has not made.
     let leaf = Transfer::hash_acceptance(head.realm, node.transport.local_node().organization, 2);
-    let response = session.call(ACCEPTANCE_CHANNEL, &encode(&leaf), CALL_TIMEOUT).await.unwrap();
+    // Both gateways dial, and one of the two sessions closes the other.
+    let response = wait_for("an answer on the remaining session", async || {
+        let result = target.call(link, ACCEPTANCE_CHANNEL, &encode(&leaf), CALL_TIMEOUT).await;
+        (result != Err(realmlog_transport::TransportError::SessionClosed)).then(|| result.unwrap())
+    })
+    .await;
     assert_eq!(decode(&response), Ok(false));
     let mut unlisted = retired.clone();
     unlisted.id = OrganizationId(Hash([7; 32]));

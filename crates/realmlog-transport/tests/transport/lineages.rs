@@ -148,3 +148,30 @@ async fn root_statement_needs_the_consortium_key_and_disconnects_no_sibling() {
     assert_eq!(conflicting.get_standing(&nodes[0]), KeyStanding::Conflicting);
     connect_stable(&nodes[1], Link::Sibling(0)).await;
 }
+
+#[tokio::test]
+async fn new_key_on_an_outdated_sibling_reverts_no_address() {
+    let (network, keys) = (TestNetwork::new(), Keys::generate());
+    let nodes =
+        network.add_organization("beta", keys.identity.clone(), keys.station_key.clone(), 3);
+    let Keys { identity, station_key, .. } = keys.rotate_root();
+    let install_key =
+        |node: &Transport| node.replace_identity(identity.clone(), station_key.clone());
+    let get_record = |node: &Transport| node.directory().get_own_organization();
+    let send_entry = |source, target: &Transport| {
+        target.directory().insert_entry(get_record(source).entry.clone()).unwrap()
+    };
+    let mut addresses = get_record(&nodes[0]).nodes.clone();
+    addresses[0].peer_address = "127.0.0.1:1".to_owned();
+    nodes[0].publish_addresses(addresses.clone()).unwrap();
+
+    install_key(&nodes[1]).unwrap();
+    send_entry(&nodes[1], &nodes[0]);
+    install_key(&nodes[0]).unwrap();
+
+    for node in &nodes {
+        send_entry(&nodes[0], node);
+        assert_eq!(get_record(node).nodes, addresses);
+    }
+    assert_eq!(nodes[2].publish_addresses(addresses), Err(DirectoryError::OutdatedKey));
+}

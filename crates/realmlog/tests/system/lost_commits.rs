@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::ensure;
 use realmlog_client::Client;
+use realmlog_client::files::save_key;
 use realmlog_testkit::retry_until_ok;
 
 use crate::disk::{find_files_with_text, start_with_storage_config};
@@ -91,4 +92,25 @@ async fn snapshot_does_not_replace_a_ledger_with_a_commit_that_it_lacks() {
     let log = fs::read_to_string(holder.log_path()).unwrap();
     assert!(log.contains(&format!("snapshot lacks commit 1 of realm {realm}")), "{log}");
     assert!(!find_files_with_text(&holder.data_directory(), "confirmed post").is_empty());
+
+    // The documented steps that keep the other nodes' history. The holder has exposed the rollback.
+    holder.wipe_disk().unwrap();
+    holder.start_with_arguments(&["--restored"]).unwrap();
+    let wait_for_request = retry_until_ok(TIMEOUT, || async {
+        ensure!(
+            absent.get_status().await?.consensus.needs_forced_recovery,
+            "no recovery is needed"
+        );
+        Ok(())
+    });
+    wait_for_request.await.unwrap();
+    let cli = Cli::new();
+    save_key(cli.directory().join("root.key"), organization.root_key()).unwrap();
+    let config = format!("--config {}", absent.directory().display());
+    cli.run_json(&format!("station request-key --output request.json {config}")).await;
+    cli.run_json("station certify request.json --root-key root.key --output key.json").await;
+    cli.run_json(&format!("station recover key.json {config}")).await;
+    holder.wait_until_ready().await.unwrap();
+    post("after the recovery").await;
+    wait_for_equal_heads(&[holder, restored].map(|node| node.operator().clone()), realm).await;
 }

@@ -72,6 +72,16 @@ impl Partners {
         commit_number
     }
 
+    /// Transfers the realm from organization 0 to organization `index`.
+    async fn transfer_realm(&self, index: usize) {
+        self.persons[0].credential().save(self.cli.directory().join("owner.json")).unwrap();
+        let acceptance = format!("accept-transfer {} --output acceptance.json", self.realm);
+        self.run_station_command(index, &acceptance).await;
+        let transfer = "realm transfer acceptance.json --credential owner.json --endpoint";
+        let url = self.organizations[0].node(0).client_url();
+        self.cli.run_json(&format!("{transfer} {url}")).await;
+    }
+
     async fn isolate_organization(&self, index: usize) {
         let (mut others, nodes) =
             (self.federation.list_local_nodes(), self.organizations[index].nodes());
@@ -202,11 +212,7 @@ async fn former_station_without_a_mirror_does_not_deny_the_realm_that_it_served(
     let partners = Partners::start(1).await;
     let (owner, realm, node) =
         (&partners.persons[0], partners.realm, partners.organizations[0].node(0));
-    owner.credential().save(partners.cli.directory().join("owner.json")).unwrap();
-    let acceptance = format!("accept-transfer {realm} --output acceptance.json");
-    partners.run_station_command(1, &acceptance).await;
-    let transfer = "realm transfer acceptance.json --credential owner.json --endpoint";
-    partners.cli.run_json(&format!("{transfer} {}", node.client_url())).await;
+    partners.transfer_realm(1).await;
     let post = partners.persons[1].post_message(realm, realm.get_root_circle(), "moved").await;
     let has_released = || async {
         ensure!(get_counter(node, "realms_released").await > 0, "{node} still has its copy");
@@ -222,6 +228,43 @@ async fn former_station_without_a_mirror_does_not_deny_the_realm_that_it_served(
     assert_eq!(partners.read_head(owner, node).await, Err(ErrorCode::ReplicaBehind));
     partners.federation.heal_partitions().await.unwrap();
     partners.wait_for_answer(owner, node, Ok(post.unwrap().commit_number)).await;
+}
+
+#[tokio::test]
+async fn restored_disk_gets_a_floor_for_a_realm_that_was_left_and_then_transferred() {
+    let partners = Partners::start(1).await;
+    let (person, realm, node) =
+        (&partners.persons[2], partners.realm, partners.organizations[2].node(0));
+    let (circle, identity) = (realm.get_root_circle(), person.credential().identity());
+    partners.persons[0].remove_member(realm, circle, identity).await.unwrap();
+    partners.wait_for_answer(person, node, Err(ErrorCode::NotRealmMember)).await;
+    partners.transfer_realm(1).await;
+    partners.persons[1].post_message(realm, circle, "moved").await.unwrap();
+
+    node.stop().await.unwrap();
+    node.start_with_arguments(&["--restored"]).unwrap();
+    retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
+    partners.certify_key(2, "key.json").await;
+    partners.run_station_command(2, "recover key.json").await;
+
+    partners.wait_for_answer(person, node, Err(ErrorCode::NotRealmMember)).await;
+}
+
+#[tokio::test]
+async fn killed_node_without_a_file_of_floors_waits_for_the_station() {
+    let partners = Partners::start(1).await;
+    let (person, node) = (&partners.persons[1], partners.organizations[1].node(0));
+    let head = partners.read_head(person, node).await;
+
+    node.kill().unwrap();
+    // Version 0.1 has no such file.
+    fs::remove_file(node.data_directory().join("raft/served")).unwrap();
+    partners.isolate_organization(1).await;
+    partners.organizations[1].start().await.unwrap();
+
+    assert_eq!(partners.read_head(person, node).await, Err(ErrorCode::ReplicaBehind));
+    partners.federation.heal_partitions().await.unwrap();
+    partners.wait_for_answer(person, node, head).await;
 }
 
 #[tokio::test]
