@@ -146,12 +146,6 @@ impl<'a> HistoryIndex<'a> {
         self.events.get(&message.post).copied().filter(|post| post.circle != event.circle)
     }
 
-    /// Returns whether a redaction names `post` in another circle. The station refuses the later of the two.
-    pub fn has_misdirected_redaction(&self, post: &SentEvent) -> bool {
-        let mut posts = self.events.values().filter_map(|event| self.find_misdirected_post(event));
-        posts.any(|other| other.id == post.id)
-    }
-
     pub fn list_messages(&self, serial_numbers: &[u64]) -> impl Iterator<Item = &'a SentEvent> {
         serial_numbers.iter().filter_map(|number| self.messages.get(number).copied())
     }

@@ -16,7 +16,7 @@ pub fn check_requests(history: &HistoryIndex, logs: &Logs, report: &mut Report) 
         match answer {
             Answer::Committed(receipt) => check_receipt(event, receipt, log, report),
             Answer::Refused(code, message) => {
-                check_refusal(history, request, event, *code, message, report)
+                check_refusal(history, log, request, event, *code, message, report)
             }
             Answer::Expired => check_rule!(
                 report,
@@ -81,6 +81,7 @@ fn check_receipt(event: &SentEvent, receipt: &ReceiptSummary, log: &LogModel, re
 
 fn check_refusal(
     history: &HistoryIndex,
+    log: &LogModel,
     request: &Request,
     event: &SentEvent,
     code: ErrorCode,
@@ -104,9 +105,15 @@ fn check_refusal(
             event.action,
             Action::MessageEdit(message) if message.author != history.grants[&event.grant].person
         ),
+        // Of a post and a redaction that names it in another circle, the later one is refused.
         InvalidRequest => {
             history.find_misdirected_post(event).is_some()
-                || history.has_misdirected_redaction(event)
+                || log.entries.iter().any(|entry| {
+                    entry.sent.signed_at <= request.interval.end
+                        && history
+                            .find_misdirected_post(entry.sent)
+                            .is_some_and(|post| post.id == id)
+                })
         }
         GrantExpired => history.may_be_expired(event.grant, request.interval.end),
         GrantRevoked => history.may_be_revoked(event.grant),

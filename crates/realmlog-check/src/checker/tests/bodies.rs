@@ -1,5 +1,7 @@
 //! Edits, redactions and retention.
 
+use realmlog_protocol::MessageReference;
+
 use super::*;
 
 #[test]
@@ -41,6 +43,36 @@ fn redaction_through_another_circle_covers_nothing_and_violates_p6() {
         history.commit_action(MEMBER, CHILD_CIRCLE, Action::MessageEdit(message));
         history.commit_action(MEMBER, CHILD_CIRCLE, Action::MessageRedact(message));
     });
+}
+
+#[test]
+fn only_an_earlier_committed_misdirected_redaction_explains_a_refused_post() {
+    let violation = &["liveness unfounded_refusal"][..];
+    for (is_committed, is_earlier, expected) in
+        [(true, true, &[][..]), (false, true, violation), (true, false, violation)]
+    {
+        assert_violations(expected, |history| {
+            let post = history.sign_post();
+            history.records.push(Record::Event(post.clone()));
+            let refuse_post = |history: &mut HistoryBuilder| {
+                let answer = Answer::Refused(ErrorCode::InvalidRequest, String::new());
+                history.add_request(vec![(post.id, answer)]);
+            };
+            if !is_earlier {
+                refuse_post(history);
+            }
+            let message = MessageReference { author: get_identity(MEMBER), post: post.id };
+            let redaction = history.sign_event(OWNER, CHILD_CIRCLE, Action::MessageRedact(message));
+            if is_committed {
+                history.commit_event(redaction);
+            } else {
+                history.records.push(Record::Event(redaction));
+            }
+            if is_earlier {
+                refuse_post(history);
+            }
+        });
+    }
 }
 
 #[test]
