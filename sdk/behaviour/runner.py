@@ -29,6 +29,7 @@ RETRY_TIMEOUT_SECONDS = 30
 CONTROL_FIELDS = {"call", "as", "endpoint", "expect", "error", "save", "retry"}
 
 Fields = dict[str, Any]
+ABSENT_FIELD = object()
 
 
 def run_cli(arguments: list[str]) -> Fields:
@@ -74,7 +75,7 @@ def edit_credential(step: Fields) -> None:
 def matches_expectation(actual: Any, expected: Any) -> bool:
     if isinstance(expected, dict):
         return isinstance(actual, dict) and all(
-            name in actual and matches_expectation(actual[name], value)
+            matches_expectation(actual.get(name, ABSENT_FIELD), value)
             for name, value in expected.items()
         )
     if isinstance(expected, list):
@@ -120,6 +121,7 @@ class CaseRun:
         self._adapter, self._directory, self._endpoints = adapter, directory, endpoints
         name = f"case-{secrets.token_hex(6)}"
         self.variables: Fields = {"name": name, "directory": str(directory), "null": None}
+        self.variables["absent"] = ABSENT_FIELD
         self.variables["surrogate"] = "\ud800"
         self.variables["port"] = endpoints[0].rpartition(":")[2]
         self.run_step({"call": "create_realm", "name": "$name", "save": "root"})
