@@ -32,7 +32,9 @@ def run_scenario():
     if station.run_command("station", "recover", key_path, "--wait", 10, check=False).returncode != 0:
         # The recovery waits for node 2. The operator's override may open the realm only if beta has stored its generation.
         override = ["--wait", 1, "--skip-unreachable", "--reopen", realm]
-        if station.run_command("station", "recover", key_path, *override, check=False).returncode != 0:
+        result = station.run_command("station", "recover", key_path, *override, check=False)
+        if result.returncode != 0:
+            assert "has stored the generation" in result.stderr, result.stderr
             nodes[2].start_server()
             retry_cli("station", "recover", key_path, "--config", station.directory)
             nodes[2].stop_server()

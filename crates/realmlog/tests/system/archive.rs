@@ -219,7 +219,7 @@ async fn check_archived_history(settings: &str, store_directory: &Path) {
     organizations[1].start().await.unwrap();
 
     partners.run_station_command(0, "backup backup.bin").await;
-    redact_event(owner, realm, secret_post.event_id).await.unwrap();
+    redact_event(owner, realm, secret_post.event_id).await.unwrap().expect("a receipt");
     assert_eq!(read_text(owner, realm, secret_post.event_id).await, Err(BodyStatus::Redacted));
     wait_for_text(store_directory, "classified", false).await;
     let later_post = post_text(owner, realm, "after the backup").await;
@@ -536,7 +536,7 @@ async fn redaction_in_a_damaged_volume_waits_for_the_repair_and_stops_no_archivi
     fs::write(&path, Vec::from_iter(original.iter().map(|byte| byte ^ 1))).unwrap();
 
     for post in posts {
-        redact_event(owner, realm, post).await.unwrap();
+        redact_event(owner, realm, post).await.unwrap().expect("a receipt");
     }
     post_text(owner, realm, "a later post").await;
 
@@ -571,7 +571,7 @@ async fn record_values_closed_realms_and_retention_reach_the_archive() {
 
     let refusal = redact_event(owner, realm, current.event_id).await.unwrap_err();
     assert_eq!(refusal.code(), ErrorCode::InvalidRequest);
-    redact_event(owner, realm, replaced.event_id).await.unwrap();
+    redact_event(owner, realm, replaced.event_id).await.unwrap().expect("a receipt");
     wait_for_text(directory.path(), "replaced value", false).await;
     let session = format!("--credential owner.json --endpoint {}", station.node(0).client_url());
     partners.cli.run_json(&format!("realm close {realm} {session}")).await;
