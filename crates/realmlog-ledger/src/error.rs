@@ -39,9 +39,9 @@ impl LedgerError {
         matches!(self, Self::Store(error) if error.is_corruption())
     }
 
-    /// Returns whether a change stopped part of the way through, which fails the ledger.
+    /// Returns whether a change or an fsync stopped part of the way through, which fails the ledger.
     pub(crate) fn is_interruption(&self) -> bool {
-        matches!(self, Self::Store(StoreError::Interrupted { .. }))
+        matches!(self, Self::Store(StoreError::Interrupted { .. } | StoreError::SyncFailed(_)))
     }
 
     /// Returns whether released history could not be read. The message is then fit for a client.

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use realmlog_store::StoreError;
 
 use crate::content::Content;
-use crate::error::LedgerError;
 use crate::ledger::{LedgerKind, Shared};
 use crate::priority::{ThreadPriority, lower_thread_priority};
 use crate::realm::{ResidentState, list_member_fingerprints};
@@ -148,9 +147,7 @@ impl Shared {
         }
         match self.read(task) {
             Ok(()) => {}
-            Err(error @ LedgerError::Store(StoreError::SyncFailed(_))) => {
-                self.report_failure(&content, &error);
-            }
+            Err(error) if error.is_interruption() => {}
             Err(error) if error.is_disk_full() => tracing::debug!(name, "the disk is full"),
             Err(error) => tracing::warn!(name, %error, "a ledger maintenance task failed"),
         }

@@ -27,6 +27,17 @@ fn failed_fsync_in_maintenance_is_no_corruption() {
 }
 
 #[test]
+fn failed_sync_fails_the_ledger_at_once() {
+    let ledger = TestLedger::new(LedgerKind::Mirror, |_| {});
+    ledger.write_batch(|batch| batch.append_control_record(&[], b"record"));
+    ledger.disk.set_faults(DiskFaults { fail_sync: true, ..DiskFaults::default() });
+
+    ledger.sync().unwrap_err();
+
+    assert!(ledger.get_failure().is_some_and(|failure| !failure.is_corruption));
+}
+
+#[test]
 fn governed_ledger_with_a_missing_file_is_unchanged_by_opening() {
     let mut fixture = Fixture::new();
     fixture.commit_posts(2, 2);
