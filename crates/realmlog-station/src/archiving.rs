@@ -198,6 +198,7 @@ impl Node {
 
     /// Returns the damage that has kept the round from erasing a body.
     pub async fn write_round(&self, archive: &Arc<Archive>) -> Result<Option<String>, Rejection> {
+        let _round_guard = self.maintenance.round_lock.lock().await;
         let mut round = self.begin_round().await?;
         let (grants, grant_listing) =
             self.list_new_grants(archive.archived_grant_end.load(Ordering::Relaxed))?;

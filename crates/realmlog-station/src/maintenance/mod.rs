@@ -41,6 +41,9 @@ pub(crate) struct Maintenance {
     pub archive: OnceLock<Arc<Archive>>,
     /// Held from the reading of a volume's commits until the catalog lists it.
     pub archive_lock: Mutex<()>,
+    /// Held for a whole round, before `archive_lock`. A round ends only when the last volume names
+    /// its revocation count, so two rounds with different counts would write volumes without end.
+    pub round_lock: Mutex<()>,
     pub round_failures: archive_access::RoundFailures,
     adoption: archive_adoption::AdoptionProgress,
     archive_gaps: archived_bodies::ArchiveGaps,
@@ -58,6 +61,7 @@ impl Default for Maintenance {
             import_lock: Mutex::default(),
             archive: OnceLock::new(),
             archive_lock: Mutex::default(),
+            round_lock: Mutex::default(),
             round_failures: Default::default(),
             adoption: Default::default(),
             archive_gaps: Default::default(),
