@@ -646,6 +646,11 @@ async fn run_outsider_bodies(arguments: &Arguments) -> Result<bool> {
     }
     let (small_realm, large_realm) = (realms[0], realms[1]);
     let cursors = post_large_messages(&cluster, large_realm, 200).await?;
+    let is_member = arguments.has_option("--member");
+    if is_member {
+        let root = large_realm.get_root_circle();
+        owner.add_member(large_realm, root, cluster.get_mock_member(), Role::Reader).await?;
+    }
     let node = cluster.organizations[1].node(0);
     let count_fetches = async || -> Result<u64> {
         Ok(node.operator().get_counters().await?["federation_dropped_blocks_fetched"] as u64)
@@ -686,7 +691,7 @@ async fn run_outsider_bodies(arguments: &Arguments) -> Result<bool> {
         errors.len(),
         errors.last()
     );
-    Ok(!errors.is_empty() || fetch_count > 2 * read_count)
+    Ok(!errors.is_empty() || (!is_member && fetch_count > 2 * read_count))
 }
 
 /// After `recover --skip-unreachable`, a former member that has reported goes offline.
@@ -842,8 +847,9 @@ async fn run_slow_report(arguments: &Arguments) -> Result<bool> {
     restore_station(&cluster).await?;
     // In the control the mock never answers a request for bodies.
     let delay = Duration::from_secs(if cluster.is_control { 600 } else { 3 });
+    let head_count = if arguments.has_option("--long-report") { 10_000 } else { 1 };
     cluster.answer_requests(alpha.id(), move |request| match request {
-        Request::MirroredHeads => (Duration::ZERO, Response::MirroredHeads(vec![head])),
+        Request::MirroredHeads => (Duration::ZERO, Response::MirroredHeads(vec![head; head_count])),
         Request::History(page) if page.realm == head.0 && page.first_number <= head.1 => {
             let run = RunWithBodies {
                 certified: fixture.certify_log(page.first_number),
@@ -884,6 +890,61 @@ async fn run_slow_report(arguments: &Arguments) -> Result<bool> {
     Ok(result.is_err())
 }
 
+/// The mock's own realm, which names a person of alpha, ends 500,000 memberships in one event.
+async fn run_large_removal(arguments: &Arguments) -> Result<bool> {
+    const MAX_LATENCY: Duration = Duration::from_secs(1);
+    let cluster = Cluster::start(arguments, &[(1, "")]).await?;
+    let (alpha, mock) = (&cluster.organizations[0], &cluster.mock);
+    let own_realm = cluster.persons[0].create_realm("own", alpha.id()).await?;
+    let mut fixture = Fixture::create(mock, mock.id, &[alpha.id()], 1).await?;
+    let (realm, root) = (fixture.realm.id, fixture.get_root_circle());
+    mock.push_evidence(alpha.id(), fixture.list_evidence()).await?;
+    let publish_commits = async |fixture: &mut Fixture| {
+        let (number, station) = (fixture.realm.get_head().header.number, fixture.station.clone());
+        mock.push_run(alpha.id(), &fixture.realm.take_run(&station)).await?;
+        retry_until_ok(SETUP_TIMEOUT, || async {
+            let head = alpha.node(0).operator().get_head(realm).await?;
+            head.filter(|head| head.number == number).map(drop).context("alpha is behind")
+        })
+        .await
+    };
+    let organization = OrganizationId(Hash([1; 32]));
+    let build_member = |_| Identity { organization, person: PersonId(Hash(rand::random())) };
+    let members =
+        Vec::from_iter((0..if cluster.is_control { 50 } else { 50_000 }).map(build_member));
+    for index in 0..10 {
+        let circle = if index == 0 { root } else { fixture.create_circle(root).await? };
+        for members in members.chunks(2_000) {
+            let build_addition = |member: &Identity| {
+                fixture.build_owner_entry(
+                    circle,
+                    Action::MemberAdd { member: *member, role: Role::Reader },
+                )
+            };
+            let entries = Vec::from_iter(members.iter().map(build_addition));
+            fixture.realm.commit_entries(entries);
+            fixture.headers.push(fixture.realm.get_head().header);
+            publish_commits(&mut fixture).await?;
+        }
+    }
+    fixture.commit_owner_action(root, Action::OrganizationRemove { organization }).await?;
+    let (is_applied, mut max_latency) = (AtomicBool::new(false), Duration::ZERO);
+    let publish_removal = async {
+        publish_commits(&mut fixture).await.map(|()| is_applied.store(true, Ordering::Relaxed))
+    };
+    let measure_posts = async {
+        while !is_applied.load(Ordering::Relaxed) {
+            let latency = cluster.measure_post(own_realm, SETUP_TIMEOUT).await;
+            max_latency = max_latency.max(latency.map_err(anyhow::Error::msg)?);
+        }
+        Ok(())
+    };
+    tokio::try_join!(publish_removal, measure_posts)?;
+    println!("expected: each post in alpha's own realm commits within {MAX_LATENCY:?}");
+    println!("got: the slowest took {max_latency:.1?}");
+    Ok(max_latency > MAX_LATENCY)
+}
+
 async fn run_scenario() -> Result<bool> {
     let mut words = std::env::args().skip(1);
     let binary = std::path::absolute(words.next().context("BINARY is missing")?)?;
@@ -896,6 +957,7 @@ async fn run_scenario() -> Result<bool> {
     };
     match scenario.as_str() {
         "outsider_bodies" => run_outsider_bodies(&arguments).await,
+        "large_removal" => run_large_removal(&arguments).await,
         "late_report" => run_late_report(&arguments).await,
         "invented_creators" => run_invented_creators(&arguments).await,
         "long_refusals" => run_long_refusals(&arguments).await,

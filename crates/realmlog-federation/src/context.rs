@@ -49,6 +49,7 @@ pub(crate) struct Context {
     pub evidence_source: evidence::EvidenceSource,
     pub evidence_pools: evidence::EvidencePools,
     pub evidence_fetcher: evidence::EvidenceFetcher,
+    pub evidence_shares: realmlog_store::disk::DiskShares<evidence::SenderAccount>,
     pub body_repairs: bodies::BodyRepairs,
     pub early_bodies: bodies::EarlyBodies,
     pub dropping: crate::dropping::Dropping,

@@ -56,6 +56,7 @@ impl Federation {
             workers: WorkerPool::new(config.replay_thread_count, ThreadPriority::Background),
             relay_workers: WorkerPool::new(config.replay_thread_count, ThreadPriority::Delivery),
             key_epochs: KeyEpochs(transport.directory().clone()),
+            evidence_shares: ledgers.mirror.create_disk_shares(),
             station_shares: crate::dropping::StationShares::new(&ledgers),
             config,
             ledgers,

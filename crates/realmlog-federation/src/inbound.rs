@@ -34,6 +34,8 @@ const TASK_BUDGET_BYTES_PER_BULK_PEER: usize = 4 * TASK_BUDGET_BYTES_PER_LINK;
 const QUEUED_FRAME_OVERHEAD_BYTES: usize = 128;
 const MIN_TASK_BYTES: usize = 4 << 10;
 const RESERVED_BYTES_PER_BODY: usize = 32 << 10;
+/// A ledger runs 16 fetches of remote history at a time, for its clients and all peers together.
+const MAX_REMOTE_BODY_READS_PER_PEER: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct InboundStreams {
@@ -41,6 +43,7 @@ pub(crate) struct InboundStreams {
     cursors: Mutex<HashMap<Link, ChangeCursor>>,
     task_budgets: Mutex<HashMap<Link, Arc<Semaphore>>>,
     page_admission: PageAdmission,
+    remote_body_reads: Mutex<HashMap<OrganizationId, Arc<Semaphore>>>,
     /// Limits the messages of a few bytes whose cost grows with the number of realms.
     listing_quotas: Mutex<HashMap<OrganizationId, TokenBucket<64, 4>>>,
 }
@@ -57,6 +60,13 @@ impl InboundStreams {
     /// A forgotten cursor stays forgotten until the next complete listing.
     fn advance_cursor(&self, link: Link, cursor: ChangeCursor) {
         self.cursors.lock().entry(link).and_modify(|known| *known = cursor);
+    }
+
+    async fn acquire_remote_read(&self, caller: OrganizationId) -> Option<OwnedSemaphorePermit> {
+        let create_permits = || Arc::new(Semaphore::new(MAX_REMOTE_BODY_READS_PER_PEER));
+        let permits =
+            self.remote_body_reads.lock().entry(caller).or_insert_with(create_permits).clone();
+        permits.acquire_owned().await.ok()
     }
 
     fn reserve_task_bytes(&self, link: Link, byte_count: usize) -> Option<OwnedSemaphorePermit> {
@@ -351,6 +361,10 @@ impl Context {
         }
         let (workers, context) = (self.select_workers(request.get_first_commit()), self.clone());
         if self.reads_remote_history(&request) {
+            let _permit = match request {
+                Request::Bodies { .. } => self.inbound.acquire_remote_read(caller).await,
+                _ => None,
+            };
             let response = run_remote_read(move || context.serve_request(&caller, request)).await;
             return response.unwrap_or_else(|| encode(&Response::Unavailable));
         }

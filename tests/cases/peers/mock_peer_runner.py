@@ -9,11 +9,17 @@ import tempfile
 SCENARIO_TIMEOUT_SECONDS = 600
 
 
-def run_scenario(scenario_name):
+def run_scenario(scenario_name, *options):
     """Exits with 1 if the fault exists, 0 if it does not, and 2 on a harness error."""
     try:
         with tempfile.TemporaryDirectory() as temporary_directory:
-            command = [os.environ["REALMLOG_MOCK_PEER"], os.environ["REALMLOG_BINARY"], scenario_name, *sys.argv[2:]]
+            command = [
+                os.environ["REALMLOG_MOCK_PEER"],
+                os.environ["REALMLOG_BINARY"],
+                scenario_name,
+                *options,
+                *sys.argv[2:],
+            ]
             environment = dict(os.environ, TMPDIR=temporary_directory, REALMLOG_HOME=temporary_directory)
             process = subprocess.Popen(command, env=environment, start_new_session=True)
             try:

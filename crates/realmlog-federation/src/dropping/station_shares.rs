@@ -46,8 +46,12 @@ impl Context {
     /// Counts `byte_count` stored bytes against the station of `realm`.
     pub fn record_realm_growth(&self, realm: &RealmId, byte_count: u64) {
         if let Some(station) = self.get_mirrored_station(realm) {
-            self.station_shares.shares.record_growth(self.get_quota_account(&station), byte_count);
+            self.record_station_growth(&station, byte_count);
         }
+    }
+
+    pub fn record_station_growth(&self, station: &OrganizationId, byte_count: u64) {
+        self.station_shares.shares.record_growth(self.get_quota_account(station), byte_count);
     }
 
     /// Returns whether the mirror may store more for the realms of `station`.

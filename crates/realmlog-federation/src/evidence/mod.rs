@@ -18,6 +18,7 @@ use std::sync::Arc;
 pub(crate) use fetch::EvidenceFetcher;
 pub(crate) use pools::EvidencePools;
 pub(crate) use push::Urgency;
+pub(crate) use quota::SenderAccount;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 pub(crate) use serve::EvidenceSource;
 

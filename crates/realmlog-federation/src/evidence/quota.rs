@@ -2,7 +2,8 @@
 //!
 //! A run's evidence counts against its station, whose allowance grows with the events that it
 //! commits. Other evidence, and what exceeds that allowance, counts against its sender, whose
-//! allowance grows with time. An honest realm can therefore be slowed, but never stopped.
+//! allowance grows with time. An honest realm can therefore be slowed, but never stopped, unless
+//! the disk is nearly full.
 
 use std::time::Instant;
 
@@ -34,7 +35,7 @@ pub(super) struct Payer {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum SenderAccount {
+pub(crate) enum SenderAccount {
     /// Apart from fetches, which a verdict waits for.
     Pushes(OrganizationId),
     Fetches(OrganizationId),
@@ -86,8 +87,10 @@ impl Context {
         let (start, used_bytes) = senders.entry(account).or_insert_with(|| (Instant::now(), 0));
         let quota = self.config.evidence_quota_bytes.get();
         let refilled_bytes = quota.saturating_mul(start.elapsed().as_secs()) / REFILL_SECONDS;
-        let is_allowed = *used_bytes < quota.saturating_add(refilled_bytes);
+        let is_allowed = *used_bytes < quota.saturating_add(refilled_bytes)
+            && self.evidence_shares.has_share(&account, Instant::now());
         if is_allowed {
+            self.evidence_shares.record_growth(account, byte_count as u64);
             *used_bytes += byte_count as u64;
         }
         is_allowed
@@ -97,6 +100,7 @@ impl Context {
     fn charge_station(&self, station: OrganizationId, byte_count: usize) -> Result<bool> {
         if self.transport.directory().get_organization(&station).is_none()
             || self.find_station_refusal(&station).is_some()
+            || !self.has_station_share(&station)
         {
             return Ok(false);
         }
@@ -115,6 +119,7 @@ impl Context {
             let mut batch = self.ledgers.mirror.begin_batch();
             batch.set_evidence_metadata(&station.derive_control_realm(), METADATA_NAME, value)?;
             batch.finish()?;
+            self.record_station_growth(&station, byte_count as u64);
         }
         Ok(is_allowed)
     }

@@ -1,0 +1,111 @@
+//! On a nearly full disk, no organization's data displaces that of the others.
+
+use std::sync::Arc;
+
+use realmlog_core::testing::{TestOrganization, TestRealm};
+use realmlog_federation::RealmCondition;
+use realmlog_federation::wire::{MAX_REQUEST_ITEMS, Message};
+use realmlog_protocol::{Action, EventId, EvidenceObject, Hash, MessageReference, Signable};
+
+use crate::support::{Consortium, wait_until};
+
+const LIMIT_BYTES: u64 = 100_000;
+/// Leaves a share of 9,000 bytes.
+const USED_BYTES: u64 = 81_000;
+
+/// Returns a realm of station 0 and one of station 2. The disk of their member 1 is nearly full.
+async fn start_nearly_full_member() -> (Consortium, [TestRealm; 2]) {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let mut realms = [0, 2].map(|station| consortium.create_realm(station, &[1]));
+    consortium.commit_posts(&mut realms[1], 2, 100);
+    for realm in &realms {
+        consortium.wait_for_head(realm, &[1]).await;
+    }
+    let member = consortium.get_gateway(1);
+    // Waits for the listeners of the last batch.
+    drop(member.ledgers.mirror.begin_batch());
+    member.ledgers.mirror.sync().unwrap();
+    member.disk.get_budget().set_usage(USED_BYTES, LIMIT_BYTES);
+    (consortium, realms)
+}
+
+#[tokio::test]
+async fn only_the_busy_station_pauses_and_it_resumes_with_space() {
+    let (consortium, [mut busy, mut quiet]) = start_nearly_full_member().await;
+    let member = consortium.get_gateway(1);
+    consortium.commit_posts(&mut busy, 0, 200);
+    consortium.wait_for_head(&busy, &[1]).await;
+    let paused_number = member.get_head_number(&busy);
+
+    consortium.commit_posts(&mut busy, 0, 1);
+    consortium.commit_posts(&mut quiet, 2, 1);
+
+    consortium.wait_for_head(&quiet, &[1]).await;
+    wait_until("the busy realm reports its pause", || {
+        matches!(member.get_condition(&busy), Some(RealmCondition::CatchingUp { last_error: Some(error), .. }) if error.contains("share"))
+    })
+    .await;
+    assert_eq!(member.get_head_number(&busy), paused_number);
+    member.disk.get_budget().set_usage(0, LIMIT_BYTES);
+    consortium.wait_for_head(&busy, &[1]).await;
+}
+
+/// Closes `realm`, and adds `count` redactions of absent posts to the list of its `station`.
+fn close_with_redactions(
+    consortium: &Consortium,
+    realm: &mut TestRealm,
+    station: usize,
+    count: usize,
+) {
+    let (root, owner) = (realm.get_root_circle(), &consortium.organizations[station]);
+    consortium.append_action(realm, station, root, Action::RealmClose);
+    consortium.commit_at_station(realm, station);
+    let mut batch = consortium.get_gateway(station).ledgers.governed.begin_batch();
+    for _ in 0..count {
+        let (author, post) = (owner.person.get_identity(), EventId(Hash(rand::random())));
+        let action = Action::MessageRedact(MessageReference { author, post });
+        let event = realm.build_event(&owner.person, root, action).sign(&owner.person.key);
+        batch.store_closed_redaction(&owner.keys.admit_event(event)).unwrap();
+    }
+    batch.finish().unwrap();
+}
+
+#[tokio::test]
+async fn redactions_of_a_closed_realm_count_against_the_share() {
+    let (consortium, [mut busy, mut quiet]) = start_nearly_full_member().await;
+    let mirror = &consortium.get_gateway(1).ledgers.mirror;
+    let count_redactions =
+        |realm: &TestRealm| mirror.get_closed_redactions(&realm.id).count as usize;
+
+    close_with_redactions(&consortium, &mut busy, 0, 4 * MAX_REQUEST_ITEMS);
+    wait_until("the first page is stored", || count_redactions(&busy) > 0).await;
+    close_with_redactions(&consortium, &mut quiet, 2, 1);
+
+    wait_until("the quiet realm has its redaction", || count_redactions(&quiet) == 1).await;
+    assert!(count_redactions(&busy) < 2 * MAX_REQUEST_ITEMS);
+}
+
+#[tokio::test]
+async fn pushed_evidence_counts_against_the_share_of_its_sender() {
+    let (consortium, [mut realm, _]) = start_nearly_full_member().await;
+    let mirror = &consortium.get_gateway(1).ledgers.mirror;
+    let is_stored = |object: &EvidenceObject| mirror.has_evidence(&object.compute_id()).unwrap();
+    let push_objects = async |sender, objects: &[EvidenceObject]| {
+        let message = Message::Evidence(objects.iter().cloned().map(Arc::new).collect());
+        consortium.send_message(sender, 1, &message).await;
+    };
+    let invented = TestOrganization::new(100, &Arc::default());
+    let roots = invented.build_root_forks(202);
+    consortium.connect_all(&[0, 1, 2]).await;
+
+    push_objects(0, &[&invented.evidence, &roots[..200]].concat()).await;
+    push_objects(0, &roots[200..201]).await;
+    // The commit follows both pushes on their session.
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.wait_for_head(&realm, &[1]).await;
+    wait_until("the first push is stored", || is_stored(&roots[199])).await;
+    push_objects(2, &roots[201..]).await;
+
+    wait_until("the other sender's push is stored", || is_stored(&roots[201])).await;
+    assert!(!is_stored(&roots[200]));
+}

@@ -1,0 +1,9 @@
+"""A station commits one removal of 500,000 memberships, and its member's own realm stalls.
+
+Usage: large_removal_stalls_member.py PROJECT [--control]
+The scenario is `run_large_removal` in crates/realmlog-byzantine/examples/mock_peer.rs.
+"""
+
+from mock_peer_runner import run_scenario
+
+run_scenario("large_removal")
