@@ -890,7 +890,7 @@ async fn run_slow_report(arguments: &Arguments) -> Result<bool> {
     Ok(result.is_err())
 }
 
-/// The mock's own realm, which names a person of alpha, ends 500,000 memberships in one event.
+/// The mock's own realm, which names a person of alpha, ends a million memberships in one event.
 async fn run_large_removal(arguments: &Arguments) -> Result<bool> {
     const MAX_LATENCY: Duration = Duration::from_secs(1);
     let cluster = Cluster::start(arguments, &[(1, "")]).await?;
@@ -904,7 +904,7 @@ async fn run_large_removal(arguments: &Arguments) -> Result<bool> {
         mock.push_run(alpha.id(), &fixture.realm.take_run(&station)).await?;
         retry_until_ok(SETUP_TIMEOUT, || async {
             let head = alpha.node(0).operator().get_head(realm).await?;
-            head.filter(|head| head.number == number).map(drop).context("alpha is behind")
+            head.filter(|head| head.commit_number == number).map(drop).context("alpha is behind")
         })
         .await
     };
@@ -912,7 +912,7 @@ async fn run_large_removal(arguments: &Arguments) -> Result<bool> {
     let build_member = |_| Identity { organization, person: PersonId(Hash(rand::random())) };
     let members =
         Vec::from_iter((0..if cluster.is_control { 50 } else { 50_000 }).map(build_member));
-    for index in 0..10 {
+    for index in 0..20 {
         let circle = if index == 0 { root } else { fixture.create_circle(root).await? };
         for members in members.chunks(2_000) {
             let build_addition = |member: &Identity| {

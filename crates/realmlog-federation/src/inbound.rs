@@ -12,7 +12,7 @@ use page_admission::{MAX_CALLERS_PER_REALM, PageAdmission};
 use parking_lot::Mutex;
 use realmlog_protocol::{OrganizationId, decode, encode, reject};
 use realmlog_transport::{
-    Channel, Frame, Handler, Link, NodeId, Responder, Session, create_frame_handler,
+    Channel, Frame, Handler, Link, NodeId, Responder, Session, TokenBucket, create_frame_handler,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -20,7 +20,6 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::evidence::{Urgency, is_large_request};
 use crate::intake::PushedData;
-use crate::token_bucket::TokenBucket;
 use crate::wire::{
     ByteMessage, ChangeCursor, CommitReference, HeadsKind, MAX_PAGE_BYTES, Message, PageRequest,
     REQUEST_CHANNEL, Request, Response, STREAM_CHANNEL,

@@ -28,7 +28,6 @@ mod outbound;
 mod policy;
 mod recovery;
 mod status;
-mod token_bucket;
 mod topology;
 pub mod wire;
 mod workers;

@@ -4,7 +4,7 @@
 //! happens when a session opens with unequal digests, after every change (with all siblings, and
 //! from the gateway with a few random organizations), and periodically with one random organization.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,12 +97,19 @@ fn collect_entries(directory: &Directory, ids: &[OrganizationId]) -> Vec<Directo
     ids.filter_map(|id| Some(directory.get_organization(id)?.entry.clone())).collect()
 }
 
+fn get_claimed_id(entry: &DirectoryEntry) -> Option<OrganizationId> {
+    entry.membership.as_ref().map(|membership| membership.content.organization)
+}
+
 fn insert_entries(
     directory: &Directory,
     session: &Session,
     entries: Vec<DirectoryEntry>,
 ) -> GossipResult<()> {
-    for entry in entries.into_iter().take(MAX_ENTRIES_PER_MESSAGE) {
+    // Only its own organization can give an entry many rotations, each of which costs a signature check.
+    let mut ids = BTreeSet::new();
+    let entries = entries.into_iter().take(MAX_ENTRIES_PER_MESSAGE);
+    for entry in entries.filter(|entry| ids.insert(get_claimed_id(entry))) {
         let record = directory.verify_entry(entry)?;
         // Only a sibling may change where this node looks for its siblings.
         if session.is_own_organization() || record.id != session.info().local_node.organization {
@@ -134,7 +141,10 @@ async fn exchange_entries(directory: &Directory, session: &Session) -> GossipRes
     for ids in list_newer_ids(&remote, &local).chunks(MAX_ENTRIES_PER_MESSAGE) {
         let response =
             call(Request::Exchange { offered: Vec::new(), requested: ids.into() }).await?;
-        insert_entries(directory, session, decode_message(&response)?)?;
+        let mut entries: Vec<DirectoryEntry> = decode_message(&response)?;
+        let own_id = session.info().local_node.organization;
+        entries.retain(|entry| ids.contains(&get_claimed_id(entry).unwrap_or(own_id)));
+        insert_entries(directory, session, entries)?;
     }
     Ok(())
 }

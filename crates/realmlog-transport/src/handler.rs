@@ -7,6 +7,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 
 use crate::framing::{CHANNEL_COUNT, Channel};
+use crate::peer_limits::PeerLimiter;
 use crate::session::{Responder, Session};
 
 /// One received frame.
@@ -70,6 +71,31 @@ pub(crate) enum Audience {
     OwnOrganization,
 }
 
+/// A handler that other organizations reach only within the limits of its channel.
+struct LimitedHandler {
+    limiter: PeerLimiter,
+    handler: Arc<dyn Handler>,
+}
+
+impl Handler for LimitedHandler {
+    fn handle_frames(&self, session: &Session, mut frames: Vec<Frame>) {
+        if !session.is_own_organization() {
+            self.limiter.filter_frames(session, &mut frames);
+        }
+        if !frames.is_empty() {
+            self.handler.handle_frames(session, frames);
+        }
+    }
+
+    fn handle_session_up(&self, session: &Session) {
+        self.handler.handle_session_up(session);
+    }
+
+    fn handle_session_down(&self, session: &Session) {
+        self.handler.handle_session_down(session);
+    }
+}
+
 type Registration = (Audience, Arc<dyn Handler>);
 
 pub(crate) struct HandlerTable(RwLock<[Option<Registration>; CHANNEL_COUNT]>);
@@ -80,6 +106,12 @@ impl HandlerTable {
     }
 
     pub fn insert(&self, channel: Channel, audience: Audience, handler: Arc<dyn Handler>) {
+        let handler = match audience {
+            Audience::Consortium => {
+                Arc::new(LimitedHandler { limiter: PeerLimiter::new(channel.number), handler })
+            }
+            Audience::OwnOrganization => handler,
+        };
         let previous = self.0.write()[usize::from(channel.number)].replace((audience, handler));
         assert!(previous.is_none(), "channel {} is registered twice", channel.number);
     }

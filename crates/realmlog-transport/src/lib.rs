@@ -25,6 +25,7 @@ mod io_threads;
 mod link;
 mod liveness;
 mod pacer;
+mod peer_limits;
 mod records;
 mod root_gossip;
 mod session;
@@ -32,6 +33,7 @@ mod session_table;
 pub mod testing;
 mod tick;
 mod tls;
+mod token_bucket;
 mod transfer;
 mod transport;
 
@@ -52,4 +54,5 @@ pub use records::{
 pub use session::{MAX_QUEUED_BYTES, Responder, Session, SessionId};
 pub use session_table::LinkStatus;
 pub use tick::{DEFAULT_MAX_TICK_INTERVAL, TickHold, TickSocket, Ticker, UNTIL_NEXT_TICK};
+pub use token_bucket::TokenBucket;
 pub use transport::{Transport, TransportConfig};

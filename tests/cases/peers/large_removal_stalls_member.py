@@ -1,4 +1,4 @@
-"""A station commits one removal of 500,000 memberships, and its member's own realm stalls.
+"""A station commits one removal of a million memberships, and its member's own realm stalls.
 
 Usage: large_removal_stalls_member.py PROJECT [--control]
 The scenario is `run_large_removal` in crates/realmlog-byzantine/examples/mock_peer.rs.

@@ -1,6 +1,7 @@
 //! Exchanges of several steps. Each has its own mocks, and includes the valid twin of each step.
 
 mod bounds;
+mod channel_limits;
 mod confidentiality;
 mod delivery;
 mod forks;
@@ -32,6 +33,9 @@ declare_scenarios! {
     bounds::check_stripped_certificate,
     bounds::check_empty_commit_flood,
     bounds::check_pushed_root_flood,
+    channel_limits::check_channel_payload_limits,
+    channel_limits::check_gossip_flood,
+    channel_limits::check_names_need_a_shared_realm,
     confidentiality::check_circle_bodies_stay_in_circle,
     confidentiality::check_outsider_gets_nothing,
     confidentiality::check_proof_discloses_no_foreign_bundle,

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use realmlog_protocol::{EvidenceObject, OrganizationId};
+use realmlog_transport::TokenBucket;
 
 use super::{SharedObject, is_key};
-use crate::token_bucket::TokenBucket;
 
 /// A larger object counts as several.
 const BYTES_PER_TOKEN: usize = 2 << 10;

@@ -61,8 +61,11 @@ fn close_with_redactions(
     consortium.append_action(realm, station, root, Action::RealmClose);
     consortium.commit_at_station(realm, station);
     let mut batch = consortium.get_gateway(station).ledgers.governed.begin_batch();
-    for _ in 0..count {
-        let (author, post) = (owner.person.get_identity(), EventId(Hash(rand::random())));
+    for index in 0..count {
+        let (author, post) = (
+            owner.person.get_identity(),
+            EventId(Hash(std::array::from_fn(|offset| index.to_le_bytes()[offset % 2]))),
+        );
         let action = Action::MessageRedact(MessageReference { author, post });
         let event = realm.build_event(&owner.person, root, action).sign(&owner.person.key);
         batch.store_closed_redaction(&owner.keys.admit_event(event)).unwrap();
@@ -95,17 +98,18 @@ async fn pushed_evidence_counts_against_the_share_of_its_sender() {
         consortium.send_message(sender, 1, &message).await;
     };
     let invented = TestOrganization::new(100, &Arc::default());
-    let roots = invented.build_root_forks(202);
+    let roots = invented.build_root_forks(2);
+    let (lineage, forks) = roots.split_at(roots.len() - 2);
     consortium.connect_all(&[0, 1, 2]).await;
 
-    push_objects(0, &[&invented.evidence, &roots[..200]].concat()).await;
-    push_objects(0, &roots[200..201]).await;
+    push_objects(0, &[&invented.evidence, lineage].concat()).await;
+    push_objects(0, &forks[..1]).await;
     // The commit follows both pushes on their session.
     consortium.commit_posts(&mut realm, 0, 1);
     consortium.wait_for_head(&realm, &[1]).await;
-    wait_until("the first push is stored", || is_stored(&roots[199])).await;
-    push_objects(2, &roots[201..]).await;
+    wait_until("the first push is stored", || lineage.iter().all(is_stored)).await;
+    push_objects(2, &forks[1..]).await;
 
-    wait_until("the other sender's push is stored", || is_stored(&roots[201])).await;
-    assert!(!is_stored(&roots[200]));
+    wait_until("the other sender's push is stored", || is_stored(&forks[1])).await;
+    assert!(!is_stored(&forks[0]));
 }

@@ -87,3 +87,10 @@ async fn internal_channel_is_unreachable_from_another_organization() {
         assert_eq!(response, Err(TransportError::NoResponse));
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "channel 9 has no entry in peer_limits.rs")]
+async fn channel_without_limits_cannot_be_opened_to_other_organizations() {
+    let nodes = TestNetwork::new().add_generated_organization("alpha", 1);
+    nodes[0].register(Channel::new(9, Priority::High), Arc::new(Recorder::default()));
+}

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use realmlog_transport::testing::TestNetwork;
 use realmlog_transport::{Channel, Frame, Handler, Link, Priority, Session, SessionId, Transport};
 
-pub const CHANNEL: Channel = Channel::new(8, Priority::Normal);
+pub const CHANNEL: Channel = Channel::new(61, Priority::Normal);
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, PartialEq)]

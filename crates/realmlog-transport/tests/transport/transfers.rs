@@ -40,7 +40,7 @@ async fn large_frames_and_those_behind_them_outlast_the_timeout_in_both_directio
 
 #[tokio::test]
 async fn unanswered_request_times_out_while_other_frames_arrive() {
-    const SILENT_CHANNEL: Channel = Channel::new(9, Priority::Normal);
+    const SILENT_CHANNEL: Channel = Channel::new(62, Priority::Normal);
     let network = TestNetwork::new();
     let (nodes, session) = connect_gateways(&network).await;
     let held_frames = Mutex::new(Vec::new());

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 /// Allows `BURST` tokens at once, and `PER_SECOND` in the long run.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct TokenBucket<const BURST: u32, const PER_SECOND: u32> {
+pub struct TokenBucket<const BURST: u32, const PER_SECOND: u32> {
     /// When the bucket is full again, or `None` if it was never used.
     refilled_at: Option<Instant>,
 }
