@@ -874,6 +874,18 @@ async fn run_slow_report(arguments: &Arguments) -> Result<bool> {
     cluster.require_command(&skip_command).await?;
     beta.start().await?;
     let limit = Duration::from_secs(60);
+    // The realm stays closed until the mock has reported, since it may have joined in lost commits.
+    if head_count > 1 {
+        let result = retry_until_ok(limit, || async {
+            let text = cluster.require_command(&skip_command).await?;
+            ensure!(!text.contains(beta.name()), "{text}");
+            Ok(text)
+        })
+        .await;
+        println!("expected: within {limit:?} of its return, the station no longer waits for beta");
+        println!("got: {result:?}");
+        return Ok(result.is_err());
+    }
     let result = cluster.measure_post(realm, limit).await;
     println!(
         "expected: once beta is back, the realm of alpha and beta takes commits; the mock was never in it"

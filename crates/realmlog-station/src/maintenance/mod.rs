@@ -8,6 +8,7 @@ mod awaited_commits;
 mod blocked_realms;
 mod body_recovery;
 mod import_room;
+mod jobs;
 mod key_epochs;
 mod recovery;
 mod recovery_order;
@@ -93,8 +94,8 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
         "machine version",
         versions::enable_machine_version,
     ));
-    tasks.spawn(repeat_on_change(node.clone(), "realm transfer", transfers::complete_transfers));
-    tasks.spawn(repeat_on_change(node.clone(), "recovery", recovery::recover_from_peers));
+    tasks.spawn(transfers::run_transfers(node.clone()));
+    tasks.spawn(recovery::run_recoveries(node.clone()));
     tasks.spawn(awaited_commits::poll_awaited_commits(node.clone()));
 }
 
@@ -102,7 +103,7 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
 async fn repeat_on_change<Step: Future<Output = Result<(), Rejection>>>(
     node: Arc<Node>,
     task_name: &'static str,
-    step: fn(Arc<Node>) -> Step,
+    step: impl Fn(Arc<Node>) -> Step,
 ) {
     let mut health = node.consensus.watch_health();
     let mut mode = node.shared_state.mode.subscribe();

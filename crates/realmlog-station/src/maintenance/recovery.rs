@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
 use realmlog_consensus::{NodeIndex, Priority};
 use realmlog_core::{RealmState, VerifiedCheckpoint, is_bug_planted};
 use realmlog_ledger::{Ledger, RealmHead};
@@ -12,6 +11,8 @@ use realmlog_protocol::{
 };
 use realmlog_transport::{Channel, Link, create_call_handler};
 
+use super::jobs::JobSet;
+use super::repeat_on_change;
 use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
@@ -41,14 +42,46 @@ pub(super) fn register_checkpoint_handler(node: &Arc<Node>) {
     node.transport.register(CHECKPOINT_CHANNEL, handler);
 }
 
+/// One job for each peer in the recovery under a key epoch.
+type ReportJobs = JobSet<(Option<KeyEpoch>, OrganizationId)>;
+
+pub(super) async fn run_recoveries(node: Arc<Node>) {
+    let jobs = JobSet::new(MAX_CONCURRENT_PEERS, node.maintenance.work_requested.clone());
+    repeat_on_change(node, "recovery", |node| recover_from_peers(node, &jobs)).await
+}
+
+/// Makes one attempt for each of `peers` that has none in progress. Fails unless all have reported.
+async fn request_reports(
+    node: &Arc<Node>,
+    jobs: &ReportJobs,
+    peers: &[OrganizationId],
+) -> Result<(), Rejection> {
+    let key_epoch = node.read_state().get_key_epoch();
+    jobs.cancel_other_jobs(peers.iter().map(|peer| (key_epoch, *peer)));
+    let attempts = Vec::from_iter(peers.iter().map(|&peer| {
+        let node = node.clone();
+        ((key_epoch, peer), async move { node.recover_from_peer(peer).await })
+    }));
+    for ((_, peer), status) in jobs.run_round(attempts).await {
+        status.failure.map_or(Ok(()), Err)?;
+        require!(
+            !status.is_running,
+            StationUnavailable,
+            "organization {peer} is still sending its report"
+        );
+    }
+    Ok(())
+}
+
 /// Asks every organization in the directory, because the lost data may have added partners.
-pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection> {
+async fn recover_from_peers(node: Arc<Node>, jobs: &ReportJobs) -> Result<(), Rejection> {
     // The restored directory may be old, and grows as peers connect.
     while let Some(organizations) =
         node.list_unreported_organizations().filter(|_| node.is_leader())
     {
         node.adopt_archive().await?;
         if organizations.is_empty() {
+            jobs.cancel_other_jobs([]);
             node.recover_awaited_commits().await?;
             // The awaited commits can name further members.
             if node.list_unreported_organizations().is_some_and(|list| !list.is_empty()) {
@@ -61,9 +94,7 @@ pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection>
             break;
         }
         node.recover_latest_key_first(&organizations).await?;
-        let recoveries = stream::iter(organizations).map(|peer| node.recover_from_peer(peer));
-        let results: Vec<_> = recoveries.buffer_unordered(MAX_CONCURRENT_PEERS).collect().await;
-        if let Err(rejection) = results.into_iter().collect::<Result<(), _>>() {
+        if let Err(rejection) = request_reports(&node, jobs, &organizations).await {
             // A skipped organization may never return, so the other realms must go on without it.
             if node.shared_state.mode.borrow().is_operational {
                 let result = node.recover_awaited_commits().await;
@@ -72,6 +103,7 @@ pub(super) async fn recover_from_peers(node: Arc<Node>) -> Result<(), Rejection>
             return Err(rejection);
         }
     }
+    jobs.cancel_other_jobs([]);
     node.maintenance.archive_gaps.clear().await;
     Ok(())
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::{
@@ -13,6 +12,8 @@ use realmlog_protocol::{
 };
 
 use super::import_room::ImportPacer;
+use super::jobs::JobSet;
+use super::repeat_on_change;
 use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
 use crate::machine::{Command, MarkKind, Proposal, StationState};
@@ -37,15 +38,22 @@ pub(super) fn register_mirror_listener(node: &Arc<Node>) {
     }));
 }
 
-pub(super) async fn complete_transfers(node: Arc<Node>) -> Result<(), Rejection> {
+pub(super) async fn run_transfers(node: Arc<Node>) {
+    let jobs = JobSet::new(MAX_CONCURRENT_TRANSFERS, node.maintenance.work_requested.clone());
+    repeat_on_change(node, "realm transfer", |node| complete_transfers(node, &jobs)).await
+}
+
+async fn complete_transfers(node: Arc<Node>, jobs: &JobSet<RealmId>) -> Result<(), Rejection> {
     if !node.is_leader() || !node.shared_state.mode.borrow().is_operational {
         return Ok(());
     }
     let heads = node.list_mirrors_ahead(|head| head.station == node.organization);
-    let transfers = stream::iter(heads).map(|head| {
-        complete_transfer(&node, head).map(move |result| Some((head.realm, result.err()?)))
+    let transfers = heads.into_iter().map(|head| {
+        let node = node.clone();
+        (head.realm, async move { complete_transfer(&node, head).await })
     });
-    let failures: Vec<_> = transfers.buffer_unordered(MAX_CONCURRENT_TRANSFERS).collect().await;
+    let statuses = jobs.run_round(transfers.collect()).await.into_iter();
+    let failures = Vec::from_iter(statuses.map(|(realm, status)| Some((realm, status.failure?))));
     let first_failure = failures.iter().flatten().min_by_key(|(realm, _)| *realm).cloned();
     {
         let known_failures = &mut *node.maintenance.transfer_failures.lock();
