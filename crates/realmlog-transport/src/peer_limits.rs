@@ -46,6 +46,8 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         19 | 26 | 37 | 47 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         // Checkpoints, round-trip probes, acceptances, dropping summaries, station time and clocks.
         21 | 22 | 24 | 38 | 40 | 56 => (SMALL_PAYLOAD_BYTES, Immediate),
+        // A realm's last station, which the handler tells only siblings.
+        39 => (SMALL_PAYLOAD_BYTES, Immediate),
         // Generations, federation requests and display names.
         27 | 33 | 59 => (512 << 10, HandlerQuota),
         // Federation streams.
