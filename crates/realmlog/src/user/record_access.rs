@@ -14,7 +14,7 @@ use realmlog_protocol::{
 };
 
 use super::seen_version::{Observation, SeenVersion};
-use super::seen_versions::SeenVersions;
+use super::seen_versions::{SeenVersions, register_cancellation};
 use super::version_files::{ReadState, truncate_hash};
 
 const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
@@ -135,13 +135,38 @@ impl RecordAccess<'_> {
         key: &str,
         options: ClaimOptions,
     ) -> Result<(Committed, Content)> {
-        let view = self.client.get_record(self.realm, self.circle, key).await?;
-        let (view, value) = require_value(key, view)?;
+        let (view, value) = require_value(key, self.read_claim_target(key, &options).await?)?;
         self.client.synchronize_clock().await?;
         self.check_claim(key, &view, &options)?;
         let write =
             RecordWrite { hold: Some(options.hold), ..ExpectedVersion::Exact(view.version).into() };
-        Ok((self.send_write(key, Some(value.0.clone()), write).await?, value))
+        let committed = self.send_write(key, Some(value.0.clone()), write).await?;
+        // An extension of the remembered claim returns a value that the caller already has.
+        if !options.is_extension || options.expected.is_some() {
+            register_cancellation(self.compute_id(key), Observation::CancelledClaim);
+        }
+        Ok((committed, value))
+    }
+
+    /// Reads the record, at the station's head if the node's version precedes the caller's.
+    /// A new process has no `min_commit`, so its node may not have applied the caller's version.
+    async fn read_claim_target(
+        &self,
+        key: &str,
+        options: &ClaimOptions,
+    ) -> Result<Option<RecordView>> {
+        let view = self.client.get_record(self.realm, self.circle, key).await?;
+        let known_version = options.expected.or_else(|| match self.find_read_state(key) {
+            Ok(ReadState::Seen(SeenVersion {
+                version: ExpectedVersion::Exact(version), ..
+            })) => Some(version),
+            _ => None,
+        });
+        if known_version <= view.as_ref().map(|view| view.version) {
+            return Ok(view);
+        }
+        self.client.get_station_head(self.realm).await?;
+        Ok(self.client.get_record(self.realm, self.circle, key).await?)
     }
 
     fn check_claim(&self, key: &str, view: &RecordView, options: &ClaimOptions) -> Result<()> {

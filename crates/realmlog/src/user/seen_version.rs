@@ -27,6 +27,8 @@ pub enum Observation {
     },
     /// The worker may not have received the result of the latest `Read`.
     CancelledRead,
+    /// The worker may not have received the value that its latest claim returned.
+    CancelledClaim,
     Write {
         version: ExpectedVersion,
         fingerprint: Option<u64>,
@@ -50,6 +52,8 @@ impl Observation {
             Self::CancelledRead => {
                 Some(SeenVersion { fingerprint: Some(0), ..claim.unwrap_or(SeenVersion::UNKNOWN) })
             }
+            // A new claim returns the value again, so it needs no read.
+            Self::CancelledClaim => Some(SeenVersion::UNKNOWN),
             Self::Write { version, fingerprint, is_claim } => (is_claim || old.is_some())
                 .then_some(SeenVersion { version, fingerprint, is_claim }),
             // The outdated version stays, so that a repeated write fails too.

@@ -17,8 +17,11 @@ use super::version_files::{ReadState, load_read_state, save_observations};
 const MAX_OWN_ENTRIES: usize = 262_144;
 
 tokio::task_local! {
-    static READ_IDS: RefCell<Vec<Hash>>;
+    static CANCELLATIONS: RefCell<Cancellations>;
 }
+
+/// The observations to store, by record id, if the host cancels a server's call.
+pub type Cancellations = Vec<(Hash, Observation)>;
 
 /// Maps a hash of the actor, circle and key to what was last seen of that record.
 pub struct SeenVersions {
@@ -62,7 +65,7 @@ impl SeenVersions {
         }
         for &(id, mut observation) in observations {
             if matches!(observation, Observation::Read { .. }) {
-                let _ = READ_IDS.try_with(|ids| ids.borrow_mut().push(id));
+                register_cancellation(id, Observation::CancelledRead);
                 if result.is_err() {
                     observation = Observation::CancelledRead;
                 }
@@ -73,17 +76,22 @@ impl SeenVersions {
         result
     }
 
-    /// Makes writes of the records `ids` fail until they are read again.
-    pub fn cancel_reads(&self, ids: &[Hash]) {
-        if !ids.is_empty() {
-            let observations = ids.iter().map(|id| (*id, Observation::CancelledRead));
+    /// Makes writes of the records in `cancellations` fail until they are read again.
+    pub fn cancel_reads(&self, cancellations: &Cancellations) {
+        if !cancellations.is_empty() {
             // The server's own entries change even if the files do not.
-            let _ = self.store_observations(&Vec::from_iter(observations));
+            let _ = self.store_observations(cancellations);
         }
     }
 }
 
-/// Returns the output of a server's `call`, and the ids of the records that it counted as read.
-pub async fn track_reads<T>(call: impl Future<Output = T>) -> (T, Vec<Hash>) {
-    READ_IDS.scope(RefCell::default(), async { (call.await, READ_IDS.with(RefCell::take)) }).await
+/// Stores `observation` for the record `id` if the current call is cancelled. Commands ignore it.
+pub fn register_cancellation(id: Hash, observation: Observation) {
+    let _ = CANCELLATIONS.try_with(|list| list.borrow_mut().push((id, observation)));
+}
+
+/// Returns the output of a server's `call`, and the observations that undo its reads and claims.
+pub async fn track_reads<T>(call: impl Future<Output = T>) -> (T, Cancellations) {
+    let call = async { (call.await, CANCELLATIONS.with(RefCell::take)) };
+    CANCELLATIONS.scope(RefCell::default(), call).await
 }

@@ -5,20 +5,19 @@
 use std::collections::VecDeque;
 use std::sync::Mutex;
 
-use realmlog_protocol::Hash;
 use rmcp::handler::server::tool::ToolCallContext;
 use rmcp::model::{CallToolRequestParams, CallToolResponse, RequestId};
 use rmcp::service::RequestContext;
 use rmcp::{ErrorData, RoleServer};
 
 use super::AgentTools;
-use crate::user::seen_versions::track_reads;
+use crate::user::seen_versions::{Cancellations, track_reads};
 
 /// Completed calls whose cancellation can still arrive.
 const MAX_RECENT_CALLS: usize = 256;
 
-/// The ids of the records that each recent call has counted as read, the newest call last.
-pub type RecentReads = Mutex<VecDeque<(RequestId, Vec<Hash>)>>;
+/// The records that each recent call has read or claimed, the newest call last.
+pub type RecentReads = Mutex<VecDeque<(RequestId, Cancellations)>>;
 
 impl AgentTools {
     /// Stops a read-only call when it is cancelled. A write runs to its end, to record its version.
@@ -39,13 +38,13 @@ impl AgentTools {
                 result = router.call(ToolCallContext::new(self, request, context)) => result,
             }
         };
-        let (result, read_ids) = track_reads(call).await;
-        if !read_ids.is_empty() {
+        let (result, cancellations) = track_reads(call).await;
+        if !cancellations.is_empty() {
             let mut recent_reads = self.recent_reads.lock().unwrap();
             if recent_reads.len() == MAX_RECENT_CALLS {
                 recent_reads.pop_front();
             }
-            recent_reads.push_back((id.clone(), read_ids));
+            recent_reads.push_back((id.clone(), cancellations));
         }
         if token.is_cancelled() {
             self.cancel_reads(&id);
@@ -56,8 +55,8 @@ impl AgentTools {
     pub(super) fn cancel_reads(&self, request_id: &RequestId) {
         let mut recent_reads = self.recent_reads.lock().unwrap();
         let index = recent_reads.iter().rposition(|(id, _)| id == request_id);
-        if let Some((_, read_ids)) = index.and_then(|index| recent_reads.remove(index)) {
-            self.seen_versions.cancel_reads(&read_ids);
+        if let Some((_, cancellations)) = index.and_then(|index| recent_reads.remove(index)) {
+            self.seen_versions.cancel_reads(&cancellations);
         }
     }
 }

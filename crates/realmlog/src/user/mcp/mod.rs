@@ -199,6 +199,7 @@ impl AgentTools {
             match (input.key, input.event_id, input.offset.unwrap_or(0)) {
                 (_, Some(id), offset) => {
                     let event = self.client.get_event(records.realm, id.parse()?).await?.event;
+                    records.observe_events(std::slice::from_ref(&event))?;
                     Ok(json!({ "event": self.budget.render_item(&event, select_content(&event), offset)? }))
                 }
                 (Some(key), None, 0) => {
