@@ -147,6 +147,10 @@ export class Circle {
   /** Creates a child circle that the signer owns. No visible child may have that name. */
   async createCircle(name: string): Promise<Circle> {
     const descriptor = createDescriptor(name);
+    // The check must cover the circles of other clients. A node of release 0.2.0 cannot wait.
+    await this.#session.getStationHead().catch((error) => {
+      if (!(error instanceof RealmlogError && error.code === "upgrade_required")) throw error;
+    });
     const views = await this.#session.listCircles();
     if (views.some((view) => view.parent === this.id && view.name === name)) {
       throw new RealmlogError("invalid_request", `circle "${name}" already exists`);

@@ -44,6 +44,11 @@ impl Client {
         name: &str,
     ) -> Result<CircleId> {
         let descriptor = create_descriptor(name)?;
+        // The check must cover the circles of other clients. A node of release 0.2.0 cannot wait.
+        match self.get_station_head(realm).await {
+            Err(error) if error.code() != ErrorCode::UpgradeRequired => return Err(error),
+            _ => {}
+        }
         let is_duplicate =
             |view: &CircleView| view.parent == Some(parent) && view.name.as_deref() == Some(name);
         if self.list_circles(realm).await?.circles.iter().any(is_duplicate) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use clap::Subcommand;
 use realmlog_client::{CircleView, Client};
-use realmlog_protocol::{CircleDescriptor, ErrorCode, reject};
+use realmlog_protocol::{CircleDescriptor, reject};
 use serde_json::json;
 
 use super::Session;
@@ -45,11 +45,6 @@ async fn create_circle(path: &str, client: &Client, session: &Session) -> Result
         .rsplit_once('/')
         .ok_or_else(|| reject!(InvalidRequest, "{path:?} is not REALM/NAME"))?;
     let (realm, parent) = client.resolve_circle(parent_path).await?;
-    // The check for a duplicate name must cover the circles of earlier commands.
-    match client.get_station_head(realm).await {
-        Err(error) if error.code() != ErrorCode::UpgradeRequired => return Err(error.into()),
-        _ => {}
-    }
     let circle = client.create_circle(realm, parent, name).await?;
     session
         .output

@@ -105,6 +105,12 @@ class Circle:
     async def create_circle(self, name: str) -> "Circle":
         """Create a child circle that the signer owns. No visible child may have that name."""
         descriptor = create_descriptor(name)
+        # The check must cover the circles of other clients. A node of release 0.2.0 cannot wait.
+        try:
+            await self._session.get_station_head()
+        except RealmlogError as error:
+            if error.code != "upgrade_required":
+                raise
         views = (await self._session.fetch_json("/circles"))["circles"]
         if any((view["parent"], view["name"]) == (self.id, name) for view in views):
             raise RealmlogError("invalid_request", f"circle {name!r} already exists")
