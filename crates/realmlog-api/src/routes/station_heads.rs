@@ -102,17 +102,22 @@ impl ApiState {
             return CatchUpResult::Unreachable;
         };
         let wait = async {
+            let mut is_complete = heads.is_complete;
             for (realm, commit_count) in &heads.commit_counts {
                 tokio::task::coop::consume_budget().await;
                 if self.node.check_realm(realm).is_ok() {
                     self.hub.wait_for_commit(*realm, commit_count.checked_sub(1)).await.ok()?;
+                } else {
+                    // The commits that this node will not apply can have added any person.
+                    let last_number = self.ledgers.get_head(realm).map(|head| head.number);
+                    is_complete &= last_number >= commit_count.checked_sub(1);
                 }
             }
-            Some(())
+            Some(is_complete)
         };
         match tokio::time::timeout(CATCH_UP_TIMEOUT, wait).await {
-            Ok(Some(())) if heads.is_complete => CatchUpResult::Reached,
-            Ok(Some(())) => CatchUpResult::Unreachable,
+            Ok(Some(true)) => CatchUpResult::Reached,
+            Ok(Some(false)) => CatchUpResult::Unreachable,
             _ => CatchUpResult::Lagging,
         }
     }
