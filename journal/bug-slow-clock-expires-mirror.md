@@ -6,9 +6,9 @@
 
 **Cause.** Age marks after the present were lowered to it, durably. The only floor was the own station's time, which says nothing about the mirror.
 
-**Fix.** No mark is lowered below the timestamp of the ledger's newest commit. While the clock is over 5 s behind that commit, retention neither notes nor removes bodies, for at most an hour or one retention period.
+**Fix.** No mark is lowered below the timestamp of the ledger's newest commit. While the clock is over 5 s behind that commit, retention writes no age mark, for at most an hour or one retention period.
 
-**Cost.** Another station whose timestamps are ahead delays expiry in the mirror by that limit. Each pass reads all heads.
+**Cost.** Each pass reads all heads.
 
 **Test.** The case.
 

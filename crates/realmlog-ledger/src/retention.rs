@@ -10,7 +10,7 @@ use crate::ledger::{Ledger, Shared};
 
 /// A clock that is further behind the newest commit, or that commit's timestamp, is wrong.
 const CLOCK_TOLERANCE_MS: u64 = 5_000;
-/// Bounds the delay that another station's wrong timestamp can cause.
+/// Bounds how long ages are kept in memory only, where a restart resets them.
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(3_600);
 
 /// Returns bounds on the present Unix time in milliseconds, or `None` if none can be trusted now.
@@ -48,8 +48,8 @@ impl Shared {
         } else if behind_since.get_or_insert_with(Instant::now).elapsed()
             < retention.min(MAX_POSTPONEMENT)
         {
-            return Ok(());
+            return content.store.expire_message_bodies(now, None, retention_ms);
         }
-        content.store.expire_message_bodies(now, newest_commit_time, retention_ms)
+        content.store.expire_message_bodies(now, Some(newest_commit_time), retention_ms)
     }
 }

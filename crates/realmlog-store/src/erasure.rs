@@ -2,6 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::MetadataExt;
+use std::time::Instant;
 
 use crate::disk::DiskFile;
 use crate::error::Result;
@@ -86,27 +87,39 @@ impl Store {
     /// `retention_ms`, at most one hour, and are rounded so that no body is removed early.
     ///
     /// A note of a time after `now` is lowered, but not below `newest_commit_time`: it may be `now`
-    /// that is wrong.
+    /// that is wrong. `None` says that `now` may be far too low. No note is then written or lowered,
+    /// and the monotonic clock measures the age of new bodies until a later call.
     pub fn expire_message_bodies(
         &self,
         now: RangeInclusive<u64>,
-        newest_commit_time: u64,
+        newest_commit_time: Option<u64>,
         retention_ms: u64,
     ) -> Result<()> {
-        let (min_time, max_time) = now.into_inner();
+        let ((min_time, max_time), call_time) = (now.into_inner(), Instant::now());
         let log = BodyLog::Messages as usize;
         let mut manifest = self.manifest.lock();
         let (previous_start, end) = (manifest.logs[log].start, manifest.logs[log].end);
         let mut marks = manifest.age_marks.clone();
         // A clock that was ahead has written such a mark, which would hold up every later one.
-        let max_mark_time = max_time.max(newest_commit_time);
+        let max_mark_time = max_time.max(newest_commit_time.unwrap_or(u64::MAX));
         let has_future_mark = marks.iter().any(|mark| mark.time > max_mark_time);
         marks.iter_mut().for_each(|mark| mark.time = mark.time.min(max_mark_time));
-        let has_new_bodies = marks.last().map_or(previous_start, |mark| mark.end) < end;
+        let marked_end = marks.last().map_or(previous_start, |mark| mark.end);
+        let mut unmarked_ends = self.unmarked_ends.lock();
+        unmarked_ends.retain(|(end, _)| *end > marked_end);
+        if unmarked_ends.last().map_or(marked_end, |(end, _)| *end) < end {
+            unmarked_ends.push((end, Instant::now()));
+        }
+        let has_new_bodies = newest_commit_time.is_some() && !unmarked_ends.is_empty();
         if has_new_bodies {
             let resolution_ms = (retention_ms / 10).clamp(1, MAX_AGE_RESOLUTION_MS);
-            marks.pop_if(|mark| mark.time / resolution_ms == max_time / resolution_ms);
-            marks.push(AgeMark { time: max_time, end });
+            for &(end, seen_at) in unmarked_ends.iter() {
+                let age = call_time.saturating_duration_since(seen_at);
+                let time = max_time.saturating_sub(age.as_millis() as u64);
+                let time = time.max(marks.last().map_or(0, |mark| mark.time));
+                marks.pop_if(|mark| mark.time / resolution_ms == time / resolution_ms);
+                marks.push(AgeMark { time, end });
+            }
         }
         let is_expired = |mark: &&AgeMark| mark.time.saturating_add(retention_ms) <= min_time;
         let expired_count = marks.iter().take_while(is_expired).count();

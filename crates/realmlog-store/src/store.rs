@@ -122,6 +122,8 @@ pub struct Store {
     pub(crate) state: Mutex<StoreState>,
     /// The durable manifest. Held while files are added or removed; taken before `state`.
     pub(crate) manifest: Mutex<Manifest>,
+    /// Ends of the message log that have no age mark yet, and when each was seen. Taken after `manifest`.
+    pub(crate) unmarked_ends: Mutex<Vec<(u64, std::time::Instant)>>,
     pub(crate) merge_lock: Mutex<()>,
     pub(crate) literal_cache: Mutex<Arc<LiteralCache>>,
     pub(crate) compacted_end: AtomicU64,
@@ -172,6 +174,7 @@ impl Store {
             directory,
             state: Mutex::new(state),
             manifest: Mutex::new(manifest),
+            unmarked_ends: Mutex::default(),
             merge_lock: Mutex::new(()),
             literal_cache: Mutex::default(),
         })

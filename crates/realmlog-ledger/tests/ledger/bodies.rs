@@ -1,5 +1,6 @@
 //! Late, redacted, dropped and expired bodies.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use realmlog_ledger::{BodyStatus, HistoryRequest, StoredEntry};
@@ -234,6 +235,36 @@ fn dropped_realm_loses_its_bodies_and_can_be_mirrored_again() {
     fixture.assert_all_entries(&mirror);
     mirror.write_checkpoint("");
     mirror.scrub_files(drop).unwrap();
+}
+
+#[test]
+fn commit_with_a_future_timestamp_does_not_delay_retention() {
+    const RETENTION_MS: u64 = 86_400_000;
+    static CLOCK_MS: AtomicU64 = AtomicU64::new(0);
+    static PASS_COUNT: AtomicU64 = AtomicU64::new(0);
+    let mut fixture = Fixture::new();
+    let post = fixture.commit_action(Action::MessagePost, "old post");
+    let mirror = fixture.create_mirror(|options| {
+        options.maintenance_interval = SHORT_INTERVAL;
+        options.message_retention = Some(Duration::from_millis(RETENTION_MS));
+    });
+    fixture.synchronize(&mirror, true);
+    mirror.write_checkpoint("");
+    CLOCK_MS.store(fixture.realm.time, Ordering::SeqCst);
+    mirror.set_retention_clock(Box::new(|| {
+        PASS_COUNT.fetch_add(1, Ordering::SeqCst);
+        let time_ms = CLOCK_MS.load(Ordering::SeqCst);
+        Some(time_ms..=time_ms)
+    }));
+    wait_until("a pass has ended", || PASS_COUNT.load(Ordering::SeqCst) >= 2);
+
+    fixture.realm.time += 10 * RETENTION_MS;
+    let new_post = fixture.commit_action(Action::MessagePost, "new post");
+    fixture.synchronize(&mirror, true);
+    mirror.write_checkpoint("");
+    CLOCK_MS.fetch_add(RETENTION_MS, Ordering::SeqCst);
+    wait_until("the old post is removed", || mirror.read_body(&post) == BodyStatus::Gone);
+    assert_eq!(mirror.read_body(&new_post), new_post.body);
 }
 
 #[test]

@@ -28,7 +28,7 @@ fn age_that_a_wrong_clock_recorded_restarts_and_is_never_overestimated() {
     let body = store.lock_writer().append_body(BodyLog::Messages, &[b"message"]);
     store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
     let is_kept_at = |now| {
-        store.expire_message_bodies(now, 0, RETENTION_MS).unwrap();
+        store.expire_message_bodies(now, Some(0), RETENTION_MS).unwrap();
         store.create_reader().read_body(&body).unwrap().is_some()
     };
 
@@ -39,6 +39,21 @@ fn age_that_a_wrong_clock_recorded_restarts_and_is_never_overestimated() {
 }
 
 #[test]
+fn age_counts_while_the_clock_is_not_trusted() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), Disk::new(), DEFAULT_SEGMENT_BYTES).unwrap();
+    let body = store.lock_writer().append_body(BodyLog::Messages, &[b"message"]);
+    store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
+    store.expire_message_bodies(0..=0, None, 100).unwrap();
+    store.expire_message_bodies(5000..=5000, None, 100).unwrap();
+    assert!(store.create_reader().read_body(&body).unwrap().is_some());
+
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    store.expire_message_bodies(5100..=5100, Some(0), 100).unwrap();
+    assert_eq!(store.create_reader().read_body(&body).unwrap(), None);
+}
+
+#[test]
 fn expiry_does_not_damage_an_open_export() {
     const RETENTION_MS: u64 = 1000;
     let (directory, output_directory) =
@@ -46,15 +61,15 @@ fn expiry_does_not_damage_an_open_export() {
     let store = Store::open(directory.path(), Disk::new(), DEFAULT_SEGMENT_BYTES).unwrap();
     let body = store.lock_writer().append_body(BodyLog::Messages, &[b"message"]);
     store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
-    store.expire_message_bodies(0..=0, 0, RETENTION_MS).unwrap();
+    store.expire_message_bodies(0..=0, Some(0), RETENTION_MS).unwrap();
 
     let files = store.export_checkpoint().unwrap();
-    store.expire_message_bodies(RETENTION_MS..=RETENTION_MS, 0, RETENTION_MS).unwrap();
+    store.expire_message_bodies(RETENTION_MS..=RETENTION_MS, Some(0), RETENTION_MS).unwrap();
     files.into_iter().for_each(|file| file.copy_to(output_directory.path()).unwrap());
 
     let copy = Store::open(output_directory.path(), Disk::new(), DEFAULT_SEGMENT_BYTES).unwrap();
     assert_eq!(copy.create_reader().read_body(&body).unwrap().unwrap(), b"message"[..]);
-    store.expire_message_bodies(RETENTION_MS..=RETENTION_MS, 0, RETENTION_MS).unwrap();
+    store.expire_message_bodies(RETENTION_MS..=RETENTION_MS, Some(0), RETENTION_MS).unwrap();
     assert_eq!(store.create_reader().read_body(&body).unwrap(), None);
 }
 
