@@ -11,5 +11,3 @@
 **Cost.** One call to the station per 10 s and realm for a client that claims. If the station runs an earlier release or is silent for 1 s, the client's own clock counts.
 
 **Test.** The case.
-
-**Not fixed.** By reading, `person offboard` still selects the holds to release by its own organization's time. So does the check of an existing hold in `record claim`, which can give a false conflict.

@@ -1,11 +1,13 @@
-# A worker's slow clock delays the claim of an expired hold (open)
+# A worker's slow clock delayed the claim of an expired hold
 
 **Found by** a model acting as tester: `client-leads/slow_clock_delays_reclaim`.
 
 **How it showed.** A worker whose clock was 10 minutes behind did not take a task whose hold had ended.
 
-**Cause.** `claims.py` and `claims.ts` compare `hold_until` with the uncorrected local clock.
+**Cause.** `claims.py` and `claims.ts` compared `hold_until` with the uncorrected local clock.
 
-**Not fixed.** Both should use the session's realm time.
+**Fix.** Both use the session's realm time. `record claim` and `person offboard`, which judged existing holds by their own organization's time, now use the station's too.
 
-**Test.** The case, which fails.
+**Cost.** A waiting worker reads the time when a record changes, at most once in 10 s.
+
+**Test.** The case.

@@ -148,9 +148,7 @@ export class Circle {
   async createCircle(name: string): Promise<Circle> {
     const descriptor = createDescriptor(name);
     // The check must cover the circles of other clients. A node of release 0.2.0 cannot wait.
-    await this.#session.getStationHead().catch((error) => {
-      if (!(error instanceof RealmlogError && error.code === "upgrade_required")) throw error;
-    });
+    await this.#session.tryStationHead();
     const views = await this.#session.listCircles();
     if (views.some((view) => view.parent === this.id && view.name === name)) {
       throw new RealmlogError("invalid_request", `circle "${name}" already exists`);
@@ -292,6 +290,7 @@ export class Circle {
       (signal) => this.watchRecords(options.prefix, signal),
       isPending,
       (record) => this.claimRecord(record, options),
+      () => this.#session.getRealmTime(),
     );
   }
 

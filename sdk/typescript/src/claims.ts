@@ -1,15 +1,15 @@
 /** Turns a record watch into a work queue that competing agents share. */
 
-import { getTimeAfter, type RealmRecord } from "./types.js";
+import type { RealmRecord } from "./types.js";
 
 // The watch normally reports the winner's write sooner. This covers a hold that has ended by the
-// local clock but not by the station's.
+// estimated time but not by the station's.
 const LOST_CLAIM_DELAY_MS = 1000;
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
 export type RecordFilter = (record: RealmRecord) => boolean;
 
-/** A pending record and the earliest time at which to claim it. */
+/** A pending record and the earliest realm time at which to claim it. */
 interface Candidate {
   record: RealmRecord;
   availableAt: number;
@@ -38,9 +38,10 @@ class CandidatePool {
   }
 
   /** Chooses at random, so that competing agents seldom claim the same record. */
-  async waitForCandidate(): Promise<Candidate> {
-    while (!this.#failure) {
-      const now = Date.now();
+  async waitForCandidate(getRealmTime: () => Promise<number>): Promise<Candidate> {
+    for (;;) {
+      const now = await getRealmTime();
+      if (this.#failure) throw this.#failure.error;
       const candidates = [...this.#candidates.values()];
       const available = candidates.filter((candidate) => candidate.availableAt <= now);
       if (available.length > 0) return available[Math.floor(Math.random() * available.length)];
@@ -50,7 +51,6 @@ class CandidatePool {
       );
       await this.#waitForChange(delayMs);
     }
-    throw this.#failure.error;
   }
 
   #waitForChange(timeoutMs: number): Promise<void> {
@@ -70,15 +70,16 @@ export async function* claimPendingRecords(
   watchRecords: (signal: AbortSignal) => AsyncIterable<RealmRecord>,
   isPending: RecordFilter,
   claimRecord: (record: RealmRecord) => Promise<RealmRecord | null>,
+  getRealmTime: () => Promise<number>,
 ): AsyncGenerator<RealmRecord> {
   const pool = new CandidatePool();
   const controller = new AbortController();
   void pool.trackRecords(watchRecords(controller.signal), isPending);
   try {
     for (;;) {
-      const candidate = await pool.waitForCandidate();
+      const candidate = await pool.waitForCandidate(getRealmTime);
       const claimed = await claimRecord(candidate.record);
-      candidate.availableAt = claimed?.hold_until ?? getTimeAfter(LOST_CLAIM_DELAY_MS);
+      candidate.availableAt = claimed?.hold_until ?? (await getRealmTime()) + LOST_CLAIM_DELAY_MS;
       if (claimed) yield claimed;
     }
   } finally {

@@ -97,10 +97,23 @@ export class Client {
     return completeRealmList(list, this.#writers.keys(), getSession);
   }
 
-  /** Returns the cursors with which `subscribeToAllRealms` starts now. */
+  /**
+   * Returns the cursors with which `subscribeToAllRealms` starts now. Fails with `replica_behind`
+   * if no node can list all realms: an omitted one would start at its first event.
+   */
   async getCurrentCursors(): Promise<Record<string, string>> {
-    const realms = (await this.listRealms()).filter((realm) => !realm.is_pending);
-    return Object.fromEntries(realms.map(({ id, head }) => [id, computeCursor(head)]));
+    const backoff = this.connection.startBackoff();
+    for (;;) {
+      const nodeIndex = this.connection.preferredIndex;
+      const list = await this.getRealmList();
+      if (!list.is_incomplete) {
+        const realms = list.realms.filter((realm) => !realm.is_pending);
+        return Object.fromEntries(realms.map(({ id, head }) => [id, computeCursor(head)]));
+      }
+      this.connection.preferNextNode(nodeIndex);
+      const message = "no node can list all realms yet";
+      await backoff.waitOrThrow(new RealmlogError("replica_behind", message, true));
+    }
   }
 
   /** Yields each event of every accepted realm once, also of those joined later, from one stream. */

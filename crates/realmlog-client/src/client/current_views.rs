@@ -2,6 +2,7 @@
 
 use foldhash::HashSet;
 use realmlog_protocol::{CircleId, ErrorCode, RealmId, reject};
+use serde::de::DeserializeOwned;
 
 use crate::{
     Client, ClientError, Head, ReadQuery, RealmList, RealmListQuery, RealmView, Result,
@@ -17,8 +18,9 @@ impl Client {
             return Ok(head);
         }
         let query = ReadQuery { min_commit: self.get_min_commit(realm) };
-        let result = self.get_json(&format!("/v1/realms/{realm}/station-head"), &query).await;
-        result.inspect(|head| _ = self.observe_head(realm, head)).map_err(explain_missing_route)
+        let path = format!("/v1/realms/{realm}/station-head");
+        let result = self.get_from_upgraded_node(&path, &query).await;
+        result.inspect(|head| _ = self.observe_head(realm, head))
     }
 
     /// Like [`Self::list_realms`], and says whether the node may have omitted any.
@@ -53,8 +55,44 @@ impl Client {
     /// still hold a record. Only a person can call it.
     pub async fn list_unreadable_holds(&self, realm: RealmId) -> Result<Vec<CircleId>> {
         let query = ReadQuery { min_commit: self.get_min_commit(realm) };
-        let result = self.get_json(&format!("/v1/realms/{realm}/unreadable-holds"), &query).await;
-        result.map(|UnreadableHolds { circles }| circles).map_err(explain_missing_route)
+        let path = format!("/v1/realms/{realm}/unreadable-holds");
+        self.get_from_upgraded_node(&path, &query).await.map(|UnreadableHolds { circles }| circles)
+    }
+
+    /// Tries the nodes in turn, for at most `retry_timeout`, until one omits no realm.
+    pub(crate) async fn list_all_realms(&self) -> Result<Vec<RealmView>> {
+        let transport = self.connection.transport();
+        let mut backoff = transport.start_backoff();
+        loop {
+            let node_index = transport.get_preferred_index();
+            let list = self.get_realm_list().await?;
+            if !list.is_incomplete {
+                return Ok(list.realms);
+            }
+            transport.report_node_fault(node_index);
+            let rejection = reject!(ReplicaBehind, "no node can list all realms yet");
+            backoff.wait_or_fail(ClientError::Api(Box::new(rejection.into()))).await?;
+        }
+    }
+
+    /// Reads a route that release 0.2.0 lacks. Tries each node once.
+    async fn get_from_upgraded_node<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &ReadQuery,
+    ) -> Result<T> {
+        let transport = self.connection.transport();
+        let mut remaining_count = transport.count_nodes();
+        loop {
+            remaining_count -= 1;
+            let node_index = transport.get_preferred_index();
+            match self.get_json(path, query).await {
+                Err(error) if error.code() == ErrorCode::NotFound && remaining_count > 0 => {
+                    transport.prefer_next_node(node_index)
+                }
+                result => return result.map_err(explain_missing_route),
+            }
+        }
     }
 
     async fn fetch_realm_list(&self, query: RealmListQuery) -> Result<RealmList> {

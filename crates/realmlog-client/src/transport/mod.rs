@@ -247,6 +247,10 @@ impl Transport {
         Err(ClientError::Api(problem))
     }
 
+    pub fn count_nodes(&self) -> usize {
+        self.nodes.len()
+    }
+
     pub fn get_preferred_index(&self) -> usize {
         self.preferred_index.load(Ordering::Relaxed)
     }

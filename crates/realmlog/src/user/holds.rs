@@ -69,8 +69,11 @@ impl<'a> HoldReleaser<'a> {
 
     /// Adds each hold of the person in `realm` to `report`. Fails if it may have missed one.
     pub async fn release_holds(&self, realm: RealmId, report: &mut HoldReport) -> Result<()> {
-        self.person.synchronize_clock().await?;
-        let circles = match self.person.list_circles(realm).await {
+        let list_circles = async {
+            self.person.synchronize_realm_clock(realm).await?;
+            self.person.list_circles(realm).await
+        };
+        let circles = match list_circles.await {
             // An admin has removed the person since the realm was listed.
             Err(error) if error.code() == ErrorCode::NotRealmMember => return Ok(()),
             result => result?.circles,

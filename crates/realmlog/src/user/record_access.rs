@@ -136,7 +136,7 @@ impl RecordAccess<'_> {
         options: ClaimOptions,
     ) -> Result<(Committed, Content)> {
         let (view, value) = require_value(key, self.read_claim_target(key, &options).await?)?;
-        self.client.synchronize_clock().await?;
+        self.client.synchronize_realm_clock(self.realm).await?;
         self.check_claim(key, &view, &options)?;
         let write =
             RecordWrite { hold: Some(options.hold), ..ExpectedVersion::Exact(view.version).into() };

@@ -106,11 +106,7 @@ class Circle:
         """Create a child circle that the signer owns. No visible child may have that name."""
         descriptor = create_descriptor(name)
         # The check must cover the circles of other clients. A node of release 0.2.0 cannot wait.
-        try:
-            await self._session.get_station_head()
-        except RealmlogError as error:
-            if error.code != "upgrade_required":
-                raise
+        await self._session.try_station_head()
         views = (await self._session.fetch_json("/circles"))["circles"]
         if any((view["parent"], view["name"]) == (self.id, name) for view in views):
             raise RealmlogError("invalid_request", f"circle {name!r} already exists")
@@ -278,6 +274,7 @@ class Circle:
             self.watch_records(prefix),
             is_pending,
             lambda record: self.claim_record(record, hold=hold),
+            self._session.get_realm_time,
         )
 
     async def explain_action(

@@ -6,16 +6,16 @@ from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
 
-from .types import Record, get_time_after
+from .types import Record
 
 # The watch normally reports the winner's write sooner. This covers a hold that has ended by the
-# local clock but not by the station's.
+# estimated time but not by the station's.
 LOST_CLAIM_DELAY_SECONDS = 1
 
 
 @dataclass(slots=True)
 class Candidate:
-    """A pending record and the earliest time at which to claim it."""
+    """A pending record and the earliest realm time at which to claim it."""
 
     record: Record
     available_at: int
@@ -42,16 +42,15 @@ class CandidatePool:
         finally:
             self._changed.set()
 
-    def select_candidate(self) -> Candidate | None:
+    def select_candidate(self, now: int) -> Candidate | None:
         """Choose at random, so that competing agents seldom claim the same record."""
-        now = get_time_after(0)
         available = [item for item in self._candidates.values() if item.available_at <= now]
         return random.choice(available) if available else None
 
-    async def wait_for_change(self) -> None:
+    async def wait_for_change(self, now: int) -> None:
         """Return when a record becomes pending, a hold ends or the watch fails."""
         next_time = min((item.available_at for item in self._candidates.values()), default=None)
-        timeout = None if next_time is None else (next_time - get_time_after(0)) / 1000
+        timeout = None if next_time is None else (next_time - now) / 1000
         self._changed.clear()
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout):
@@ -62,19 +61,23 @@ async def claim_pending_records(
     records: AsyncGenerator[Record, None],
     is_pending: Callable[[Record], bool],
     claim_record: Callable[[Record], Awaitable[Record | None]],
+    get_realm_time: Callable[[], Awaitable[int]],
 ) -> AsyncGenerator[Record, None]:
     pool = CandidatePool()
     watcher = asyncio.create_task(pool.track_records(records, is_pending))
     try:
-        while not watcher.done():
-            candidate = pool.select_candidate()
+        while True:
+            now = await get_realm_time()
+            if watcher.done():
+                break
+            candidate = pool.select_candidate(now)
             if candidate is None:
-                await pool.wait_for_change()
+                await pool.wait_for_change(now)
             elif claimed := await claim_record(candidate.record):
                 candidate.available_at = claimed.hold_until or 0
                 yield claimed
             else:
-                candidate.available_at = get_time_after(LOST_CLAIM_DELAY_SECONDS)
+                candidate.available_at = await get_realm_time() + LOST_CLAIM_DELAY_SECONDS * 1000
         watcher.result()
     finally:
         watcher.cancel()

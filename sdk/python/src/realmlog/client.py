@@ -88,9 +88,21 @@ class Client:
         return await complete_realm_list(result, self._realms, self._get_session)
 
     async def get_current_cursors(self) -> dict[str, str]:
-        """Return the cursors with which `subscribe_to_all_realms` starts now."""
-        realms = [realm for realm in await self.list_realms() if not realm["is_pending"]]
-        return {realm["id"]: compute_cursor(realm["head"]) for realm in realms}
+        """Return the cursors with which `subscribe_to_all_realms` starts now.
+
+        Fail with `replica_behind` if no node can list all realms: an omitted one would start at its
+        first event.
+        """
+        backoff = self.connection.start_backoff()
+        while True:
+            node_index = self.connection.preferred_index
+            realm_list = await self.get_realm_list()
+            if not realm_list["is_incomplete"]:
+                realms = [realm for realm in realm_list["realms"] if not realm["is_pending"]]
+                return {realm["id"]: compute_cursor(realm["head"]) for realm in realms}
+            self.connection.prefer_next_node(node_index)
+            message = "no node can list all realms yet"
+            await backoff.wait_or_raise(RealmlogError("replica_behind", message, retryable=True))
 
     def subscribe_to_all_realms(
         self, cursors: Mapping[str, str] | None = None, *, on_stale: RealmStaleHandler | None = None

@@ -86,14 +86,29 @@ class RealmSession:
     async def get_station_head(self) -> Head:
         """Wait until the node has every commit that the realm's station has made."""
         head = await self.get_head()
-        if head["station"] != self.signer.get_credential().identity["organization"]:
+        if head["station"] == self.signer.get_credential().identity["organization"]:
+            return head
+        for _ in self.connection.endpoints:
+            node_index = self.connection.preferred_index
             try:
-                head = await self.fetch_json("/station-head")
+                station_head: Head = await self.fetch_json("/station-head")
+                return station_head
             except RealmlogError as error:
+                # A node of release 0.2.0 lacks the route.
                 if error.code != "not_found":
                     raise
-                raise RealmlogError("upgrade_required", MISSING_ROUTE_MESSAGE) from error
-        return head
+            self.connection.prefer_next_node(node_index)
+        raise RealmlogError("upgrade_required", MISSING_ROUTE_MESSAGE)
+
+    async def try_station_head(self) -> RealmlogError | None:
+        """Like `get_station_head`, but return an `upgrade_required` error instead of raising it."""
+        try:
+            await self.get_station_head()
+        except RealmlogError as error:
+            if error.code != "upgrade_required":
+                raise
+            return error
+        return None
 
     async def wait_for_versions(self, drafts: list[Draft]) -> list[RealmlogError | None]:
         """Make the basis cover the versions that `drafts` expect, which ties them to their history.

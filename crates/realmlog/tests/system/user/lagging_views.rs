@@ -121,6 +121,8 @@ async fn offboarding_is_unfinished_while_a_replaced_disk_hides_a_realm() {
     let options = format!("--endpoint {} --retry-timeout 90s", own.node(0).client_url());
     let list = cli.run_json(&format!("realm list {options}")).await;
     assert_eq!(list["is_incomplete"], true, "{list}");
+    let tail = format!("tail --all --count 0 --endpoint {}", own.node(0).client_url());
+    cli.assert_failure(&format!("{tail} --retry-timeout 0s"), "replica_behind").await;
     let person = leaver.credential().identity().person;
     let offboard = format!("person offboard {person} -c admin --root-key root.json");
     let report = cli.run_json(&format!("{offboard} {options}")).await;
