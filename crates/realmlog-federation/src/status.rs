@@ -132,7 +132,7 @@ impl Context {
             catching_up_realm_count: catching_up.len() as u64,
             realms: realms.filter_map(build_realm_status).collect(),
             realms_with_diverged_members: self.incidents.list_running_realms_with_proofs(),
-            refused_histories: self.refusals.list_refusals(),
+            refused_histories: self.refusals.list_refusals(&self.ledgers),
             peers: self.list_peer_statuses(),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use realmlog_ledger::TransferCommit;
+use realmlog_ledger::{Ledgers, TransferCommit};
 use realmlog_protocol::{OrganizationId, RealmId};
 
 use crate::RefusedHistory;
@@ -58,11 +58,17 @@ impl Refusals {
         }
     }
 
-    pub fn list_refusals(&self) -> Vec<RefusedHistory> {
-        let mut listed = Vec::new();
-        for (&source, refusals) in self.0.lock().iter() {
+    /// Omits the transfers that `ledgers` have got since, as from a recovery.
+    pub fn list_refusals(&self, ledgers: &Ledgers) -> Vec<RefusedHistory> {
+        let is_applied = |transfer: &TransferCommit| {
+            let applied =
+                ledgers.list_transfers(&transfer.realm, transfer.number..=transfer.number);
+            applied.is_ok_and(|applied| applied.contains(transfer))
+        };
+        let (all, mut listed) = (self.0.lock().clone(), Vec::new());
+        for (&source, refusals) in &all {
             for (&realm, (refusal, time)) in refusals {
-                if time.elapsed() < REFUSAL_LIFETIME {
+                if time.elapsed() < REFUSAL_LIFETIME && !is_applied(&refusal.transfer) {
                     listed.push(RefusedHistory { realm, source, reason: refusal.to_string() });
                 }
             }

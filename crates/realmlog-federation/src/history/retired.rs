@@ -265,7 +265,6 @@ impl Context {
             if let Some(transfer) = transfers.last().filter(|_| ends_with_transfer)
                 && self.has_recoverable_confirmation(transfer, source).await?
             {
-                self.refusals.forget_transfer(transfer);
                 return Ok(pages);
             }
             request.first_number = end_number + 1;
