@@ -8,5 +8,3 @@
 | `core/failed_mirror_write_stalls_siblings` | A leader whose mirror took no writes stayed the gateway | The error was only logged | A failed append, except for lack of space, stops the node, as for the Raft log | One transient write error ends the process |
 | `server-leads/full_follower_deadlocks_station` | A full follower and one emptied node stopped the station for good | The follower could discard its ledger only if the other voters were a quorum, and the empty node could not join without it | If every voter's node runs, it retires too, and still reports what it has acknowledged. The leader then restarts the station from its own log, as after any recovery of a majority | A pause of over 3 s |
 | `core/chown_before_power_loss` | Intact nodes needed a forced recovery | The files' attributes were hashed once per start | They are hashed every 5 s. A restore under a running node is still exposed by the position marker | Two `stat` calls per 5 s |
-
-**Not fixed.** A `chown` or `chmod` between the last such hash and the first start after a power loss still counts as a copy. Only a marker that is synced with every batch could tell the two apart, at the price of a second fsync per commit; that was not tried.

@@ -8,7 +8,7 @@ use realmlog_store::disk::Disk;
 
 use super::batch::{BatchHeader, SECTOR_BYTES, decode_checksummed, is_zero};
 use super::index::LogIndex;
-use super::position_marker::PositionMarker;
+use super::position_marker::{PositionMarker, SYNC_FLAG_NAME};
 use super::segment::{Segment, list_segments};
 use super::skipped_counters::SkippedCounters;
 use super::state_file::{StateFile, read_saved_state};
@@ -75,8 +75,11 @@ impl LoadedLog {
         let is_marker_current = PositionMarker::find(directory)?
             .is_some_and(|marker| marker.is_reached_by(log.state.counter));
         log.is_copy = match saved.is_changed {
-            // A power loss can give the marker back the name that it had when a copy was taken.
-            true => !(is_marker_current && saved.is_latest),
+            // A power loss can give an unsynced marker back the name that it had when a copy was taken.
+            true => {
+                !(is_marker_current
+                    && (saved.is_latest || directory.join(SYNC_FLAG_NAME).try_exists()?))
+            }
             // A restore in place can leave the attributes of the other files plausible.
             false => !is_marker_current && PositionMarker::is_any_present(directory)?,
         };

@@ -1,4 +1,4 @@
-//! An empty file whose name holds the staleness counter, and which is renamed before each
+//! An empty file whose name holds the staleness counter, and which is durably renamed before each
 //! acknowledgement. It tells `chown` and `chmod` from a restore, although both set change times.
 //!
 //! A restore can give a file its old content and modification time, but it cannot undo a rename. It
@@ -11,6 +11,8 @@ use std::path::{Path, PathBuf};
 use super::state_file::{IDENTITY_NAME, STATE_NAME, read_birth};
 
 const NAME_PREFIX: &str = "position-";
+/// An empty file beside a marker that is synced with each rename. Version 0.2.0 did not sync it.
+pub(super) const SYNC_FLAG_NAME: &str = "synced-position";
 
 pub(super) struct PositionMarker {
     path: PathBuf,
@@ -47,7 +49,7 @@ impl PositionMarker {
     }
 
     /// Returns whether a log whose last counter is `counter` holds all that the replica has written.
-    /// The marker is not synced with each batch, so a power loss can leave it behind the log.
+    /// A crash can leave the marker behind the log.
     pub fn is_reached_by(&self, counter: u64) -> bool {
         self.counter <= counter
     }

@@ -13,6 +13,7 @@ use realmlog_store::disk::Disk;
 
 use super::appender::Appender;
 use super::batch::{SECTOR_BYTES, encode_batch};
+use super::position_marker::SYNC_FLAG_NAME;
 use super::segment::{self, Allocation, Segment};
 use super::skipped_counters::SkippedCounters;
 use super::state_file::StateFile;
@@ -94,7 +95,8 @@ impl Writer {
         writer.state_file.persist_skipped_counters(skipped_counters)?;
         writer.write_batch()?;
         writer.state_file.sync()?;
-        writer.disk.sync_directory(directory)?;
+        // Without the flag, as on a full disk, `chown` after a power loss counts as a copy.
+        let _ = std::fs::write(directory.join(SYNC_FLAG_NAME), []);
         writer.start_allocation(MIN_SEGMENT_BYTES, Allocation::ZeroFill)?;
         spawn_thread("raft-wal", move || {
             let result = writer.run().inspect_err(on_failure);
@@ -124,8 +126,7 @@ impl Writer {
                 self.write_batch()?;
             }
             if is_closed {
-                self.sync_state_file(true)?;
-                return self.disk.sync_directory(&self.directory);
+                return self.sync_state_file(true);
             }
             if now >= counter_deadline {
                 self.sync_state_file(false)?;
@@ -200,6 +201,7 @@ impl Writer {
 
     fn publish_state(&mut self, state: HardState) -> io::Result<()> {
         self.state_file.advance_marker(state.counter)?;
+        self.disk.sync_directory(&self.directory)?;
         self.shared.witness.record_counter(state.counter);
         self.shared.durable_counter.store(state.counter, Ordering::SeqCst);
         self.shared.fsync_count.fetch_add(1, Ordering::Relaxed);
