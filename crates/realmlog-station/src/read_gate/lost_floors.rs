@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use borsh::BorshDeserialize;
 use foldhash::{HashMap, HashSet};
 use realmlog_ledger::{ChangeCursor, RealmHead};
-use realmlog_protocol::{CommitHeader, OrganizationId, RealmId, Timestamp};
+use realmlog_protocol::{CommitHeader, ErrorCode, OrganizationId, RealmId, Timestamp};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -203,6 +203,11 @@ impl Node {
             && !mirror.has_current_organization(realm, &self.organization)
     }
 
+    fn is_refused_by_policy(&self, realm: &RealmId) -> bool {
+        let rejection = self.peers.get().and_then(|peers| peers.check_realm(realm).err());
+        rejection.is_some_and(|rejection| rejection.code == ErrorCode::Forbidden)
+    }
+
     /// Returns all stations that have reported, if one of them may have taken over one of `realms`.
     fn list_possible_successors(&self, realms: &HashSet<RealmId>) -> HashSet<OrganizationId> {
         let left_realms = realms.iter().filter(|realm| self.has_left_realm(realm));
@@ -270,6 +275,16 @@ impl Node {
                 state.reports.has_all_reports = false;
                 awaited_stations.entry(record.id).or_default();
             }
+        }
+        let reports = &state.reports;
+        let mut awaited_realms =
+            reports.reports.values().flat_map(|report| report.commit_counts.keys()).chain(&*realms);
+        if reports.has_all_reports
+            && awaited_realms.all(|realm| self.is_refused_by_policy(realm))
+            && state.floors.list_floors().all(|floor| self.has_reached_floor(floor))
+        {
+            // No further realm will arrive, so a list is served at once, as incomplete if one is refused.
+            state.list_deadline = None;
         }
         let is_complete = state.reports.are_resolved()
             && state.reports.reports.values().all(|report| report.is_complete);
