@@ -49,36 +49,38 @@ fn count_fitting_events(submissions: &[Submission]) -> usize {
 }
 
 /// Counts the events before the first that another organization admits than the earlier events of
-/// its realm, so that it takes another route.
+/// its realm, so that it takes another route, or that follows a signer whose bundle this node lacks.
 fn count_independent_events(node: &Node, submissions: &[Submission]) -> usize {
     if submissions.len() < 2 {
         return submissions.len();
     }
-    let mut first_signers = HashMap::<RealmId, EvidenceId>::default();
+    let mut last_signers = HashMap::<RealmId, EvidenceId>::default();
     let is_independent = |Submission { event, .. }: &&Submission| {
-        let first_signer = first_signers.entry(event.realm).or_insert(event.evidence_id);
-        *first_signer == event.evidence_id
+        let signer = event.evidence_id;
+        let last_signer = last_signers.entry(event.realm).or_insert(signer);
+        // A bundle that this node lacks is a new one of its own organization, or is refused.
+        *last_signer == signer
             || matches!(event.action, Action::RealmCreate(_))
-            || find_organization(node, first_signer) == find_organization(node, &event.evidence_id)
+            || find_organization(node, &std::mem::replace(last_signer, signer))
+                == find_organization(node, &signer).or(Some(node.organization))
     };
     submissions.iter().take_while(is_independent).count()
 }
 
-/// A bundle that this node lacks is a new one of its own organization, or is refused.
-fn find_organization(node: &Node, evidence_id: &EvidenceId) -> OrganizationId {
+fn find_organization(node: &Node, evidence_id: &EvidenceId) -> Option<OrganizationId> {
     if let Ok(bundle) = node.evidence.get_bundle(evidence_id) {
-        return bundle.get_organization();
+        return Some(bundle.get_organization());
     }
     match node.ledgers.get_evidence(evidence_id) {
-        Ok(Some(EvidenceObject::Grant(part))) => part.grant.organization,
-        _ => node.organization,
+        Ok(Some(EvidenceObject::Grant(part))) => Some(part.grant.organization),
+        _ => None,
     }
 }
 
 /// Why an earlier event could still commit behind the remaining events of its realm.
 enum Obstacle {
     UnknownOutcome,
-    /// A repetition of the request could meet the precondition that failed with this code.
+    /// A repetition of the request could commit the event that was refused with this code.
     Refusal(ErrorCode),
 }
 
@@ -110,8 +112,10 @@ impl BlockedRealms {
             // The station refuses every copy of the events before it in its part.
             Outcome::Committed(_) => _ = self.0.remove(&realm),
             Outcome::Unknown(_) => _ = self.0.insert(realm, Obstacle::UnknownOutcome),
+            // `UnknownEvidence` holds only at this organization.
             Outcome::Refused(Rejection { code, .. })
-                if has_precondition(action) && !action.is_refusal_permanent(*code) =>
+                if *code == ErrorCode::UnknownEvidence
+                    || (has_precondition(action) && !action.is_refusal_permanent(*code)) =>
             {
                 self.0.insert(realm, Obstacle::Refusal(*code));
             }
