@@ -59,13 +59,28 @@ impl Ledger {
         circle: CircleId,
         message: &MessageReference,
     ) -> crate::Result<bool> {
+        self.query_early_redactions(realm, |reader| {
+            Ok(reader.has_early_redaction(message.post)?
+                && !reader.is_message_redacted(circle, message)?)
+        })
+    }
+
+    /// Returns whether the log has a redaction that names event `id`, which is about to commit.
+    pub fn has_early_redaction(&self, realm: &RealmId, id: EventId) -> crate::Result<bool> {
+        self.query_early_redactions(realm, |reader| reader.has_early_redaction(id))
+    }
+
+    /// Returns `false` without calling `query` if `realm` has no [`EarlyRedactions`].
+    fn query_early_redactions(
+        &self,
+        realm: &RealmId,
+        query: impl FnOnce(&mut RealmReader) -> Result<bool>,
+    ) -> crate::Result<bool> {
         self.shared.read(|content| -> Result<bool> {
             let reader = content.inspect_realm(realm, |realm| {
                 realm.early_redactions.map(|_| RealmReader::new(content, &realm.summary.view))
             });
-            let Some(mut reader) = reader.flatten() else { return Ok(false) };
-            Ok(reader.has_early_redaction(message.post)?
-                && !reader.is_message_redacted(circle, message)?)
+            reader.flatten().map_or(Ok(false), |mut reader| query(&mut reader))
         })
     }
 

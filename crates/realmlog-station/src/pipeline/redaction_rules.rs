@@ -17,17 +17,18 @@ type TargetId = (RealmId, EventId);
 /// The circle and the author of an event.
 type Origin = (CircleId, Identity);
 
-/// The redactions of one proposal that is not yet applied, and the events that one could name.
+/// The redactions of one proposal that is not yet applied, and its events.
 #[derive(Default)]
 pub(crate) struct ProposedMessages {
-    targets: Vec<(TargetId, Origin)>,
+    /// An event that no redaction may name has no origin.
+    targets: Vec<(TargetId, Option<Origin>)>,
     /// Built from `targets` for the first redaction that needs it.
-    target_index: OnceLock<HashMap<TargetId, Origin>>,
+    target_index: OnceLock<HashMap<TargetId, Option<Origin>>>,
     redactions: HashMap<TargetId, HashSet<Origin>>,
 }
 
 impl ProposedMessages {
-    fn find_origin(&self, id: &TargetId) -> Option<&Origin> {
+    fn find_origin(&self, id: &TargetId) -> Option<&Option<Origin>> {
         self.target_index.get_or_init(|| self.targets.iter().copied().collect()).get(id)
     }
 }
@@ -53,10 +54,10 @@ impl RedactionRules {
             if let Action::MessageRedact(message) = &event.action {
                 let origins = own.redactions.entry((event.realm, message.post)).or_default();
                 origins.insert((event.circle, message.author));
-            } else if is_redaction_target(&event.action) {
-                let origin = (event.circle, entry.get_bundle().get_identity());
-                own.targets.push(((event.realm, entry.get_event_id()), origin));
             }
+            let origin = is_redaction_target(&event.action)
+                .then(|| (event.circle, entry.get_bundle().get_identity()));
+            own.targets.push(((event.realm, entry.get_event_id()), origin));
         }
         let (own, mut proposals) = (Arc::new(own), registry.lock());
         proposals.retain(|proposal| proposal.strong_count() > 0);
@@ -80,6 +81,7 @@ impl RedactionRules {
                     &MessageReference { author, post },
                 )
             }
+            Action::MessageEdit(_) => self.check_edit(node, event.realm, entry.get_event_id()),
             _ => Ok(()),
         }
     }
@@ -99,7 +101,13 @@ impl RedactionRules {
         let mut proposals = self.concurrent.iter().chain([&self.own]);
         let origin = proposals.find_map(|proposal| proposal.find_origin(&(realm, message.post)));
         require!(
-            origin.is_none_or(|origin| *origin == (circle, message.author)),
+            origin != Some(&None),
+            InvalidRequest,
+            "event {} is not a message.post, record.put or record.delete",
+            message.post
+        );
+        require!(
+            origin.is_none_or(|origin| *origin == Some((circle, message.author))),
             InvalidRequest,
             "event {} is not by author {} in circle {circle}",
             message.post,
@@ -108,6 +116,21 @@ impl RedactionRules {
         // During a takeover the post is only in the mirror, and its import can precede this proposal.
         let Some(ledger) = node.ledgers.select_ledger(&realm) else { return Ok(()) };
         ledger.check_redaction_target(&realm, circle, message).map_err(convert_read_error)?
+    }
+
+    fn check_edit(&self, node: &Node, realm: RealmId, id: EventId) -> Result<(), Rejection> {
+        require!(
+            !self.concurrent.iter().any(|other| other.redactions.contains_key(&(realm, id))),
+            Overloaded,
+            "a redaction that names edit {id} is undecided"
+        );
+        let Some(ledger) = node.ledgers.select_ledger(&realm) else { return Ok(()) };
+        require!(
+            !ledger.has_early_redaction(&realm, id).map_err(convert_read_error)?,
+            InvalidRequest,
+            "a committed redaction names edit {id} instead of its post, and would not cover it"
+        );
+        Ok(())
     }
 
     fn check_target(
