@@ -18,8 +18,8 @@ pub enum BodyStatus {
     Present(Body),
     /// The event has no body, or the body was not requested or has not been received.
     Unavailable,
-    /// The body has expired on this node, or the realm's station lacks it. In the second case it
-    /// becomes present if another member supplies it after all.
+    /// The body has expired on this node, was erased by a redaction that a recovery has lost, or the
+    /// realm's station lacks it. In the last case it becomes present if another member supplies it.
     Gone,
     /// The event is a post or an edit of a redacted message.
     Redacted,
@@ -62,10 +62,22 @@ impl RealmReader<'_> {
         } else if event.body.is_none() || !self.is_body_remote(entry.position.commit_number) {
             return Ok(None);
         }
-        match self.is_redacted(event)? {
-            true => Ok(Some(BodyStatus::Redacted)),
-            false => self.read_remote_body(entry.position).map(Some),
+        if self.is_redacted(event)? {
+            return Ok(Some(BodyStatus::Redacted));
         }
+        Ok(Some(match self.read_remote_body(entry.position)? {
+            BodyStatus::Redacted if self.is_redaction_lost(event)? => BodyStatus::Gone,
+            status => status,
+        }))
+    }
+
+    /// Judges an `event` whose body has been erased by the realm's current log, because a redaction
+    /// after this reader's head can be the cause.
+    fn is_redaction_lost(&self, event: &Event) -> Result<bool> {
+        let create_reader = |realm: &Realm| RealmReader::new(self.content, &realm.summary.view);
+        let reader = self.content.inspect_realm(&self.view.head.realm, create_reader);
+        let Some(mut reader) = reader else { return Ok(false) };
+        Ok(!reader.is_redacted(event)? && !reader.is_named_by_redaction(event)?)
     }
 
     /// Returns whether a source has the bodies of commit `number` that were not located. A late body
@@ -101,8 +113,9 @@ impl RealmReader<'_> {
             return Ok(false);
         }
         if let Some(location) = self.locate_body(entry)? {
-            // Otherwise a redaction after this reader's head has erased it.
-            return Ok(self.content.store.is_body_expired(&location));
+            return Ok(
+                self.content.store.is_body_expired(&location) || self.is_redaction_lost(event)?
+            );
         }
         let (realm, circle) = (&self.view.head.realm, event.get_body_circle(event.compute_id()));
         Ok(self.content.kind == LedgerKind::Governed

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,7 +11,7 @@ use realmlog_store::{BodyLocation, Record, Result, StoreReader};
 
 use crate::commit_record::{ChunkHeader, decode_chunk};
 use crate::content::Content;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, LedgerKind};
 use crate::side_record::SideRecord;
 
 /// Bounds the record bytes that one maintenance pass scans for a dropped realm's bodies.
@@ -39,6 +40,9 @@ pub(crate) struct ErasureQueue {
     /// The bodies of the last pass, which a read in progress may still have in its buffer.
     #[borsh(skip)]
     recently_erased: BTreeSet<BodyLocation>,
+    /// Alive while a result of [`Ledger::suspend_erasure`] is.
+    #[borsh(skip)]
+    suspension: Weak<()>,
 }
 
 impl ErasureQueue {
@@ -57,6 +61,17 @@ impl Ledger {
     /// Returns [`crate::LedgerOptions::message_retention`].
     pub fn get_message_retention(&self) -> Option<Duration> {
         self.shared.options.message_retention
+    }
+
+    /// Keeps the bodies of later redactions in the files until the result is dropped. Hold it from
+    /// before a checkpoint begins until its export, which then lacks no body that it does not redact.
+    #[must_use = "erasure resumes when the result is dropped"]
+    pub fn suspend_erasure(&self) -> impl Send + use<> {
+        let content = self.shared.lock_content();
+        let erasures = &mut content.state.lock().erasures;
+        let guard = erasures.suspension.upgrade().unwrap_or_default();
+        erasures.suspension = Arc::downgrade(&guard);
+        guard
     }
 
     /// Returns whether the bodies of a dropped realm cannot be erased before the next checkpoint.
@@ -81,14 +96,7 @@ impl Content {
     /// time may call it.
     pub fn erase_queued_bodies(&self) -> Result<()> {
         self.expand_queued_edits()?;
-        let mut bodies = self.state.lock().erasures.redacted_bodies.clone();
-        for postponed_body in self.store.erase_bodies(bodies.iter().copied().collect())? {
-            bodies.remove(&postponed_body);
-        }
-        let mut state = self.state.lock();
-        state.erasures.redacted_bodies.retain(|body| !bodies.contains(body));
-        state.erasures.recently_erased = bodies;
-        drop(state);
+        self.erase_redacted_bodies()?;
 
         let mut remaining_bytes = MAX_SCANNED_BYTES;
         while remaining_bytes > 0 {
@@ -101,6 +109,26 @@ impl Content {
             let unfinished = (!realm.unscanned_locations.is_empty()).then_some(realm);
             self.state.lock().erasures.dropped_realms.splice(..1, unfinished);
         }
+        Ok(())
+    }
+
+    fn erase_redacted_bodies(&self) -> Result<()> {
+        let state = self.state.lock();
+        if state.erasures.suspension.strong_count() > 0 {
+            return Ok(());
+        }
+        let mut bodies = state.erasures.redacted_bodies.clone();
+        drop(state);
+        // A redaction must be durable before its erasure. The Raft log ensures that for a station.
+        if self.kind == LedgerKind::Mirror && !bodies.is_empty() {
+            self.store.sync()?;
+        }
+        for postponed_body in self.store.erase_bodies(bodies.iter().copied().collect())? {
+            bodies.remove(&postponed_body);
+        }
+        let mut state = self.state.lock();
+        state.erasures.redacted_bodies.retain(|body| !bodies.contains(body));
+        state.erasures.recently_erased = bodies;
         Ok(())
     }
 

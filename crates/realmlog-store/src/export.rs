@@ -33,7 +33,7 @@ impl ExportedFile {
 impl Store {
     /// Opens the files of the last checkpoint. Copied into one directory, they are a store.
     ///
-    /// The bytes stay readable whatever the store does later, except that a body may be marked as
+    /// The bytes stay readable whatever the store does later, also those of a body that it marks as
     /// erased. Each file holds a shared lock, which postpones all zeroing in it.
     pub fn export_checkpoint(&self) -> Result<Vec<ExportedFile>> {
         let open_file = |name: &str| {

@@ -199,6 +199,9 @@ impl<'a> StoreReader<'a> {
     }
 
     /// Reads a body. Returns `None` if it has been erased or has expired.
+    ///
+    /// A body that is marked as erased stays readable while its checksum is valid: an export can
+    /// hold the marker without the record that caused it.
     pub fn read_body(&mut self, body: &BodyLocation) -> Result<Option<Bytes>> {
         self.read_body_once(body).or_else(|_| {
             // The read may have overlapped an erasure or an expiry.
@@ -213,14 +216,14 @@ impl<'a> StoreReader<'a> {
     fn read_body_once(&mut self, body: &BodyLocation) -> Result<Option<Bytes>> {
         let (log, location) = (body.log as usize, body.location);
         let bytes = self.read_bytes(log, location, BODY_HEADER_BYTES + body.length as usize)?;
-        if bytes[0] == ERASED_BODY_MARKER {
-            return Ok(None);
+        let content = bytes.slice(BODY_HEADER_BYTES..);
+        let is_intact = || bytes[1..5] == compute_checksum(location, &content).to_le_bytes();
+        match bytes[0] {
+            ERASED_BODY_MARKER if bytes[1..5] == [0; 4] || !is_intact() => Ok(None),
+            ERASED_BODY_MARKER => Ok(Some(content)),
+            PRESENT_BODY_MARKER if is_intact() => Ok(Some(content)),
+            _ => Err(self.build_error(log, location, "fails its checksum")),
         }
-        let checksum = compute_checksum(location, &bytes[BODY_HEADER_BYTES..]);
-        if bytes[0] != PRESENT_BODY_MARKER || bytes[1..5] != checksum.to_le_bytes() {
-            return Err(self.build_error(log, location, "fails its checksum"));
-        }
-        Ok(Some(bytes.slice(BODY_HEADER_BYTES..)))
     }
 
     fn read_bytes(&mut self, log: usize, location: u64, length: usize) -> Result<Bytes> {

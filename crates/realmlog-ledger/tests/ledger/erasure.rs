@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use realmlog_ledger::{BodyStatus, StoredEntry};
+use realmlog_ledger::{BodyStatus, LedgerKind, StoredEntry};
 use realmlog_protocol::{Action, ExpectedVersion, Hash, Identity, MessageReference, RecordKey};
+use realmlog_store::ExportedFile;
 
 use crate::fixture::{Fixture, TestLedger, wait_until};
 
@@ -140,4 +141,53 @@ fn redaction_of_a_current_value_takes_effect_with_the_next_write_in_any_batching
             assert_eq!(ledger.read_body(&current), current.body);
         }
     }
+}
+
+/// Returns a ledger whose last checkpoint has a post but not its redaction, and that post.
+fn redact_after_checkpoint<T>(
+    prepare: impl FnOnce(&TestLedger) -> T,
+) -> (TestLedger, StoredEntry, T) {
+    let mut fixture = Fixture::new();
+    let post = fixture.commit_action(Action::MessagePost, "checkpointed body");
+    let mirror =
+        fixture.create_mirror(|options| options.maintenance_interval = Duration::from_millis(5));
+    fixture.synchronize(&mirror, true);
+    mirror.write_checkpoint("");
+    let prepared = prepare(&mirror);
+    let message = MessageReference { author: fixture.owner.get_identity(), post: post.event_id };
+    fixture.commit_action(Action::MessageRedact(message), "");
+    fixture.synchronize(&mirror, true);
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(mirror.read_body(&post), BodyStatus::Redacted);
+    (mirror, post, prepared)
+}
+
+fn install_export(files: Vec<ExportedFile>) -> TestLedger {
+    let copy = TestLedger::new(LedgerKind::Mirror, |_| {});
+    let input_directory = copy.root.path().join("received");
+    std::fs::create_dir(&input_directory).unwrap();
+    files.into_iter().for_each(|file| file.copy_to(&input_directory).unwrap());
+    copy.install_checkpoint(&input_directory).unwrap();
+    copy
+}
+
+#[test]
+fn export_keeps_a_body_that_is_redacted_before_its_file_is_copied() {
+    let (_ledger, post, files) =
+        redact_after_checkpoint(|ledger| ledger.export_checkpoint().unwrap());
+
+    assert_eq!(install_export(files).read_body(&post), post.body);
+}
+
+#[test]
+fn export_without_the_redaction_has_the_body_until_erasure_resumes_and_then_reads_gone() {
+    let (ledger, post, suspension) = redact_after_checkpoint(|ledger| ledger.suspend_erasure());
+    let read_exported_body =
+        || install_export(ledger.export_checkpoint().unwrap()).read_body(&post);
+    assert_eq!(read_exported_body(), post.body);
+
+    drop(suspension);
+
+    wait_until("the body is erased", || !ledger.has_text_on_disk("checkpointed body"));
+    assert_eq!(read_exported_body(), BodyStatus::Gone);
 }

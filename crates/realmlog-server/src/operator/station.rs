@@ -159,6 +159,7 @@ async fn stream_backup(
     Query(query): Query<BackupQuery>,
 ) -> Result<Body, RouteError> {
     let consensus = node.station.get_consensus();
+    let erasure_suspension = node.ledgers.governed.suspend_erasure();
     let write_checkpoint = async {
         let barrier = consensus.wait_for_read_barrier().await?;
         consensus.compact_log().await.map(|()| barrier.time_ms)
@@ -169,6 +170,7 @@ async fn stream_backup(
     let (organization, ledger) = (node.station.get_organization(), node.ledgers.governed.clone());
     let export_files = move || {
         let files = ledger.export_checkpoint()?;
+        drop(erasure_suspension);
         if !query.skip_scrub {
             let hint = "the scrub failed; back up another node, or pass --skip-scrub";
             ledger.scrub_files(drop).context(hint)?;

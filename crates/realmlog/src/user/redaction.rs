@@ -1,7 +1,7 @@
 //! Redacting messages and record values, in open and in closed realms.
 
 use anyhow::Result;
-use realmlog_client::{Client, Committed, Draft, EventQuery, EventView};
+use realmlog_client::{BodyStatus, Client, Committed, Draft, EventQuery, EventView};
 use realmlog_protocol::{Action, CircleId, MessageReference, Permission, RealmId};
 
 /// Redacts `events` and returns the commits. A closed realm makes none, so there this returns once
@@ -36,6 +36,12 @@ pub async fn erase_record_values(
     key: &str,
 ) -> Result<usize> {
     client.get_station_head(realm).await?;
+    let hashed_key = client.hash_record_key(realm, circle, key).await?;
+    // Another node can hold a body that this one lacks.
+    let is_erasable = |event: &EventView| {
+        matches!(&event.action, Action::RecordPut { key, .. } | Action::RecordDelete { key, .. } if *key == hashed_key)
+            && !matches!(event.body_status, BodyStatus::None | BodyStatus::Redacted)
+    };
     let mut writes = Vec::new();
     for action in [Permission::RecordPut, Permission::RecordDelete] {
         let first =
@@ -44,8 +50,7 @@ pub async fn erase_record_values(
         while let Some(query) = next {
             let page = client.list_events(realm, &query).await?;
             next = query.continue_after(&page);
-            writes
-                .extend(page.events.into_iter().filter(|event| event.key.as_deref() == Some(key)));
+            writes.extend(page.events.into_iter().filter(is_erasable));
         }
     }
     if !client.get_realm(realm).await?.settings.closed {
