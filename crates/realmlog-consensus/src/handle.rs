@@ -16,7 +16,7 @@ use crate::message::Command;
 use crate::node::{Node, Phase, run_blocking};
 use crate::proposals::{ProposalResult, check_payload_size, enqueue_proposal};
 use crate::records::{get_index_or_zero, get_node_index};
-use crate::recovery::{Doubt, check_unsealed, inspect_disk};
+use crate::recovery::{Doubt, StationView, check_unsealed, inspect_disk};
 use crate::replica::RunningReplica;
 use crate::{
     ConsensusConfig, ConsensusError, Health, Member, Network, NodeIndex, PayloadFilter, Priority,
@@ -178,11 +178,16 @@ impl Consensus {
     pub fn get_status(&self) -> Status {
         let node = &self.node;
         let applied = node.machine.get_applied();
+        let health = node.get_health();
+        let is_election_pending = health.leader.is_none()
+            && StationView::new(node.config.node_index, &node.collect_reports())
+                .is_none_or(|view| view.has_running_quorum());
         let mut status = Status {
             node_index: node.config.node_index,
-            health: node.get_health(),
+            health,
             recovery_reason: *node.recovery_reason.lock(),
             needs_forced_recovery: node.needs_forced_recovery.load(Ordering::Relaxed),
+            is_election_pending,
             failure: node.requests.lock().failure.clone(),
             applied_index: get_index_or_zero(applied.last),
             checkpoint_index: get_index_or_zero(node.machine.get_checkpoint().last),

@@ -95,6 +95,9 @@ pub struct Status {
     pub recovery_reason: Option<RecoveryReason>,
     /// True if commits may be lost, so that only a forced recovery restarts the station.
     pub needs_forced_recovery: bool,
+    /// True if there is no leader only because this replica is starting or an election is due.
+    #[serde(default)]
+    pub is_election_pending: bool,
     /// The storage failure that stopped this replica.
     pub failure: Option<String>,
     /// The latest membership in this replica's log.

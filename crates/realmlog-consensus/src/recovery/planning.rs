@@ -66,13 +66,7 @@ impl<'a> StationView<'a> {
         if self.has_joined_replaced_lineage() {
             return Decision::Retire;
         }
-        let is_running_voter =
-            |id| self.reports.values().any(|report| !report.is_recovering && report.raft_id == id);
-        if self
-            .reports
-            .values()
-            .any(|report| !report.is_recovering && report.membership.has_quorum(is_running_voter))
-        {
+        if self.has_running_quorum() {
             return Decision::Wait;
         }
         if self.reports.values().any(|report| report.has_data) {
@@ -98,6 +92,13 @@ impl<'a> StationView<'a> {
             }
             _ => Decision::Wait,
         }
+    }
+
+    /// Returns whether enough voters run to elect a leader.
+    pub fn has_running_quorum(&self) -> bool {
+        let running = || self.reports.values().filter(|report| !report.is_recovering);
+        let is_running_voter = |id| running().any(|report| report.raft_id == id);
+        running().any(|report| report.membership.has_quorum(is_running_voter))
     }
 
     fn find_admission(&self) -> Option<Decision> {

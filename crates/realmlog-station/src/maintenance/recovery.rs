@@ -1,6 +1,7 @@
 //! Detects that the whole station has lost data, and fetches it back from its peers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use realmlog_consensus::{NodeIndex, Priority};
 use realmlog_core::{RealmState, VerifiedCheckpoint, is_bug_planted};
@@ -10,6 +11,7 @@ use realmlog_protocol::{
     OrganizationId, RealmId, Rejection, decode, encode, reject, require,
 };
 use realmlog_transport::{Channel, Link, create_call_handler};
+use tokio::time::{Instant, sleep};
 
 use super::jobs::JobSet;
 use super::repeat_on_change;
@@ -27,6 +29,8 @@ const CHECKPOINT_CHANNEL: Channel = Channel::new(21, realmlog_transport::Priorit
 pub(super) const MAX_HEAD_CHECKS: usize = 64;
 pub(super) const MAX_CONCURRENT_PEERS: usize = 32;
 const MAX_REVOCATIONS_PER_PROPOSAL: usize = 4096;
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) fn register_checkpoint_handler(node: &Arc<Node>) {
     let handler = create_call_handler(node, |node, session, (), responder| {
@@ -349,7 +353,18 @@ impl Node {
         voters: &[NodeIndex],
         new_key_epoch: KeyEpoch,
     ) -> Result<(), Rejection> {
-        if self.consensus.get_health().leader.is_some() {
+        let deadline = Instant::now() + ELECTION_TIMEOUT;
+        let mut status = self.consensus.get_status();
+        while status.is_election_pending {
+            require!(
+                Instant::now() < deadline,
+                StationUnavailable,
+                "the station is still starting or electing a leader"
+            );
+            sleep(ELECTION_POLL_INTERVAL).await;
+            status = self.consensus.get_status();
+        }
+        if status.health.leader.is_some() {
             self.wait_for_barrier().await?;
             // The leader may already have the new key, and a second halt would void it.
             if self.read_state().has_declared_loss(new_key_epoch)

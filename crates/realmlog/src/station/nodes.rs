@@ -7,10 +7,12 @@ use realmlog_server::config::NodeConfig;
 use realmlog_server::operator::{OperatorClient, StationStatus};
 use realmlog_testkit::retry_until_ok;
 use realmlog_transport::NodeIndex;
+use tokio::time::{Instant, sleep};
 
 use super::certification::CertifiedKey;
 
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(30);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub async fn get_station_status(node: &OperatorClient) -> Result<StationStatus> {
     node.get("/operator/station/status").await
@@ -46,6 +48,31 @@ impl StationNodes {
         ensure!(!nodes.is_empty(), "the directory lists no node of this organization");
         nodes.sort_by_key(|(_, _, status)| status.is_leader);
         Ok(Self(nodes))
+    }
+
+    /// Waits until a node leads or none can be elected, and updates each status. Until then a node
+    /// that has restarted reports the state of its last checkpoint.
+    pub async fn wait_for_election(&mut self) -> Result<()> {
+        let deadline = Instant::now() + ACTIVATION_TIMEOUT;
+        while !self.get_primary_node().1.is_leader {
+            let mut is_leader_expected = false;
+            for (_, client, status) in &mut self.0 {
+                let consensus = client.get_status().await?.consensus;
+                is_leader_expected |=
+                    consensus.is_election_pending || consensus.health.leader.is_some();
+                *status = get_station_status(client).await?;
+            }
+            self.0.sort_by_key(|(_, _, status)| status.is_leader);
+            if !is_leader_expected {
+                break;
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the station is still starting or electing a leader after {ACTIVATION_TIMEOUT:?}; repeat the command, or restart the nodes with --restored"
+            );
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Returns the leader or, without one, any node.

@@ -12,11 +12,10 @@ use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use super::certification::CertifiedKey;
-use super::nodes::StationNodes;
+use super::nodes::{POLL_INTERVAL, StationNodes};
 use crate::output::{Output, escape_text};
 use crate::setup::ConfigArgument;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_LISTED_REALMS: usize = 20;
 /// Longer than the station's delay between two attempts.
@@ -57,7 +56,8 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
             "node.toml has no [archive] table; if the station got an archive after the backup, add the table and restore again before clients write"
         );
     }
-    let nodes = StationNodes::connect(&config).await?;
+    let mut nodes = StationNodes::connect(&config).await?;
+    nodes.wait_for_election().await?;
     let (node, status) = nodes.get_primary_node();
     let key_epoch = key.get_key_epoch();
     let is_new_key = status.key_epoch < Some(key_epoch);
