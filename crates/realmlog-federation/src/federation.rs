@@ -204,6 +204,12 @@ impl Federation {
         self.0.request_member_redactions(node, realm, first_index).await
     }
 
+    /// Starts fetching redactions of the closed `realm` from siblings and members, until the mirror
+    /// has `min_count`. Does nothing while the realm's station is connected.
+    pub fn request_lost_redactions(&self, realm: RealmId, min_count: u64) {
+        self.0.request_lost_redactions(realm, min_count);
+    }
+
     /// Returns `Ok` once each body of `realm` to which this organization is entitled is in the
     /// mirror, is redacted, or has been denied by its station during this call. After a transfer to
     /// it, it is entitled to all of them.

@@ -57,6 +57,10 @@ impl PeerServices for FederationAdapter {
         async move { federation.fetch_evidence(peer, ids).await.is_ok() }.boxed()
     }
 
+    fn request_lost_redactions(&self, realm: RealmId, min_count: u64) {
+        self.0.request_lost_redactions(realm, min_count);
+    }
+
     fn list_partner_organizations(&self) -> Vec<OrganizationId> {
         self.0.list_partner_organizations()
     }

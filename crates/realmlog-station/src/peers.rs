@@ -32,6 +32,9 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Fails if this organization has stopped following `realm` because its station misbehaved.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
 
+    /// Starts fetching redactions of the closed `realm` until the mirror ledger has `min_count`.
+    fn request_lost_redactions(&self, realm: RealmId, min_count: u64);
+
     /// Returns true once the mirror ledger holds every body of a realm transferred to this station.
     fn complete_bodies(&self, realm: RealmId) -> BoxFuture<'static, bool>;
 

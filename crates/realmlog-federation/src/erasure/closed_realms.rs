@@ -23,6 +23,8 @@ use crate::workers::run_remote_read;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Follows a page with an invalid redaction, which limits the warnings that a peer can cause.
 const INVALID_PAGE_DELAY: Duration = Duration::from_secs(1);
+/// Separates two attempts to fetch the lost redactions of one realm.
+const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
 /// What one stored redaction counts for in its station's quotas: the record and its index entries.
 pub(crate) const CLOSED_REDACTION_BYTES: u64 = 768;
 
@@ -49,10 +51,13 @@ impl Context {
         // A station asks for its own list after it has lost data.
         let is_mirrored =
             *caller == self.organization || self.get_mirrored_station(&realm) == Some(*caller);
-        let ledger = if is_mirrored { &self.ledgers.mirror } else { &self.ledgers.governed };
-        if !is_mirrored && !ledger.list_current_organizations(&realm).contains(caller) {
-            return Err(FederationError::NotFound);
-        }
+        let ledger = match is_mirrored {
+            true => &self.ledgers.mirror,
+            false => [&self.ledgers.governed, &self.ledgers.mirror]
+                .into_iter()
+                .find(|ledger| ledger.list_current_organizations(&realm).contains(caller))
+                .ok_or(FederationError::NotFound)?,
+        };
         let entries = ledger.read_closed_redactions(&realm, first_index, MAX_REQUEST_ITEMS)?;
         let evidence = self.collect_proof_evidence(entries.iter().flat_map(list_evidence_ids), &[]);
         Ok(RedactionPage { entries, evidence })
@@ -88,6 +93,42 @@ impl Context {
                 }
             }
             *next_index = list.count.min(*next_index);
+        }
+    }
+
+    /// Starts one attempt to bring the mirror's list to `min_count` items, unless one is running.
+    pub fn request_lost_redactions(self: &Arc<Self>, realm: RealmId, min_count: u64) {
+        if self.erasures.repairing_realms.lock().insert(realm) {
+            let context = self.clone();
+            self.spawn_task(async move {
+                context.fetch_lost_redactions(realm, min_count).await;
+                tokio::time::sleep(REPAIR_INTERVAL).await;
+                context.erasures.repairing_realms.lock().remove(&realm);
+            });
+        }
+    }
+
+    /// Asks siblings and members, but not while the station can announce its own list.
+    async fn fetch_lost_redactions(self: &Arc<Self>, realm: RealmId, min_count: u64) {
+        if self.get_mirrored_station(&realm).is_none_or(|station| self.is_connected_to(&station)) {
+            return;
+        }
+        let mirror = &self.ledgers.mirror;
+        let is_incomplete = || mirror.get_closed_redactions(&realm).count < min_count;
+        if mirror.read_membership(&realm, |state| state.is_closed()) != Some(true) {
+            return;
+        }
+        for link in [self.list_sibling_links(), self.list_fallback_sources(&realm)].concat() {
+            let Some(session) = self.transport.get_session(link) else { continue };
+            // Each node's list has its own order.
+            let mut next_index = 0;
+            while is_incomplete()
+                && next_index < min_count
+                && let Ok(entry_count) =
+                    self.fetch_redaction_page(&session, realm, next_index).await
+            {
+                next_index += entry_count;
+            }
         }
     }
 

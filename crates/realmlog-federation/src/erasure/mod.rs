@@ -8,9 +8,9 @@ mod retention;
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_protocol::{OrganizationId, decode, encode};
+use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
 use realmlog_transport::{Frame, Link, Session, SessionId, create_frame_handler};
 
 pub(crate) use self::closed_realms::CLOSED_REDACTION_BYTES;
@@ -22,6 +22,8 @@ use crate::wire::{ERASURE_CHANNEL, ErasureSummary};
 pub(crate) struct Erasures {
     sent: Mutex<HashMap<SessionId, ErasureSummary>>,
     received: Mutex<HashMap<Link, ReceivedSummary>>,
+    /// The realms for which a task fetches lost redactions.
+    repairing_realms: Mutex<HashSet<RealmId>>,
 }
 
 #[derive(Clone)]

@@ -161,6 +161,11 @@ impl Node {
         let released_count = state.incomplete_realms.get(realm).copied().unwrap_or(0);
         drop(state);
         let required_count = self.find_required_count(realm, head)?.max(released_count);
+        if commit_count < required_count
+            && let Some((head, peers)) = head.zip(self.peers.get())
+        {
+            peers.request_lost_redactions(*realm, required_count - (head.number + 1));
+        }
         require!(
             commit_count >= required_count,
             ReplicaBehind,
