@@ -19,7 +19,7 @@ impl Store {
     /// cover entirely. This is durable at once for checkpointed bodies, else with the next sync.
     ///
     /// Returns the bodies that are only marked, because an export has their file open. The caller
-    /// passes them again later.
+    /// hides them, since they are still readable, and passes them again later.
     pub fn erase_bodies(&self, mut bodies: Vec<BodyLocation>) -> Result<Vec<BodyLocation>> {
         bodies.sort_unstable();
         // While this lock is held, no checkpoint can make a body durable before its erasure is written.

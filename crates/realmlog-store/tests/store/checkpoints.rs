@@ -97,9 +97,9 @@ fn erasure_and_discarding_do_not_damage_a_partly_copied_export() {
     for body in [erased, discarded] {
         assert_eq!(copy.create_reader().read_body(&body).unwrap().unwrap(), [b'x'; 100][..]);
     }
-    assert_eq!(store.create_reader().read_body(&erased).unwrap(), None);
     assert_eq!((&postponed_bodies[..], is_discarded), (&[erased][..], false));
     assert_eq!(store.erase_bodies(postponed_bodies).unwrap(), []);
+    assert_eq!(store.create_reader().read_body(&erased).unwrap(), None);
     assert!(store.discard_bodies(vec![discarded]).unwrap());
     assert!(!fs::read(directory.path().join(&segment.name)).unwrap().contains(&b'x'));
 }
