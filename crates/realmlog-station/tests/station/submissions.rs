@@ -77,15 +77,16 @@ async fn bad_input_is_refused_with_its_code_and_takes_no_log_position() {
         (forged, ErrorCode::InvalidSignature),
         (replace_body(None), ErrorCode::BodyMismatch),
         (replace_body(Some(Body::new(vec![0; 9 << 20]))), ErrorCode::BodyTooLarge),
-        (
-            edit_event(|event| event.evidence_id = EvidenceId(Hash([1; 32]))),
-            ErrorCode::UnknownEvidence,
-        ),
         (edit_event(|event| event.evidence_id = EvidenceId::ZERO), ErrorCode::InvalidEvidence),
         (edit_event(|event| event.basis.state_digest = Hash::ZERO), ErrorCode::WrongBasisDigest),
         (edit_event(|event| event.basis.commit_number = u64::MAX), ErrorCode::UnknownBasis),
         (build_post(&outsider, &genesis), ErrorCode::NotRealmMember),
         (build_genesis(&outsider, RULES_VERSION + 1), ErrorCode::UpgradeRequired),
+        // Later events of the realm would not be sent.
+        (
+            edit_event(|event| event.evidence_id = EvidenceId(Hash([1; 32]))),
+            ErrorCode::UnknownEvidence,
+        ),
     ]
     .into_iter()
     .unzip();
