@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_ledger::{BodyStatus, Ledger, RemoteCommit};
 use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
 use realmlog_protocol::{
@@ -16,13 +17,13 @@ use realmlog_protocol::{
     Generation, Hash, KeyEpoch, RealmId, StationIdentity, Timestamp,
 };
 
-use crate::archive::{Archive, Session};
+use crate::archive::{Archive, MAX_CONCURRENT_REQUESTS, Session};
 use crate::block::{BlockBytes, BlockDescriptor};
 use crate::catalog::{ArchivedCommits, CatalogUpdate};
 use crate::error::{ArchiveError, Result};
 use crate::manifest::{ArchivedGrant, Manifest, hash_object};
 use crate::unlisted::Attempts;
-use crate::volume::{Part, Volume, VolumeId};
+use crate::volume::{Part, VOLUMES_PER_GROUP, Volume, VolumeId};
 
 /// The station that recovers.
 #[derive(Clone)]
@@ -202,11 +203,13 @@ impl Session {
         let last_listed = self.read_last_volume()?.map(|volume| volume.id);
         if let Some(id) = last_listed {
             // Another directory or bucket would look like an archive without later volumes.
-            recoverer
-                .tolerate(self.archive.objects.read_length(&id.get_name(Part::Index)).await)?;
+            let name = id.get_name(Part::Index);
+            let read = async || self.archive.objects.read_length(&name).await;
+            recoverer.tolerate(self.retry_read(&name, read).await)?;
         }
         let (mut attempts, mut has_manifest) = (Attempts::new(), false);
-        self.visit_groups(async |group| {
+        let list_group = async |number| self.list_readable_attempts(number, recoverer).await;
+        self.visit_groups_with(list_group, async |group| {
             for (id, parts) in
                 group.into_iter().filter(|(_, parts)| parts.contains(&Part::Manifest))
             {
@@ -237,6 +240,27 @@ impl Session {
         let side_volume_count = ids.len();
         ids.extend(chain);
         Ok((ids, side_volume_count))
+    }
+
+    /// Lists the group that starts at `first_number`. One unreadable directory fails the listing of its
+    /// whole group, so a recovery that skips damage then lists each directory.
+    async fn list_readable_attempts(
+        &self,
+        first_number: u64,
+        recoverer: &Recoverer,
+    ) -> Result<Attempts> {
+        let list_prefix = async |prefix: String| {
+            let list = async || self.list_attempts(&prefix).await;
+            recoverer.tolerate(self.retry_read(&prefix, list).await)
+        };
+        if let Some(attempts) = list_prefix(VolumeId::format_group_name(first_number)).await? {
+            return Ok(attempts);
+        }
+        let numbers = first_number..first_number + VOLUMES_PER_GROUP;
+        let listings = stream::iter(numbers.map(VolumeId::format_directory_name)).map(list_prefix);
+        let listings: Vec<_> =
+            listings.buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect().await?;
+        Ok(listings.into_iter().flatten().flatten().collect())
     }
 
     /// Lists the unlisted volumes of the newest history in `attempts`, newest first.
@@ -294,14 +318,14 @@ impl Session {
     }
 
     async fn read_own_manifest(&self, id: VolumeId, recoverer: &Recoverer) -> Result<Manifest> {
-        let manifest = self.read_manifest(id).await?;
+        let name = id.get_name(Part::Manifest);
+        let manifest = self.retry_read(&name, async || self.read_manifest(id).await).await?;
         let mut rotations = manifest.identity.rotations.iter().zip(&recoverer.identity.rotations);
         match rotations.all(|(theirs, own)| theirs == own) {
             true => Ok(manifest),
-            false => Err(ArchiveError::damaged(
-                &id.get_name(Part::Manifest),
-                "is signed under a conflicting root rotation",
-            )),
+            false => {
+                Err(ArchiveError::damaged(&name, "is signed under a conflicting root rotation"))
+            }
         }
     }
 
@@ -334,7 +358,8 @@ impl Session {
         let Some(blocks) = recoverer.tolerate(blocks)?.flatten().filter(|_| is_next) else {
             return Ok((later, None));
         };
-        match self.repair_run(&volume, &index_seed).await {
+        let repair = async || self.repair_run(&volume, &index_seed).await;
+        match self.retry_read(&volume.get_name(Part::Index), repair).await {
             Err(error) if error.is_transient() => Err(error),
             result => Ok((later, result.ok().map(|()| Listing { volume, index_seed, blocks }))),
         }
@@ -350,7 +375,8 @@ impl Session {
     ) -> Result<Option<Vec<(RealmId, Range<u64>, Timestamp)>>> {
         let (mut objects, mut is_whole) = (BlockBytes::default(), true);
         for part in Part::OF_BLOCKS {
-            let object = recoverer.tolerate(self.read_part(volume, part).await)?;
+            let read = async || self.read_part(volume, part).await;
+            let object = recoverer.tolerate(self.retry_read(&volume.get_name(part), read).await)?;
             is_whole &= object.is_some();
             objects[part as usize] = object.flatten();
         }
@@ -402,7 +428,9 @@ impl Session {
         let commit_count = self.governed.get_head(&realm).map_or(0, |head| head.number + 1);
         // A state digest covers all commits before it.
         if let Some(commit) = blocks.iter().flatten().rfind(|commit| commit.number < commit_count)
-            && self.find_summary(realm, commit.number).await? != Some(commit.summary)
+            && let name = format!("with commit {} of realm {realm}", commit.number)
+            && let find_summary = (async || self.find_summary(realm, commit.number).await)
+            && self.retry_read(&name, find_summary).await? != Some(commit.summary)
         {
             return Err(ArchiveError::Conflict(format!(
                 "commit {} of realm {realm} differs between the archive and the restored data, in {}: an earlier recovery or a trial restore has begun another history; see \"Backup and restore\" in archive.md",

@@ -3,6 +3,7 @@
 //! A station whose backup is older than the volume continues from it. The volume's key is not in
 //! the manifest, since whoever has that key can alter the objects.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,6 +19,10 @@ use crate::volume::{Part, TAG_BYTES, Volume, VolumeId};
 
 /// About 100,000 ids. An object whose id is evicted is written again at its next use.
 const MAX_EVIDENCE_ID_BYTES: usize = 16 << 20;
+/// A manifest has all the evidence that its volume needs, if that has at most this size.
+const MAX_COMPLETE_EVIDENCE_BYTES: usize = 64 << 10;
+/// Otherwise it omits each object that this many earlier manifests have.
+const EVIDENCE_COPY_COUNT: u8 = 3;
 
 /// The station that writes volumes.
 #[derive(Clone)]
@@ -67,7 +72,7 @@ pub(crate) struct Manifest {
     pub commits_hash: Hash,
     /// Those of the volume's realms that are not the original one.
     pub generations: Vec<(RealmId, Generation)>,
-    /// What the commits and the checkpoint need and the earlier manifests lack, dependencies first.
+    /// What the commits and the checkpoint need, dependencies first. See [`EVIDENCE_COPY_COUNT`].
     pub evidence: Vec<EvidenceObject>,
     pub checkpoint: AuthorityCheckpoint,
     pub identity: StationIdentity,
@@ -109,7 +114,8 @@ impl Manifest {
 
 /// The evidence that this node knows to be in the manifests of listed volumes.
 pub(crate) struct ArchivedEvidence {
-    ids: SizedCache<EvidenceId, ()>,
+    /// The number of manifests that have each object.
+    ids: SizedCache<EvidenceId, u8>,
     /// The last manifest that this node has written, and its objects.
     last_written: (VolumeId, Vec<EvidenceId>),
 }
@@ -135,12 +141,35 @@ impl Session {
     ) -> Result<Vec<EvidenceObject>> {
         let ArchivedEvidence { ids, last_written } = &mut *self.archive.evidence.lock();
         let (last_volume, last_ids) = std::mem::take(last_written);
+        let count_copies = |id: &EvidenceId| ids.get(id).map_or(0, |count| *count);
         if self.is_listed(&last_volume)? {
-            last_ids.into_iter().for_each(|id| ids.insert(id, Arc::default(), 0));
+            for id in last_ids {
+                ids.insert(id, Arc::new(count_copies(&id).saturating_add(1)), 0);
+            }
         }
-        let closure = EvidenceClosure::find(&*self.governed, roots, |id| ids.get(id).is_some())?;
+        let is_complete = self.is_closure_small(roots)?;
+        let is_omitted = |id: &EvidenceId| !is_complete && count_copies(id) >= EVIDENCE_COPY_COUNT;
+        let closure = EvidenceClosure::find(&*self.governed, roots, is_omitted)?;
         let (new_ids, objects) = closure.collect_objects()?.into_iter().unzip();
         *last_written = (volume, new_ids);
         Ok(objects)
+    }
+
+    /// Returns whether `roots` and their dependencies fit in [`MAX_COMPLETE_EVIDENCE_BYTES`].
+    fn is_closure_small(&self, roots: &[EvidenceId]) -> Result<bool> {
+        let (mut pending_ids, mut byte_count) = (roots.to_vec(), 0);
+        let mut visited_ids = BTreeSet::from([EvidenceId::ZERO]);
+        while let Some(id) = pending_ids.pop() {
+            if visited_ids.insert(id)
+                && let Some(object) = self.governed.get_evidence(&id)?
+            {
+                byte_count += encode(&object).len();
+                if byte_count > MAX_COMPLETE_EVIDENCE_BYTES {
+                    return Ok(false);
+                }
+                pending_ids.extend(object.list_dependencies());
+            }
+        }
+        Ok(true)
     }
 }

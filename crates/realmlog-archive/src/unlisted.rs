@@ -29,12 +29,20 @@ impl Session {
     }
 
     /// Calls `visit` with the objects of each group, also of those beyond the catalog.
-    pub async fn visit_groups(
+    pub async fn visit_groups(&self, visit: impl AsyncFnMut(Attempts) -> Result<()>) -> Result<()> {
+        let list_group =
+            async |number| self.list_attempts(&VolumeId::format_group_name(number)).await;
+        self.visit_groups_with(list_group, visit).await
+    }
+
+    /// Like [`Self::visit_groups`]. `list_group` takes the number of a group's first volume.
+    pub async fn visit_groups_with(
         &self,
+        list_group: impl AsyncFn(u64) -> Result<Attempts>,
         mut visit: impl AsyncFnMut(Attempts) -> Result<()>,
     ) -> Result<()> {
         for first_number in (0..).step_by(VOLUMES_PER_GROUP as usize) {
-            let attempts = self.list_attempts(&VolumeId::format_group_name(first_number)).await?;
+            let attempts = list_group(first_number).await?;
             if attempts.is_empty() && first_number >= self.catalog.volume_count {
                 break;
             }

@@ -3,12 +3,12 @@
 use std::fs;
 use std::path::PathBuf;
 
-use realmlog_protocol::MessageReference;
+use realmlog_protocol::{EvidenceObject, MessageReference};
 
 use super::*;
-use crate::ErasureContext;
 use crate::catalog::read_volume;
 use crate::volume::{Part, Volume};
+use crate::{ArchivedGrant, ErasureContext};
 
 const NEXT_EPOCH: KeyEpoch = KeyEpoch { counter: 1, ..KEY_EPOCH };
 const BODY_LENGTH: usize = 64;
@@ -193,4 +193,40 @@ async fn redaction_and_transfer_reach_an_unlisted_volume() {
     fixture.release_realm();
     fixture.write_round().await;
     assert!(!has_body(&path, 2));
+}
+
+#[tokio::test]
+async fn manifests_repeat_evidence() {
+    for (person_count, expected_copy_count) in [(1, 5), (300, 3)] {
+        let mut fixture = Fixture::new(u64::MAX);
+        (0..person_count).for_each(|_| drop(fixture.station.add_person()));
+        let mut batch = fixture.ledger.begin_batch();
+        batch.put_evidence(&fixture.station.evidence).unwrap();
+        batch.finish().unwrap();
+        let convert_grant = |object: &EvidenceObject| match object {
+            EvidenceObject::Grant(part) => Some(ArchivedGrant {
+                grant: part.grant.clone(),
+                credential: Some(object.compute_id()),
+                names: [None, None],
+            }),
+            _ => None,
+        };
+        let grants = Vec::from_iter(fixture.station.evidence.iter().filter_map(convert_grant));
+        let expected_id = grants.last().unwrap().credential.unwrap();
+
+        let mut copy_count = 0;
+        for _ in 0..5 {
+            let mut round = fixture.begin_round();
+            round.set_grants(grants.clone());
+            let update = fixture.archive.prepare_update(&mut round).await.unwrap().unwrap();
+            assert!(fixture.apply_update(&update, KEY_EPOCH));
+            let session = fixture.archive.begin_session().unwrap();
+            let volume = session.read_last_volume().unwrap().unwrap();
+            let evidence = session.read_manifest(volume.id).await.unwrap().evidence;
+            copy_count +=
+                evidence.iter().filter(|object| object.compute_id() == expected_id).count();
+        }
+
+        assert_eq!(copy_count, expected_copy_count, "person_count={person_count}");
+    }
 }

@@ -8,7 +8,10 @@ use foldhash::HashSet;
 use parking_lot::Mutex;
 use realmlog_archive::{ArchiveError, Catalog, LaterVolume, Recoverer};
 use realmlog_consensus::Priority;
-use realmlog_protocol::{ErrorCode, EvidenceId, EvidenceObject, RealmId, Rejection, require};
+use realmlog_protocol::{
+    AuthorityCheckpoint, ErrorCode, EvidenceId, EvidenceObject, GrantId, RealmId, Rejection,
+    require,
+};
 
 use super::import_room::ImportPacer;
 use crate::errors::{convert_archive_error, convert_ledger_error};
@@ -43,6 +46,10 @@ impl From<Rejection> for Failure {
 }
 
 impl Failure {
+    fn is_store_unreachable(&self) -> bool {
+        matches!(self, Self::Archive(ArchiveError::Unreachable(_)))
+    }
+
     fn into_rejection(self) -> Rejection {
         match self {
             Self::Archive(error) => convert_archive_error(error),
@@ -100,7 +107,7 @@ impl Node {
     pub async fn skip_archive_failure(&self) -> Result<(), Rejection> {
         let failure = self.maintenance.adoption.0.lock().1.clone();
         let step = match failure {
-            Some(Failure::Archive(ArchiveError::Unreachable(_))) => ArchiveStep::Finished,
+            Some(failure) if failure.is_store_unreachable() => ArchiveStep::Finished,
             _ => ArchiveStep::DamageSkipped,
         };
         self.put_record(self.get_step_key(step)).await?;
@@ -134,6 +141,8 @@ impl Node {
         };
         let skips_damage = recoverer.skips_damage;
         let mut adoption = archive.begin_adoption(recoverer).await?;
+        // The store answers, so a skip must no longer give up the whole archive.
+        self.maintenance.adoption.0.lock().1.take_if(|failure| failure.is_store_unreachable());
         let (volume_count, mut listed_count) = (adoption.count_remaining_volumes(), 0);
         let mut pacer = ImportPacer::default();
         while let Some(volume) = adoption.read_next_volume().await? {
@@ -167,12 +176,19 @@ impl Node {
             }
             result => result,
         };
+        let revoked_grants = list_revoked_grants(&checkpoint, &evidence);
         for evidence in split_by_size(self.select_importable_evidence(evidence)?) {
             self.replicate(Proposal::from_evidence(evidence), Vec::new(), Priority::Normal).await?;
         }
         // Before the revocations, which may include the administrator who has enrolled a person.
         self.recover_grants(grants).await?;
-        tolerate(self.recover_checkpoint(&checkpoint).await)?;
+        if let Err(rejection) = self.recover_checkpoint(&checkpoint).await {
+            tolerate(Err(rejection))?;
+            // The manifest's signature authenticates the entries after a gap in the revocation log.
+            for grants in split_by_size(revoked_grants) {
+                self.replicate_command(Command::RecoverRevocations(grants), Priority::High).await?;
+            }
+        }
         // Tokens of the generations that the backup lacks must not become valid again.
         generations.retain(|(realm, generation)| {
             let known = self.get_generation(realm);
@@ -224,6 +240,24 @@ impl Node {
         });
         error.map_or(Ok(objects), |error| Err(convert_ledger_error(error)))
     }
+}
+
+/// Lists, in log order, the grants of the last entries of the log of `checkpoint` that `evidence` has.
+fn list_revoked_grants(
+    checkpoint: &AuthorityCheckpoint,
+    evidence: &[EvidenceObject],
+) -> Vec<GrantId> {
+    let (mut grants, mut next_id) = (Vec::new(), checkpoint.revocation_hash);
+    for object in evidence.iter().rev() {
+        if let EvidenceObject::Revocation(entry) = object
+            && object.compute_id() == next_id
+        {
+            grants.push(entry.grant);
+            next_id = entry.previous;
+        }
+    }
+    grants.reverse();
+    grants
 }
 
 /// Returns whether `rejection` says that commits or evidence before the imported ones are missing.
