@@ -12,18 +12,19 @@ use clap::Args;
 use futures::{StreamExt, stream};
 use realmlog_client::files::{read_json_file, write_json_file};
 use realmlog_client::{
-    Client, Credential, GrantRequest, GrantView, RealmList, get_home_directory, get_time_after,
+    Client, ClientError, Credential, GrantRequest, GrantView, RealmList, get_home_directory,
+    get_time_after,
 };
 use realmlog_protocol::{
-    Action, ControlAction, ErrorCode, Grant, Identity, OrganizationId, Permission, PersonId,
-    RealmId, Rejection, Role, Scope, Selection, SigningKey, require,
+    Action, ControlAction, ErrorCode, Grant, GrantId, Identity, OrganizationId, Permission,
+    PersonId, RealmId, Rejection, Role, Scope, Selection, SigningKey, require,
 };
 use serde::Serialize;
 use serde_json::json;
 
 use super::Session;
 use super::circle_succession::hand_over_circles;
-use super::grant::{load_root_key, revoke_grants, submit_grant};
+use super::grant::{RevocationReport, load_root_key, revoke_grants, submit_grant};
 use super::holds::{HoldReleaser, HoldReport};
 use super::person::{create_renewal, list_person_grants};
 use super::realm::format_organization;
@@ -85,18 +86,12 @@ pub async fn offboard_person(
         Some(reference) => Some(resolve_new_owner(client, reference, &grants[0].grant).await?),
         None => None,
     };
-    let (grant, grant_ids) = (&grants[0].grant, Vec::from_iter(grants.iter().map(|view| view.id)));
+    let grant = &grants[0].grant;
     // Servers do not list revoked grants, and a repetition of this command needs them.
     let pending_path = get_pending_path(grant.person)?;
     let write_result = write_json_file(&pending_path, &grants);
-    let mut report = revoke_grants(
-        &grant_ids,
-        ControlAction::Revoke,
-        root_key.as_ref(),
-        arguments.wait,
-        session,
-    )
-    .await?;
+    let mut report =
+        revoke_person(client, &grants, root_key.as_ref(), arguments.wait, session).await?;
     write_result.context("the keys are revoked, but no realm was left")?;
 
     let (key, mut is_complete) = (SigningKey::generate(), false);
@@ -130,6 +125,33 @@ pub async fn offboard_person(
     report.print_report(session)
 }
 
+/// Revokes `grants`. The station cannot revoke an expired grant that it has dropped, so a temporary
+/// one is then issued and revoked instead. That also prevents the renewal of all earlier grants.
+async fn revoke_person(
+    client: &Client,
+    grants: &[GrantView],
+    root_key: Option<&SigningKey>,
+    wait: bool,
+    session: &Session,
+) -> Result<RevocationReport> {
+    let revoke_ids = async |ids: Vec<GrantId>| {
+        revoke_grants(&ids, ControlAction::Revoke, root_key, wait, session).await
+    };
+    match revoke_ids(grants.iter().map(|view| view.id).collect()).await {
+        Err(error)
+            if error.downcast_ref().map(ClientError::code) == Some(ErrorCode::UnknownGrant) => {}
+        result => return result,
+    }
+    let grant = &grants[0].grant;
+    let request = create_renewal(client, grant, SigningKey::generate().public_key(), root_key).context(
+        "a person whose grant has expired is offboarded with --root-key, or by the administrator who enrolled them",
+    )?;
+    let (temporary_id, _) = submit_grant(restrict_request(request), root_key, session).await?;
+    let live_grants = client.list_person_grants(Some(grant.person)).await?;
+    let other_ids = live_grants.iter().map(|view| view.id).filter(|id| *id != temporary_id);
+    revoke_ids(other_ids.chain([temporary_id]).collect()).await
+}
+
 /// Returns the person's live grants, or else those of an unfinished offboarding, or else their last one.
 async fn find_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>> {
     let result = list_person_grants(client, reference).await;
@@ -144,8 +166,8 @@ async fn find_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>>
         return Ok(grants);
     }
     match client.find_last_person_grant(person).await {
-        // A temporary grant is that of an earlier offboarding.
-        Ok(Some(view)) if !is_temporary_grant(&view.grant) => Ok(vec![view]),
+        // It may be an earlier offboarding's temporary grant: anyone can invite the person again.
+        Ok(Some(view)) => Ok(vec![view]),
         // An earlier release lacks the route.
         Err(error) if error.code() != ErrorCode::NotFound => Err(error.into()),
         _ => result,
@@ -183,6 +205,12 @@ fn build_temporary_scope() -> Scope {
     Scope { actions: Selection::Only(TEMPORARY_KEY_ACTIONS.into()), ..Scope::ANY }
 }
 
+/// Gives `request` the terms of a temporary key.
+fn restrict_request(mut request: GrantRequest) -> GrantRequest {
+    request.terms.delegation_depth = None;
+    request.with_scope(build_temporary_scope()).with_lifetime(TEMPORARY_KEY_LIFETIME)
+}
+
 fn get_pending_path(person: PersonId) -> Result<PathBuf> {
     Ok(get_home_directory()?.join(format!("offboarding/{person}.json")))
 }
@@ -196,10 +224,7 @@ async fn offboard_realms(
     root_key: Option<&SigningKey>,
     session: &Session,
 ) -> Result<(Vec<RealmOutcome>, RealmList)> {
-    let mut request =
-        request.with_scope(build_temporary_scope()).with_lifetime(TEMPORARY_KEY_LIFETIME);
-    request.terms.delegation_depth = None;
-    let (grant_id, bundle) = submit_grant(request, root_key, session).await?;
+    let (grant_id, bundle) = submit_grant(restrict_request(request), root_key, session).await?;
     let person = &Client::new(session.create_connection()?, Credential::new(key, bundle)?);
     let list = match person.get_current_realm_list().await {
         Err(error) if error.code() == ErrorCode::UpgradeRequired => {

@@ -98,7 +98,9 @@ async fn offboarding_ends_memberships_and_resumes_where_it_could_not() {
     let report = cli.run_json(&format!("{offboard} --new-owner {person}@{organization}")).await;
     assert_eq!(report["has_left_all_realms"], true, "{report}");
     wait_until_only_bob_remains(*owned_realm).await;
-    assert_exit_status(&cli, &offboard, 4, "not_found").await;
+    let report = cli.run_json(&offboard).await;
+    assert_eq!(report["has_left_all_realms"], true);
+    assert_eq!(report["realms"].as_array().map(Vec::len), Some(0));
 }
 
 fn create_offer() -> EnrolmentOffer {
