@@ -45,7 +45,8 @@ fn is_in_transit(record: &RecordView) -> bool {
     record.body_status == BodyStatus::Unavailable
 }
 
-/// Returns `None` if the circle's secret is in transit.
+/// Returns `None` if the circle's secret is in transit, or if the value was replaced and erased
+/// during the read.
 fn read_record(
     source: &RealmSource<'_>,
     bundle: &VerifiedBundle,
@@ -101,6 +102,11 @@ fn read_record(
         )
     };
     let record = record.map(build_view).transpose()?;
+    if let Some(view) = &record
+        && source.is_erased_version(circle, view)?
+    {
+        return Ok(None);
+    }
     Ok(Some(RecordResponse { head, record, proof, former_station }))
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use realmlog_client::{BodyStatus, Head, RecordPage};
+use realmlog_client::{BodyStatus, Head, RecordPage, RecordView};
 use realmlog_core::VerifiedBundle;
 use realmlog_ledger::{LogId, SizedCache};
 use realmlog_protocol::{CircleId, CircleSecret, Cursor, EventId, Record, RecordKey, require};
@@ -85,7 +85,7 @@ impl RealmSource<'_> {
             drop(guard);
             match attempt? {
                 Attempt::Selected(selection) => {
-                    match self.build_record_page(selection, &indexer)? {
+                    match self.build_record_page(circle, selection, &indexer)? {
                         None => {}
                         page if self.ledger.get_log_id(&self.realm) == log_id => return Ok(page),
                         _ => return Err(ApiError::from_lost_realm(&self.realm)),
@@ -101,6 +101,20 @@ impl RealmSource<'_> {
         })?;
         let next = request.after.unwrap_or(EventId(self.realm.0));
         Ok(Some(RecordPage { head, records: Vec::new(), next: Some(next) }))
+    }
+
+    /// Returns whether `view` lacks its value and is no longer current. Bodies are read after the
+    /// state's lock is released, so a later commit may have erased it. The caller must read again.
+    pub fn is_erased_version(&self, circle: CircleId, view: &RecordView) -> Result<bool> {
+        Ok(matches!(view.body_status, BodyStatus::Redacted | BodyStatus::Gone)
+            && self.find_record_version(circle, view.hashed_key)? != Some(view.version))
+    }
+
+    fn find_record_version(&self, circle: CircleId, key: RecordKey) -> Result<Option<u64>> {
+        self.read_state(|state| {
+            let record = state.get_circle(&circle).and_then(|circle| circle.records.get(&key));
+            Ok(record.map(|record| record.version))
+        })
     }
 
     fn attempt_selection(
@@ -140,9 +154,11 @@ impl RealmSource<'_> {
         })
     }
 
-    /// Returns `None` after correcting the index, if a record has gained or lost its key.
+    /// Returns `None` after correcting the index, if a record has gained or lost its key, or if a
+    /// selected version has since been replaced and erased.
     fn build_record_page(
         &self,
+        circle: CircleId,
         Selection { head, records, has_more, successor }: Selection,
         indexer: &Mutex<Indexer>,
     ) -> Result<Option<RecordPage>> {
@@ -162,10 +178,12 @@ impl RealmSource<'_> {
                 entry.event_id
             );
             let key = SortKey::new(view.key.as_deref(), hashed_key);
-            if key != indexed_key {
+            if key != indexed_key || self.is_erased_version(circle, &view)? {
+                // The lock precedes the read, so that no later put is indexed in between.
                 let keys = &mut indexer.lock().keys;
+                let current_key = self.read_current_key(circle, hashed_key)?;
                 keys.remove_key(&indexed_key);
-                keys.insert_key(key);
+                current_key.into_iter().for_each(|key| keys.insert_key(key));
                 is_valid = false;
             }
             last_put = Some((entry, view.key.is_some()));

@@ -10,7 +10,7 @@ use realmlog_protocol::{
 };
 
 use super::key_index::SortKey;
-use crate::error::Result;
+use crate::error::{ApiError, Result};
 use crate::reader::RealmSource;
 
 /// Tells a [`PageToken`] from the id of a put, which earlier releases issue.
@@ -143,15 +143,28 @@ impl RealmSource<'_> {
             SortKey::Unknown(key) if put.body.get_present().is_none() => key,
             key => return Ok(Some(key)),
         };
-        let version = self.read_state(|state| {
-            let record =
-                state.get_circle(&circle).and_then(|circle| circle.records.get(&hashed_key));
-            Ok(record.map(|record| record.version))
-        })?;
-        let Some(current) = version.map_or(Ok(None), |version| self.read_version(version))? else {
-            return Ok(None);
-        };
-        Ok(Some(self.require_sort_key(&current)?).filter(|key| matches!(key, SortKey::Text(_))))
+        Ok(self.read_current_key(circle, hashed_key)?.filter(|key| matches!(key, SortKey::Text(_))))
+    }
+
+    /// Returns the key in the record's current body, or `None` if the record does not exist.
+    pub(super) fn read_current_key(
+        &self,
+        circle: CircleId,
+        hashed_key: RecordKey,
+    ) -> Result<Option<SortKey>> {
+        loop {
+            let Some(version) = self.find_record_version(circle, hashed_key)? else {
+                return Ok(None);
+            };
+            let put = self
+                .read_version(version)?
+                .ok_or_else(|| ApiError::from_lost_realm(&self.realm))?;
+            if put.body.get_present().is_some()
+                || self.find_record_version(circle, hashed_key)? == Some(version)
+            {
+                return self.require_sort_key(&put).map(Some);
+            }
+        }
     }
 
     fn require_sort_key(&self, put: &StoredEntry) -> Result<SortKey> {
