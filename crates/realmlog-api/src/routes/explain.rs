@@ -96,6 +96,12 @@ fn check_request(
         {
             Ok(())
         }
+        // Such a redaction has passed all other rules, and takes effect without a commit.
+        Err(CheckError::Invalid(Rejection { code: ErrorCode::RealmClosed, .. }))
+            if matches!(event.action, Action::MessageRedact(_)) =>
+        {
+            Ok(())
+        }
         result => result,
     };
     result.map_err(|error| {
