@@ -23,6 +23,7 @@ pub struct Body<'a> {
 }
 
 /// The items of a result.
+#[derive(Clone)]
 pub struct ItemList {
     pub items: Vec<Value>,
     budget: Budget,

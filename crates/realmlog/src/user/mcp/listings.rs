@@ -73,7 +73,7 @@ impl AgentTools {
         &self,
         path: &str,
         mut query: RecordListQuery,
-        limit: usize,
+        mut limit: usize,
     ) -> Result<Value> {
         let access = self.open_records(path).await?;
         let (mut list, mut cursor, mut views) = (self.budget.start_list(), None, Vec::new());
@@ -84,16 +84,18 @@ impl AgentTools {
                 .collect_records(access.realm, access.circle, &query, record_count)
                 .await?;
             let cursor = *cursor.get_or_insert(page.head.get_cursor());
-            let fits = |view: &&RecordView| list.push_item(view, Some(select_value(view)));
-            let listed = &page.records[..page.records.iter().take_while(fits).count()];
-            views.extend_from_slice(listed);
-            let is_full = listed.len() < page.records.len();
-            query.after = if is_full {
-                listed.last().map_or(query.after, |view| view.event_id)
+            let mut extended_list = list.clone();
+            let fits = |view: &&RecordView| extended_list.push_item(view, Some(select_value(view)));
+            let fitting_count = page.records.iter().take_while(fits).count();
+            let is_full = fitting_count < page.records.len();
+            if is_full {
+                // Only the node can create a token, so the shorter page is requested again.
+                limit = extended_list.items.len();
             } else {
-                page.next
-            };
-            if is_full || query.after.is_none() || list.items.len() == limit {
+                (list, query.after) = (extended_list, page.next);
+                views.extend(page.records);
+            }
+            if (!is_full && query.after.is_none()) || list.items.len() == limit {
                 access.observe_records(&views)?;
                 return Ok(
                     json!({ "records": list.items, "next": query.after, "cursor": cursor.to_string() }),
