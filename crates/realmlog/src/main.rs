@@ -14,6 +14,7 @@ mod output_file;
 mod runtime;
 mod server;
 mod setup;
+mod standard_output;
 mod station;
 mod user;
 

@@ -1,7 +1,6 @@
 //! Prints results as JSON or as text that is safe for a terminal.
 
 use std::fmt::Display;
-use std::io::{self, Write};
 
 use anyhow::Result;
 use comfy_table::{Table, presets};
@@ -28,7 +27,7 @@ impl Output {
         } else {
             escape_lines(&text.to_string())
         };
-        Ok(writeln!(io::stdout(), "{line}")?)
+        crate::standard_output::write_bytes((line + "\n").into_bytes())
     }
 
     /// Like [`Self::print`], on standard error.

@@ -7,6 +7,8 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
+pub const INTERRUPTION_MESSAGE: &str = "interrupted by a signal";
+
 /// Runs `command` on a single-threaded runtime. See [`run_on_runtime`].
 pub fn run_until_interrupted(command: impl Future<Output = Result<()>>) -> Result<()> {
     run_on_runtime(&mut Builder::new_current_thread(), command)
@@ -18,11 +20,12 @@ pub fn run_on_runtime(
     builder: &mut Builder,
     command: impl Future<Output = Result<()>>,
 ) -> Result<()> {
+    crate::standard_output::enable_interruption()?;
     builder.enable_all().build()?.block_on(async {
         let termination = listen_for_termination()?;
         tokio::select! {
             result = command => result,
-            () = termination => bail!("interrupted by a signal"),
+            () = termination => bail!(INTERRUPTION_MESSAGE),
         }
     })
 }

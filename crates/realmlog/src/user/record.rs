@@ -1,6 +1,6 @@
 //! `realmlog record`.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -162,8 +162,7 @@ async fn print_value(access: &RecordAccess<'_>, key: &str, session: &Session) ->
     if session.output.json || io::stdout().is_terminal() {
         return session.output.print(&view, format_content(&view.value, view.body_status));
     }
-    io::stdout().write_all(&value)?;
-    Ok(io::stdout().flush()?)
+    crate::standard_output::write_bytes(value.to_vec())
 }
 
 async fn list_records(
