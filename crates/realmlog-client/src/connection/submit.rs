@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use super::attempts::{is_transient, is_unknown_realm, needs_retry};
 use super::flow::measure_cost;
-use crate::{ClientError, Connection, Result};
+use crate::{ClientError, Connection, MAX_BATCH_EVENTS, Result};
 
 /// How long a realm that the caller has not seen may take to reach the node.
 const UNKNOWN_REALM_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -99,11 +99,17 @@ impl Connection {
                 }
             }
             let costs = pending.iter().map(|index| measure_cost(&submissions[*index]));
-            let (event_count, byte_count) = match retry_count {
-                0 => measure_chunk(costs, flow.window.get_batch_bytes()),
-                _ => (retry_count, costs.take(retry_count).sum()),
-            };
-            let reservation = flow.window.reserve_space(byte_count).await;
+            let mut event_count = retry_count;
+            if retry_count == 0 {
+                (event_count, _) = measure_chunk(costs.clone(), flow.window.get_batch_bytes());
+                let get_action = |position: usize| &submissions[pending[position]].event.action;
+                while event_count < pending.len().min(MAX_BATCH_EVENTS)
+                    && is_same_invitation(get_action(event_count - 1), get_action(event_count))
+                {
+                    event_count += 1;
+                }
+            }
+            let reservation = flow.window.reserve_space(costs.take(event_count).sum()).await;
             if !attempts.has_failed() {
                 let limit = transport.retry_timeout.saturating_add(transport.request_timeout);
                 if let Err(reason) = flow.window.check_progress(queue_time, limit) {
@@ -176,6 +182,15 @@ fn refuse_blocked_events(
         outcomes[*index] = is_blocked.then(|| Outcome::Refused(reason.clone()));
         !is_blocked
     });
+}
+
+/// Returns whether both actions add the same member. They must share a request, because the member's
+/// streams pass over the backlog of each circle that the first commit lacks.
+fn is_same_invitation(left: &Action, right: &Action) -> bool {
+    matches!(
+        (left, right),
+        (Action::MemberAdd { member, .. }, Action::MemberAdd { member: other, .. }) if member == other
+    )
 }
 
 fn is_committed(outcome: &Outcome) -> bool {

@@ -16,6 +16,7 @@ from .submission import Draft, Failure, Submission, sign_draft, submit_events
 from .types import Committed
 
 MAX_BATCH_EVENTS = 256
+MAX_INVITATION_EVENTS = 4096
 MAX_CONCURRENT_BATCHES = 8
 CONTENT_ACTION_PREFIXES = ("message.", "record.")
 
@@ -84,6 +85,10 @@ class Writer:
             measure_cost(write.draft.content) for write in islice(self._queue, MAX_BATCH_EVENTS)
         )
         count = count_batch(costs, self._get_window().get_batch_bytes())
+        while 0 < count < min(len(self._queue), MAX_INVITATION_EVENTS) and is_same_invitation(
+            self._queue[count - 1].draft, self._queue[count].draft
+        ):
+            count += 1
         return [self._queue.popleft() for _ in range(min(count, len(self._queue)))]
 
     def _get_window(self) -> SendWindow:
@@ -135,6 +140,12 @@ class Writer:
             except RealmlogError as error:
                 write.set_result(error)
         return replaced
+
+
+def is_same_invitation(left: Draft, right: Draft) -> bool:
+    """Return whether both drafts add the same member, and must therefore share a commit."""
+    are_additions = left.action.get("type") == right.action.get("type") == "member.add"
+    return are_additions and left.action.get("member") == right.action.get("member")
 
 
 def needs_replacement(submission: Submission, outcome: Fields | Failure, was_renewed: bool) -> bool:
