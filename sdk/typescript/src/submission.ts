@@ -1,5 +1,6 @@
 /** Signs events, and submits the same bytes until their outcome is known. */
 
+import { isDeepStrictEqual } from "node:util";
 import type { Backoff } from "./backoff.js";
 import { decode, encode, U32 } from "./borsh.js";
 import type { Connection } from "./connection.js";
@@ -24,6 +25,7 @@ import {
   SUBMISSION,
 } from "./protocol.js";
 
+const MAX_REQUEST_EVENTS = 4096;
 const FIRST_RETRYABLE_CODE = 200;
 /** Refusals that also hold for a delayed copy. The codes of rule Vn are 10n to 10n + 9. */
 const PERMANENT_CODES = new Set([
@@ -56,6 +58,21 @@ interface Failure {
   error: RealmlogError;
 }
 export type Outcome = ({ type: "committed" } & Receipt) | Failure;
+
+/** Raises `minCount` so that consecutive additions of one member share a request and a commit. */
+export function extendBatch<T>(
+  items: T[],
+  minCount: number,
+  getAction: (item: T) => Action,
+): number {
+  let count = minCount;
+  for (; count < Math.min(items.length, MAX_REQUEST_EVENTS); count++) {
+    const [left, right] = [getAction(items[count - 1]), getAction(items[count])];
+    if (left.type !== "member.add" || right.type !== "member.add") break;
+    if (!isDeepStrictEqual(left.member, right.member)) break;
+  }
+  return count;
+}
 
 export function signDraft(
   credential: Credential,
@@ -199,7 +216,9 @@ export async function submitEvents(
   try {
     while (pending.length > 0) {
       const costs = pending.map((index) => submissions[index].cost);
-      const indexes = pending.slice(0, countBatch(costs, attempts.window.getBatchBytes()));
+      const minCount = countBatch(costs, attempts.window.getBatchBytes());
+      const count = extendBatch(pending, minCount, (index) => submissions[index].action);
+      const indexes = pending.slice(0, count);
       const latest = await attempts.submitChunk(indexes.map((index) => submissions[index]));
       for (const [chunkIndex, index] of indexes.entries()) outcomes[index] = latest[chunkIndex];
       pending.splice(0, indexes.length, ...indexes.filter((index) => needsRetry(outcomes[index])));

@@ -1,7 +1,6 @@
 /** Collects one realm's concurrent writes into batches, and replaces events that cannot commit. */
 
 import { setImmediate } from "node:timers/promises";
-import { isDeepStrictEqual } from "node:util";
 import type { Backlog } from "./backlog.js";
 import { RealmlogError } from "./errors.js";
 import { countBatch, measureCost, type StationFlow } from "./flow.js";
@@ -10,6 +9,7 @@ import type { RealmSession } from "./session.js";
 import { isGrantError } from "./signer.js";
 import {
   type Draft,
+  extendBatch,
   type Outcome,
   type Submission,
   signDraft,
@@ -18,7 +18,6 @@ import {
 import type { Committed } from "./types.js";
 
 const MAX_BATCH_EVENTS = 256;
-const MAX_INVITATION_EVENTS = 4096;
 const MAX_CONCURRENT_BATCHES = 8;
 
 interface Write {
@@ -36,12 +35,6 @@ function needsReplacement(submission: Submission, outcome: Outcome, wasRenewed: 
   const { error } = outcome;
   const isOutdated = error.code === "role_newer_than_basis" || (wasRenewed && isGrantError(error));
   return isOutdated && !submission.wasUnknown;
-}
-
-/** Returns whether both drafts add the same member, and must therefore share a commit. */
-function isSameInvitation({ action: left }: Draft, { action: right }: Draft): boolean {
-  if (left.type !== "member.add" || right.type !== "member.add") return false;
-  return isDeepStrictEqual(left.member, right.member);
 }
 
 function getQueueTime(batch: Write[]): number {
@@ -87,12 +80,8 @@ export class Writer {
     const costs = this.#queue
       .slice(0, MAX_BATCH_EVENTS)
       .map(({ draft }) => measureCost(draft.content));
-    let count = countBatch(costs, this.#getFlow().window.getBatchBytes());
-    while (
-      count < Math.min(this.#queue.length, MAX_INVITATION_EVENTS) &&
-      isSameInvitation(this.#queue[count - 1].draft, this.#queue[count].draft)
-    )
-      count++;
+    const minCount = countBatch(costs, this.#getFlow().window.getBatchBytes());
+    const count = extendBatch(this.#queue, minCount, (write) => write.draft.action);
     return this.#queue.splice(0, count);
   }
 

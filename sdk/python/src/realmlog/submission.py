@@ -2,9 +2,10 @@
 
 import secrets
 import time
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 from .borsh import U32
 from .connection import Connection, Request
@@ -20,6 +21,9 @@ from .errors import (
 from .flow import Feedback, SendWindow, count_batch, measure_cost
 from .protocol import EVENT, OPTIONAL_BODY, OUTCOMES, Domain, Fields, compute_body_digest
 
+T = TypeVar("T")
+
+MAX_REQUEST_EVENTS = 4096
 FIRST_RETRYABLE_CODE = 200
 # Refusals that also hold for a delayed copy. The codes of rule Vn are 10n to 10n + 9.
 PERMANENT_CODES = {"realm_closed", "body_mismatch"} | {
@@ -66,6 +70,17 @@ class Submission:
         if latest.error.code == "version_conflict":
             return not isinstance(self.action.get("expected"), int)
         return latest.error.code not in PERMANENT_CODES
+
+
+def extend_batch(items: Sequence[T], count: int, get_action: Callable[[T], Fields]) -> int:
+    """Raise `count` so that consecutive additions of one member share a request and a commit."""
+    while 0 < count < min(len(items), MAX_REQUEST_EVENTS):
+        left, right = get_action(items[count - 1]), get_action(items[count])
+        are_additions = left.get("type") == right.get("type") == "member.add"
+        if not are_additions or left.get("member") != right.get("member"):
+            break
+        count += 1
+    return count
 
 
 def sign_draft(credential: Credential, realm: str, basis: Fields, draft: Draft) -> Submission:
@@ -141,7 +156,9 @@ async def submit_events(
     try:
         while pending:
             costs = (submissions[index].cost for index in pending)
-            indexes = pending[: count_batch(costs, attempts.window.get_batch_bytes())]
+            count = count_batch(costs, attempts.window.get_batch_bytes())
+            count = extend_batch(pending, count, lambda index: submissions[index].action)
+            indexes = pending[:count]
             latest = await attempts.submit_chunk([submissions[index] for index in indexes])
             outcomes.update(zip(indexes, latest, strict=True))
             pending[: len(indexes)] = [index for index in indexes if needs_retry(outcomes[index])]

@@ -12,11 +12,10 @@ from .flow import SendWindow, count_batch, measure_cost
 from .protocol import MAX_BODY_BYTES, Fields
 from .session import RealmSession
 from .signer import GRANT_ERROR_CODES
-from .submission import Draft, Failure, Submission, sign_draft, submit_events
+from .submission import Draft, Failure, Submission, extend_batch, sign_draft, submit_events
 from .types import Committed
 
 MAX_BATCH_EVENTS = 256
-MAX_INVITATION_EVENTS = 4096
 MAX_CONCURRENT_BATCHES = 8
 CONTENT_ACTION_PREFIXES = ("message.", "record.")
 
@@ -85,10 +84,7 @@ class Writer:
             measure_cost(write.draft.content) for write in islice(self._queue, MAX_BATCH_EVENTS)
         )
         count = count_batch(costs, self._get_window().get_batch_bytes())
-        while 0 < count < min(len(self._queue), MAX_INVITATION_EVENTS) and is_same_invitation(
-            self._queue[count - 1].draft, self._queue[count].draft
-        ):
-            count += 1
+        count = extend_batch(self._queue, count, lambda write: write.draft.action)
         return [self._queue.popleft() for _ in range(min(count, len(self._queue)))]
 
     def _get_window(self) -> SendWindow:
@@ -140,12 +136,6 @@ class Writer:
             except RealmlogError as error:
                 write.set_result(error)
         return replaced
-
-
-def is_same_invitation(left: Draft, right: Draft) -> bool:
-    """Return whether both drafts add the same member, and must therefore share a commit."""
-    are_additions = left.action.get("type") == right.action.get("type") == "member.add"
-    return are_additions and left.action.get("member") == right.action.get("member")
 
 
 def needs_replacement(submission: Submission, outcome: Fields | Failure, was_renewed: bool) -> bool:
