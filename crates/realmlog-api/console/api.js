@@ -28,10 +28,10 @@ export function removeToken() {
 }
 
 /** Takes the next token from the command that printed the link. Returns whether there was one. */
-export async function renewToken() {
+export async function renewToken(maxAttempts = MAX_RENEWAL_ATTEMPTS) {
   const secret = sessionStorage.getItem(SECRET_KEY);
   const request = { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify({ secret }) };
-  for (let attempt = 0; secret && attempt < MAX_RENEWAL_ATTEMPTS; attempt++) {
+  for (let attempt = 0; secret && attempt < maxAttempts; attempt++) {
     const token = await fetchJson("console/latest-token", request).then(({ body }) => body.token, () => null);
     if (token && token !== sessionStorage.getItem(TOKEN_KEY)) {
       sessionStorage.setItem(TOKEN_KEY, token);

@@ -11,6 +11,8 @@ import { refreshStation, showUnknownStation } from "./station.js";
 const REFRESH_INTERVAL_MS = 1000;
 /** A refresh that takes longer marks the page as out of date while it continues. */
 const MAX_REFRESH_DURATION_MS = 3000;
+/** A revoked key may already have a replacement, whose token the command stores every second. */
+const MAX_ATTEMPTS_AFTER_REVOCATION = 3;
 const SIGN_OUT_MESSAGES = {
   unauthenticated: "This sign-in link has expired, is incomplete or belongs to another organization.",
   grant_revoked: "The key that signed this link has been revoked.",
@@ -64,10 +66,10 @@ async function refreshUntilSignedOut() {
     try {
       if (!document.hidden) await refreshPanels();
     } catch (error) {
-      if (error.code === "grant_expired") {
+      if (error.code === "grant_expired" || error.code === "grant_revoked") {
         clearTimeout(timer);
         showOutdatedPage("The page waits for the renewal of its key.");
-        if (await renewToken()) continue;
+        if (await renewToken(error.code === "grant_revoked" ? MAX_ATTEMPTS_AFTER_REVOCATION : undefined)) continue;
       }
       if (error.code in SIGN_OUT_MESSAGES) return SIGN_OUT_MESSAGES[error.code];
       showOutdatedPage(error.code ? `The node cannot answer: ${error.message}.` : error.message);

@@ -243,6 +243,12 @@ async fn console_link_follows_renewals_until_the_revocation() {
     cli.run_json("grant renew viewer.json --lifetime 1h").await;
     alice.post_message(*realm, *tasks, "after the expiry").await.unwrap();
     browser.wait_for_text("#timeline", "after the expiry").await;
+
+    let replaced_id = load_credential(&cli, "viewer").grant_id();
+    cli.run_json("grant renew viewer.json --lifetime 1h").await;
+    cli.run_json(&format!("grant revoke --single-grant {replaced_id}")).await;
+    alice.post_message(*realm, *tasks, "after the replacement").await.unwrap();
+    browser.wait_for_text("#timeline", "after the replacement").await;
     cli.run_json("grant revoke viewer").await;
     browser.wait_for_text("#error", "has been revoked").await;
     assert_eq!(console.wait().await.unwrap().code(), Some(3));
