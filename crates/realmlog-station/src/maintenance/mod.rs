@@ -14,6 +14,7 @@ mod recovery;
 mod recovery_order;
 mod recovery_progress;
 mod redaction_recovery;
+mod repeated_takeover;
 mod transfer_bodies;
 mod transfer_records;
 mod transfer_size;

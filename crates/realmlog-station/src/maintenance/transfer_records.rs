@@ -63,7 +63,7 @@ impl Node {
     }
 
     /// Returns `None` unless `action` is a transfer whose acceptance has a valid certificate.
-    fn judge_acceptance_key(
+    pub(super) fn judge_acceptance_key(
         &self,
         action: &Action,
     ) -> Result<Option<(KeyEpoch, KeyStanding)>, Rejection> {

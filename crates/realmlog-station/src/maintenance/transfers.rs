@@ -172,14 +172,20 @@ impl Node {
             self.maintenance.transfer_failures.lock().extend(failures);
             return Err(failure);
         }
+        let mut result = Ok(());
         for realm in realms {
+            if let Err(failure) = self.start_takeover_generation(*realm).await {
+                self.maintenance.transfer_failures.lock().insert(*realm, failure.clone());
+                result = Err(failure);
+                continue;
+            }
             self.replicate_command(Command::CompleteImport(*realm), Priority::High).await?;
         }
-        Ok(())
+        result
     }
 
     /// Replicates the mirror's commits up to `mirror_head`, with their evidence and bodies. A realm
-    /// that returns to this station stays closed until [`Self::open_returned_realms`].
+    /// that returns to this station or needs a generation stays closed until [`Self::open_returned_realms`].
     pub(super) async fn import_realm(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
         if !self.is_incoming_transfer(&mirror_head) {
             return self.import_pages(mirror_head, true).await;
@@ -194,7 +200,11 @@ impl Node {
         }
         let awaits_archive = self.maintenance.archive.get().is_some()
             && self.count_commits_before_departure(&realm) > 0;
-        self.import_pages(mirror_head, !awaits_archive).await
+        // Before the station signs, its recovery starts the generation.
+        let is_operational = self.shared_state.mode.borrow().is_operational;
+        let needs_generation =
+            is_operational && self.may_have_lost_tenure(&self.ledgers.mirror, &realm)?;
+        self.import_pages(mirror_head, !awaits_archive && !needs_generation).await
     }
 
     pub(super) async fn import_pages(
