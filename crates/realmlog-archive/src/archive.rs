@@ -13,6 +13,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use crate::catalog::{Catalog, read_volume};
 use crate::checking::CheckProgress;
 use crate::error::{ArchiveError, Result};
+use crate::expiry::ExpiryQueue;
 use crate::index::IndexEntry;
 use crate::manifest::ArchivedEvidence;
 use crate::objects::{ArchiveLocation, Objects};
@@ -46,6 +47,7 @@ pub struct Archive {
     pub(crate) check_progress: Mutex<CheckProgress>,
     pub(crate) release_check: ReleaseCheck,
     pub(crate) evidence: Mutex<ArchivedEvidence>,
+    pub(crate) expiry_queue: Mutex<ExpiryQueue>,
     pub(crate) organization: OrganizationId,
     pub(crate) last_cleanup_time: Mutex<Option<Instant>>,
     /// A volume that this node has begun to write and has not returned for a proposal.
@@ -98,6 +100,7 @@ impl Archive {
             check_progress: Mutex::default(),
             release_check: ReleaseCheck::default(),
             evidence: Mutex::default(),
+            expiry_queue: Mutex::default(),
             organization,
             last_cleanup_time: Mutex::default(),
             unproposed_upload: Mutex::default(),

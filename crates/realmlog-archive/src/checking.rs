@@ -139,7 +139,8 @@ impl Archive {
                         report.event_count += event_count;
                         report.erased_object_count += erased_object_count;
                     }
-                    Err(error @ ArchiveError::Damaged { .. }) => {
+                    Err(error @ (ArchiveError::Damaged { .. } | ArchiveError::Unreachable(_))) => {
+                        let error = session.isolate_failure(error).await?;
                         session.archive.release_check.forget_results();
                         report.damaged_volume_count += 1;
                         report.errors.extend(
@@ -149,10 +150,18 @@ impl Archive {
                     Err(error) => return Err(error),
                 }
             }
+            // A restored object may have replaced a tombstone that the catalog does not record.
+            *session.archive.expiry_queue.lock() = Default::default();
             let is_removed = removes_unlisted && report.damaged_volume_count == 0;
-            session
-                .visit_unlisted_objects(key_epoch, is_removed, &moved_realms, &mut report)
-                .await?;
+            let visit =
+                session.visit_unlisted_objects(key_epoch, is_removed, &moved_realms, &mut report);
+            match visit.await {
+                // A damaged volume can also fail the listing of its group.
+                Err(error) if report.damaged_volume_count > 0 => {
+                    report.errors.push(error.to_string())
+                }
+                result => result?,
+            }
             Ok(report)
         })
         .await

@@ -1,4 +1,4 @@
-//! Removing bodies from the archive: redacted ones, those of dropped realms, and expired messages.
+//! Removing bodies from the archive: redacted ones and those of dropped realms.
 //!
 //! An object is replaced under its own name and keeps its offsets, so no catalog changes.
 
@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use realmlog_ledger::{BodyStatus, PrefixMark, RemoteKey};
-use realmlog_protocol::{Action, CircleId, Event, MessageReference, RealmId, Timestamp};
+use realmlog_protocol::{Action, CircleId, Event, MessageReference, RealmId};
 
 use crate::archive::Session;
 use crate::block::{BlockDescriptor, BodyRange, erase_body};
@@ -20,7 +20,6 @@ use crate::volume::{Part, Volume};
 
 const MAX_CONCURRENT_LOOKUPS: usize = 4;
 const MAX_CLOSED_REDACTIONS_PER_READ: usize = 4096;
-const MAX_EXPIRED_VOLUMES_PER_UPDATE: u64 = 256;
 
 /// The extents to search for bodies, each with its realm and the commits that matter.
 type Targets = BTreeMap<(ExtentKey, RealmId), Vec<Range<u64>>>;
@@ -274,13 +273,6 @@ impl Session {
         objects.finish_edit(&name, edit).await
     }
 
-    /// Returns the commit time before which messages were past retention when the last volume was written.
-    pub fn compute_expiry_time(&self) -> Result<Timestamp> {
-        let time = self.read_last_volume()?.map_or(0, |last| last.write_time);
-        let retention = self.archive.options.message_retention;
-        Ok(retention.map_or(0, |age| u128::from(time).saturating_sub(age.as_millis()) as Timestamp))
-    }
-
     /// Verifies `volume`, and erases the bodies that it should no longer hold, as after its objects were
     /// copied or restored. Returns the number of events, and that of the objects which it has replaced.
     /// `start_mark` precedes the reading of `volume` from the catalog.
@@ -319,60 +311,5 @@ impl Session {
             replaced_count += 1;
         }
         Ok((event_count, replaced_count))
-    }
-
-    pub fn is_past_retention(&self, volume: &Volume, time: Timestamp) -> bool {
-        let age_ms = u128::from(time.saturating_sub(volume.cutoff_time));
-        self.archive.options.message_retention.is_some_and(|limit| age_ms >= limit.as_millis())
-    }
-
-    async fn needs_tombstone(&self, volume: &Volume) -> Result<bool> {
-        if volume.lengths[Part::Messages as usize] == 0 {
-            return Ok(false);
-        }
-        let (name, tombstone) = (volume.get_name(Part::Messages), volume.compute_tombstone());
-        let start = self.archive.objects.read_range(&name, 0..tombstone.len() as u64).await;
-        Ok(FirstDamage::default().tolerate(start)? != tombstone[..])
-    }
-
-    /// Replaces the expired messages of `volume`.
-    pub async fn write_tombstone(&self, volume: &Volume) -> Result<()> {
-        let (name, objects) = (volume.get_name(Part::Messages), &self.archive.objects);
-        let replace_object = || objects.replace_object(&name, volume.compute_tombstone().to_vec());
-        if replace_object().await.is_err() {
-            // A full store has room for the tombstone only without the messages.
-            objects.delete_object(&name).await?;
-            replace_object().await?;
-        }
-        Ok(())
-    }
-
-    /// Deletes the message bodies of the oldest volumes that are past retention at `time`. The update
-    /// ends before the first volume whose failure it records in `damage`.
-    pub async fn expire_messages(
-        &self,
-        time: Timestamp,
-        damage: &FirstDamage,
-    ) -> Result<Option<CatalogUpdate>> {
-        let first_number = self.catalog.expired_volume_count;
-        let (mut numbers, mut byte_count) = (first_number..first_number, 0);
-        for number in first_number..self.catalog.volume_count {
-            let volume = self.read_volume(number)?;
-            if !self.is_past_retention(&volume, time)
-                || numbers.end - first_number == MAX_EXPIRED_VOLUMES_PER_UPDATE
-            {
-                break;
-            }
-            let result = match self.needs_tombstone(&volume).await {
-                Ok(false) => Ok(()),
-                _ => self.write_tombstone(&volume).await,
-            };
-            if result.is_ok() && numbers.end == number {
-                byte_count += volume.lengths[Part::Messages as usize];
-                numbers.end += 1;
-            }
-            self.tolerate_failure(damage, result).await?;
-        }
-        Ok((!numbers.is_empty()).then_some(CatalogUpdate::ExpireMessages { numbers, byte_count }))
     }
 }

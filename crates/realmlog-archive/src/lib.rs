@@ -11,6 +11,7 @@ mod catalog;
 mod checking;
 mod erasure;
 mod error;
+mod expiry;
 mod index;
 mod index_repair;
 mod location;

@@ -128,6 +128,25 @@ impl Session {
         Err(ArchiveError::Catalog(format!("no volume has commit {number} of realm {realm}")))
     }
 
+    /// Returns the first commit after the unreadable commit `number` that another block can hold.
+    pub async fn find_damage_end(&self, realm: &RealmId, number: u64) -> u64 {
+        if let Ok(extent) = self.find_extent(realm, number).await
+            && let Some(block) = extent.find_block(number)
+        {
+            return block.numbers.end;
+        }
+        let (group, offset) = (number / GROUP_COMMITS, number % GROUP_COMMITS);
+        let pointers = self
+            .list_pointers(realm, group, self.catalog.volume_count, &FirstDamage::default())
+            .await;
+        let bounds = pointers
+            .iter()
+            .flatten()
+            .flat_map(|pointer| [pointer.first_offset, pointer.last_offset + 1]);
+        group * GROUP_COMMITS
+            + bounds.filter(|bound| *bound > offset).min().unwrap_or(GROUP_COMMITS)
+    }
+
     /// Points to each extent in the first `volume_count` volumes that may have one of the commits
     /// `numbers`. A realm that has left the station and returned has several copies of a commit.
     pub async fn find_all_extents(

@@ -18,15 +18,26 @@ use crate::writing::{Round, VolumeBuilder};
 impl Archive {
     /// Lists the bodies that are neither archived, redacted nor expired, from the archived commit `first_number`
     /// to the end of its block. Also returns the number of the commit after that block.
+    /// With `skips_damage`, it lists no body of a damaged block.
     pub async fn list_missing_bodies(
         self: &Arc<Self>,
         realm: RealmId,
         first_number: u64,
+        skips_damage: bool,
     ) -> Result<(Vec<MissingBody>, u64)> {
         self.run_job(async move |session| {
             let (mut missing, mut next_number) = (Vec::new(), first_number);
             let expiry_time = session.compute_expiry_time()?;
-            for commit in session.read_commits(realm, first_number).await? {
+let name = format!("with commit {first_number} of realm {realm}");
+let read = async || session.read_commits(realm, first_number).await;
+let commits = match session.retry_read(&name, read).await {
+Err(error) if skips_damage && !error.is_transient() => {
+tracing::error!(%realm, %error, "the recovery skips the bodies of damaged commits");
+return Ok((missing, session.find_damage_end(&realm, first_number).await));
+}
+result => result?,
+};
+for commit in commits {
                 next_number = commit.number + 1;
                 for (entry_index, entry) in (0..).zip(&commit.entries) {
                     let event = &entry.0.event;

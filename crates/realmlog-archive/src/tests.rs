@@ -22,13 +22,19 @@ const KEY_EPOCH: KeyEpoch = KeyEpoch { root_generation: 0, counter: 0 };
 const SECRET: Hash = Hash([7; 32]);
 
 pub fn open_archive(round_bytes: u64) -> (TempDir, Arc<Archive>, Arc<Ledger>) {
+    open_archive_with_retention(round_bytes, None)
+}
+
+fn open_archive_with_retention(
+    round_bytes: u64,
+    message_retention: Option<Duration>,
+) -> (TempDir, Arc<Archive>, Arc<Ledger>) {
     let directory = TempDir::new().unwrap();
     let (path, options) = (directory.path().join("ledger"), LedgerOptions::default());
     let ledger =
         Ledger::open(&path, LedgerKind::Governed, Arc::default(), Disk::new(), options).unwrap();
     let (min_local_history, interval) = (Duration::ZERO, Duration::ZERO);
-    let options =
-        ArchiveOptions { min_local_history, interval, round_bytes, message_retention: None };
+    let options = ArchiveOptions { min_local_history, interval, round_bytes, message_retention };
     let location = ArchiveLocation::Directory(directory.path().to_owned());
     let archive =
         Archive::open(&location, TestOrganization::new(1, &Arc::default()).id, options, &ledger)
@@ -48,7 +54,13 @@ struct Fixture {
 
 impl Fixture {
     fn new(round_bytes: u64) -> Self {
-        let ((directory, archive, ledger), cache) = (open_archive(round_bytes), Arc::default());
+        Self::with_retention(round_bytes, None)
+    }
+
+    fn with_retention(round_bytes: u64, message_retention: Option<Duration>) -> Self {
+        let (directory, archive, ledger) =
+            open_archive_with_retention(round_bytes, message_retention);
+        let cache = Arc::default();
         let mut station = TestOrganization::new(1, &cache);
         let owner = station.add_person();
         let genesis = TestRealm::build_genesis(station.id, &owner);
@@ -216,4 +228,31 @@ async fn failed_attempt_is_deleted_although_nothing_is_left_to_archive() {
     fixture.realm.time = commit_time;
     fixture.write_round().await;
     fixture.assert_archived_log(false);
+}
+
+#[tokio::test]
+async fn volume_expires_before_an_earlier_one_with_younger_commits() {
+    let mut fixture = Fixture::with_retention(u64::MAX, Some(Duration::from_secs(60)));
+    fixture.commit_posts(1, 64);
+    let update = fixture.archive.prepare_update(&mut fixture.begin_round()).await;
+    let mut update = update.unwrap().unwrap();
+    if let CatalogUpdate::AddVolume { volume, .. } = &mut update {
+        volume.cutoff_time += 50_000;
+    }
+    assert!(fixture.apply_update(&update, KEY_EPOCH));
+    fixture.commit_posts(1, 64);
+    fixture.write_round().await;
+    let (source, realm) = (ArchiveSource(fixture.archive.clone()), fixture.realm.id);
+    let has_body = |number| {
+        let commit = source.read_commits(&realm, number).unwrap().pop().unwrap();
+        commit.entries[0].1.get_present().is_some()
+    };
+    assert!(has_body(2));
+
+    fixture.realm.time += 60_000;
+    fixture.write_round().await;
+
+    assert_eq!([2, 1].map(has_body), [false, true]);
+    let report = fixture.archive.verify_volumes(KEY_EPOCH, false, [].into()).await.unwrap();
+    assert_eq!(report.damaged_volume_count, 0);
 }

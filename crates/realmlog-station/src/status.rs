@@ -53,6 +53,9 @@ pub struct RecoveryStatus {
     /// Present until the archive has been read, which comes first.
     #[serde(default)]
     pub archive: Option<AdoptionStatus>,
+    /// Why the archive cannot be searched for missing bodies, which the report of a member requires.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub body_search_error: Option<String>,
     /// The nodes for which an organization counts as unreported. Only the leader knows.
     #[serde(default)]
     pub absent_nodes: Vec<NodeId>,

@@ -2,7 +2,7 @@
 """A key rotation after `recover --skip-archive --skip-unreachable` stops archiving, and no late report is taken.
 
 The skip is recorded per key epoch, so the new epoch repeats the adoption and fails on the same damage. `doctor`
-still reports the archive as ok (OPS-29, OPS-7). With --control no object is missing.
+still reports the archive as ok. With --control no object is missing.
 """
 
 from support import *

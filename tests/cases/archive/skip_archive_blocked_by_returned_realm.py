@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`station recover --skip-archive` never ends if a realm has once left the station and returned.
 
-OPS-28 and archive.md: the option goes on without what cannot be read. The recovery reads the archived commits of a
+archive.md: the option goes on without what cannot be read. The recovery reads the archived commits of a
 returned realm in order to find missing bodies, and counts the failure against the member, which then never reports.
 By default one `*.messages` object is missing. With --lost-archive the whole archive is.
 With --control the realm is never transferred, and the same object is missing.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """With one archive object whose reads fail with EIO, `--skip-archive` gives up all later volumes, of every realm.
 
-OPS-28 and archive.md: the option gives up only each damaged body and block, and later commits of that block's realm.
+archive.md: the option gives up only each damaged body and block, and later commits of that block's realm.
 The recovery takes a read error of one object for an unreachable store, and ends the adoption. It exits with status 0,
 and an intact realm loses its archived commits and reuses their numbers. strace injects the error.
 With --control the same object is deleted instead.

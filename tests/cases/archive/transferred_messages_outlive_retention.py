@@ -2,7 +2,7 @@
 """An expired message of a realm that was transferred in stays in the archive for up to another retention period.
 
 storage.md: "In the archive, age counts from the commit, also for a realm that was transferred in or archived late",
-and an archived message leaves within twice `interval` (OPS-18). Volumes expire in catalog order, so the imported
+and an archived message leaves within twice `interval`. Volumes expire in catalog order, so the imported
 volume waits for the new station's earlier volumes, which have younger commits.
 With --control the new station archives no commit of its own before the transfer.
 """

@@ -230,3 +230,28 @@ async fn manifests_repeat_evidence() {
         assert_eq!(copy_count, expected_copy_count, "person_count={person_count}");
     }
 }
+
+#[tokio::test]
+async fn verification_and_body_search_continue_after_a_read_error() {
+    let mut fixture = Fixture::new(u64::MAX);
+    for _ in 0..3 {
+        fixture.commit_posts(3, BODY_LENGTH);
+        fixture.write_round().await;
+    }
+    for (number, part) in [(0, Part::Messages), (1, Part::Commits)] {
+        // Reads of a link to itself fail with ELOOP.
+        let path = fixture.get_listed_path(number, part);
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(&path, &path).unwrap();
+    }
+    let (archive, realm) = (&fixture.archive, fixture.realm.id);
+
+    for (first_number, expected_end) in [(0, 4), (4, 7), (7, 10)] {
+        let (_, end) = archive.list_missing_bodies(realm, first_number, true).await.unwrap();
+        assert_eq!(end, expected_end);
+    }
+    let result = archive.list_missing_bodies(realm, 0, false).await;
+    assert!(matches!(result, Err(crate::ArchiveError::Damaged { .. })));
+    let report = archive.verify_volumes(KEY_EPOCH, false, [].into()).await.unwrap();
+    assert_eq!((report.damaged_volume_count, report.event_count), (2, 3));
+}

@@ -35,7 +35,7 @@ pub(crate) enum RecordKey {
     AwaitedCommit(RealmId),
     /// The random value from which the keys of the archive's volumes derive.
     ArchiveSecret,
-    /// Empty. The recovery under this key epoch has taken this step.
+    /// The recovery under this key epoch has taken this step. Empty, unless it skipped the whole store.
     ArchiveRecovery(KeyEpoch, ArchiveStep),
     /// The time of the latest revocation that left this person without a grant.
     PersonRevocation(PersonId),

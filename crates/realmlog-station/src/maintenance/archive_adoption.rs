@@ -16,12 +16,23 @@ use realmlog_protocol::{
 use super::import_room::ImportPacer;
 use crate::errors::{convert_archive_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
-use crate::machine::{ArchiveStep, Command, Proposal, RecordKey};
+use crate::machine::{ArchiveStep, Command, Proposal, RecordKey, read_last_recovery};
 use crate::node::Node;
 use crate::{AdoptionStatus, Station};
 
 /// The size at which a proposal takes no further run.
 const PROPOSAL_BYTES: usize = 1 << 20;
+/// The value of [`ArchiveStep::Finished`] if the operator has skipped an unreachable store.
+const STORE_SKIPPED: &[u8] = &[1];
+
+/// What the operator of a recovery has given up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ArchiveSkip {
+    None,
+    Damage,
+    /// Also the intact objects, while the store is unreachable.
+    Store,
+}
 
 /// What the leader knows of its last attempt.
 #[derive(Default)]
@@ -66,28 +77,55 @@ impl Station {
 }
 
 impl Node {
-    fn get_step_key(&self, step: ArchiveStep) -> RecordKey {
-        RecordKey::ArchiveRecovery(self.read_state().get_key_epoch().unwrap_or_default(), step)
+    /// A recovery keeps the key epoch in which the station began to sign again, also after a rotation.
+    fn get_step_key(&self, step: ArchiveStep) -> Result<RecordKey, Rejection> {
+        let (current_epoch, is_operational) = {
+            let state = self.read_state();
+            (state.get_key_epoch().unwrap_or_default(), state.check_operational().is_ok())
+        };
+        let last_recovery =
+            read_last_recovery(&self.ledgers.governed).map_err(convert_ledger_error)?;
+        let key_epoch = last_recovery
+            .filter(|_| is_operational)
+            .map_or(current_epoch, |(key_epoch, _)| key_epoch);
+        Ok(RecordKey::ArchiveRecovery(key_epoch, step))
+    }
+
+    /// Reads the operator's decision in the current or else the last recovery.
+    pub(super) fn read_archive_skip(&self) -> Result<ArchiveSkip, Rejection> {
+        let value = self.get_step_key(ArchiveStep::Finished)?.read_value(&self.ledgers.governed);
+        Ok(if value.map_err(convert_ledger_error)?.as_deref() == Some(STORE_SKIPPED) {
+            ArchiveSkip::Store
+        } else if self.has_record(self.get_step_key(ArchiveStep::DamageSkipped)?)? {
+            ArchiveSkip::Damage
+        } else {
+            ArchiveSkip::None
+        })
     }
 
     fn has_record(&self, key: RecordKey) -> Result<bool, Rejection> {
         Ok(key.read_value(&self.ledgers.governed).map_err(convert_ledger_error)?.is_some())
     }
 
-    async fn put_record(&self, key: RecordKey) -> Result<(), Rejection> {
-        self.replicate_command(Command::PutRecords(vec![(key, Bytes::new())]), Priority::High)
-            .await
-            .map(drop)
+    async fn put_record(&self, key: RecordKey, value: &'static [u8]) -> Result<(), Rejection> {
+        self.replicate_command(
+            Command::PutRecords(vec![(key, Bytes::from_static(value))]),
+            Priority::High,
+        )
+        .await
+        .map(drop)
     }
 
     /// Fails while a recovery has yet to read the archive.
     pub fn require_adopted_archive(&self) -> Result<(), Rejection> {
-        let is_recovering = self.read_state().recovery.is_some();
+        // `advance_recovery` restores the authority only after the adoption.
+        let is_recovering =
+            self.read_state().recovery.as_ref().is_some_and(|it| !it.is_authority_restored);
         require!(
             !is_recovering
                 || (self.maintenance.archive.get().is_none()
                     && Catalog::read(&self.ledgers.governed).volume_count == 0)
-                || self.has_record(self.get_step_key(ArchiveStep::Finished))?,
+                || self.has_record(self.get_step_key(ArchiveStep::Finished)?)?,
             AuthorityUnavailable,
             "the station is recovering commits and revocations from its archive"
         );
@@ -106,11 +144,13 @@ impl Node {
 
     pub async fn skip_archive_failure(&self) -> Result<(), Rejection> {
         let failure = self.maintenance.adoption.0.lock().1.clone();
-        let step = match failure {
-            Some(failure) if failure.is_store_unreachable() => ArchiveStep::Finished,
-            _ => ArchiveStep::DamageSkipped,
+        let (step, value) = match failure {
+            Some(failure) if failure.is_store_unreachable() => {
+                (ArchiveStep::Finished, STORE_SKIPPED)
+            }
+            _ => (ArchiveStep::DamageSkipped, &[][..]),
         };
-        self.put_record(self.get_step_key(step)).await?;
+        self.put_record(self.get_step_key(step)?, value).await?;
         self.maintenance.request_work();
         Ok(())
     }
@@ -158,7 +198,9 @@ impl Node {
             failure.take_if(|_| listed_count > 0);
         }
         tracing::info!(volume_count, listed_count, "the station has recovered from its archive");
-        Ok(self.put_record(RecordKey::ArchiveRecovery(key_epoch, ArchiveStep::Finished)).await?)
+        Ok(self
+            .put_record(RecordKey::ArchiveRecovery(key_epoch, ArchiveStep::Finished), &[])
+            .await?)
     }
 
     async fn import_volume(

@@ -6,13 +6,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use realmlog_archive::Archive;
+use realmlog_archive::{Archive, ArchiveError};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::{BodyStatus, MissingBody};
 use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, Rejection};
 use tokio::sync::Mutex;
 
+use super::archive_adoption::ArchiveSkip;
 use crate::errors::convert_archive_error;
 use crate::machine::Command;
 use crate::node::Node;
@@ -23,7 +24,11 @@ const MAX_BODIES_PER_REQUEST: usize = 256;
 
 /// What a search of each realm's archived commits has found. So they are read once, and not once per peer.
 #[derive(Default)]
-pub(crate) struct ArchiveGaps(Mutex<HashMap<RealmId, Search>>);
+pub(crate) struct ArchiveGaps {
+    searches: Mutex<HashMap<RealmId, Search>>,
+    /// Why the last read of a realm's search has failed.
+    errors: parking_lot::Mutex<HashMap<RealmId, String>>,
+}
 
 #[derive(Default)]
 struct Search {
@@ -34,7 +39,36 @@ struct Search {
 
 impl ArchiveGaps {
     pub async fn clear(&self) {
-        self.0.lock().await.clear();
+        self.searches.lock().await.clear();
+        self.errors.lock().clear();
+    }
+
+    pub fn get_error(&self) -> Option<String> {
+        self.errors.lock().values().next().cloned()
+    }
+
+    /// Calls [`Archive::list_missing_bodies`], and records its outcome. The end is `u64::MAX` if the
+    /// store is unreachable and `skip` covers that.
+    async fn search_block(
+        &self,
+        archive: &Arc<Archive>,
+        realm: RealmId,
+        first_number: u64,
+        skip: ArchiveSkip,
+    ) -> Result<(Vec<MissingBody>, u64), Rejection> {
+        let result =
+            match archive.list_missing_bodies(realm, first_number, skip != ArchiveSkip::None).await
+            {
+                Err(ArchiveError::Unreachable(_)) if skip == ArchiveSkip::Store => {
+                    Ok((Vec::new(), u64::MAX))
+                }
+                result => result,
+            };
+        match &result {
+            Ok(_) => self.errors.lock().remove(&realm),
+            Err(error) => self.errors.lock().insert(realm, error.to_string()),
+        };
+        result.map_err(convert_archive_error)
     }
 
     async fn list_blocks(
@@ -42,17 +76,19 @@ impl ArchiveGaps {
         archive: &Arc<Archive>,
         realm: RealmId,
         numbers: Range<u64>,
+        skip: ArchiveSkip,
     ) -> Result<Vec<u64>, Rejection> {
-        let mut realms = self.0.lock().await;
+        let mut realms = self.searches.lock().await;
         let Search { searched, block_starts } = realms.entry(realm).or_default();
         if searched.is_empty() || numbers.start < searched.start {
             (*searched, *block_starts) = (numbers.start..numbers.start, Vec::new());
         }
         while searched.end < numbers.end {
-            let (missing, end) = archive
-                .list_missing_bodies(realm, searched.end)
-                .await
-                .map_err(convert_archive_error)?;
+            let (missing, end) = self.search_block(archive, realm, searched.end, skip).await?;
+            // The store may answer the search for the next peer.
+            if end == u64::MAX {
+                break;
+            }
             block_starts.extend((!missing.is_empty()).then_some(searched.end));
             searched.end = end;
         }
@@ -80,19 +116,26 @@ impl Node {
         realm: RealmId,
         numbers: Range<u64>,
     ) -> Result<(), Rejection> {
+        self.supplement_readable_blocks(peer, realm, numbers, ArchiveSkip::None).await
+    }
+
+    /// Like [`Self::supplement_archive`], without the blocks that `skip` gives up.
+    pub(super) async fn supplement_readable_blocks(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        numbers: Range<u64>,
+        skip: ArchiveSkip,
+    ) -> Result<(), Rejection> {
         let governed = &self.ledgers.governed;
         let numbers = numbers.start..numbers.end.min(governed.count_remote_commits(&realm));
         let Some(archive) = self.maintenance.archive.get().filter(|_| !numbers.is_empty()) else {
             return Ok(());
         };
         let (mut bodies, mut byte_count) = (BTreeMap::new(), 0);
-        for block_start in
-            self.maintenance.archive_gaps.list_blocks(archive, realm, numbers).await?
-        {
-            let (missing, _) = archive
-                .list_missing_bodies(realm, block_start)
-                .await
-                .map_err(convert_archive_error)?;
+        let gaps = &self.maintenance.archive_gaps;
+        for block_start in gaps.list_blocks(archive, realm, numbers, skip).await? {
+            let (missing, _) = gaps.search_block(archive, realm, block_start, skip).await?;
             let mut missing = &missing[..];
             while !missing.is_empty() {
                 let (found, answered_count) = self

@@ -35,7 +35,7 @@ impl Node {
             0 => commits,
             count => 0..commits.end.max(count),
         };
-        self.supplement_archive(peer, realm, commits).await
+        self.supplement_readable_blocks(peer, realm, commits, self.read_archive_skip()?).await
     }
 
     async fn import_bodies(

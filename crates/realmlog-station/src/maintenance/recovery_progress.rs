@@ -106,6 +106,7 @@ impl Node {
         Some(RecoveryStatus {
             unreported_organizations,
             archive: self.get_adoption_status(),
+            body_search_error: self.maintenance.archive_gaps.get_error(),
             absent_nodes: self.list_absent_nodes(),
             closed_realms: self.list_closed_realms(),
             lost_revocation_count,

@@ -77,20 +77,31 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
     nodes.wait_until_key_is_current(&key).await?;
 
     let timeout = Duration::from_secs(arguments.wait.into());
+    let skip_archive = async || node.post::<()>("/operator/station/archive-skip", &()).await;
     while let Some(error) = wait_for_archive(&nodes, timeout).await? {
         ensure!(
             arguments.skip_archive,
             "the station signs nothing until it has read its archive: {error}; it keeps trying, or add --skip-archive"
         );
         eprintln!("skipping: {}", escape_text(&error));
-        node.post::<()>("/operator/station/archive-skip", &()).await?;
+        skip_archive().await?;
+    }
+    // The reports of the peers also read volumes that the backup lists.
+    if arguments.skip_archive && config.archive.is_some() {
+        skip_archive().await?;
     }
     let mut text = format!("the station signs again in key epoch {key_epoch}");
     let mut lost_revocation_count = 0;
     while let Some(recovery) = wait_for_reports(&nodes, timeout).await? {
         lost_revocation_count = recovery.lost_revocation_count;
         if !recovery.unreported_organizations.is_empty() {
-            let names = format_unreported(node, &recovery).await?;
+            let mut names = format_unreported(node, &recovery).await?;
+            if let Some(error) = &recovery.body_search_error {
+                names += &format!(
+                    " (a report waits for the archive: {}; repair it, or add --skip-archive if an object is damaged)",
+                    escape_text(error)
+                );
+            }
             ensure!(
                 arguments.skip_unreachable,
                 "the station signs nothing until these organizations have reported: {names}; it keeps trying, or add --skip-unreachable"
