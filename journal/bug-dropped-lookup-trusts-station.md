@@ -1,10 +1,13 @@
-# A lookup in dropped history trusts the station (open)
+# A lookup in dropped history trusted the station (partly open)
 
-**Found by** a model that read the documents. It has not been reproduced, and no test shows it yet.
+**Found by** a model that read the documents. A source that omitted a commit from its answer made a mirror show a message without its edit.
 
-**How it would show.** A station that omits a commit from its answer to a lookup makes a member show a message without an edit, or answer `not_found` for an event.
+**Cause.** A mirror dropped its index entries with the commits, and could verify only the commits that the station named.
 
-**Cause.** A mirror drops its index entries with the commits. `find_dropped_commits` verifies the commits that the station names, but not that it names all.
+**Fix.** A chunk with an edit or a redaction leaves a stub with its commit number for ever, and so keeps its index entries. A lookup adds those commits to the station's.
+A zero event id marks the stub, so the format is unchanged. History that 0.2.0 dropped has no such stubs. The test is `source_cannot_omit_a_dropped_edit`.
 
-**Fixes considered, none built.** Scanning all dropped blocks for each lookup is correct, but downloads the realm's history and exceeds the read timeout in a large realm.
-A better fix keeps a filter of the event ids and edited messages of each dropped block in its stubs, and fetches the blocks that match. That changes the stored format, and history that is already dropped needs one scan.
+**Cost.** A calculated 175 to 370 bytes per edit that a mirror never frees: 7 to 11 bytes per event if 4% are edits.
+
+**Open.** A station can still deny an event, and the member answers `not_found`: `source_cannot_deny_a_dropped_event`, which is expected to fail. Three fixes were assessed, and none was built.
+The same stub for every chunk keeps up to a quarter of the history's size. A scan after each denial downloads the realm for any unknown id. Filters per block must all be read for each unknown id.

@@ -19,6 +19,7 @@ use crate::wire::{
 use crate::workers::run_remote_read;
 
 const HEADS_TIMEOUT: Duration = Duration::from_secs(5);
+const COPIED_PAGE_BYTES: usize = 512 << 10;
 const CONCURRENT_REALM_COUNT: usize = 32;
 /// One certificate is enough to stop the station, so more are neither sent nor checked.
 const MAX_CERTIFICATES_AHEAD: usize = 16;
@@ -156,6 +157,10 @@ impl Context {
     async fn copy_governed_commits(self: &Arc<Self>, realm: RealmId) -> Result<bool> {
         let mut has_copied = false;
         loop {
+            if self.get_next_number(&realm) >= self.ledgers.governed.get_commit_count(&realm) {
+                return Ok(has_copied);
+            }
+            let _room = self.reserve_history_room(realm, COPIED_PAGE_BYTES as u64).await?;
             let context = self.clone();
             let result = run_remote_read(move || context.copy_governed_page(&realm)).await;
             if !result.ok_or(FederationError::ShuttingDown)?? {
@@ -171,7 +176,7 @@ impl Context {
         let request = HistoryRequest {
             first_number: self.get_next_number(realm),
             last_number: u64::MAX,
-            max_bytes: MAX_PAGE_BYTES as usize,
+            max_bytes: COPIED_PAGE_BYTES,
             include_bodies: true,
         };
         let Some(page) = self.ledgers.governed.read_history_page(realm, &request)? else {

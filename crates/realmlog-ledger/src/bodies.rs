@@ -1,5 +1,7 @@
 //! Bodies: storing them after their commit, and reading them.
 
+use std::sync::atomic::Ordering;
+
 use realmlog_protocol::{Action, Body, Cursor, Event};
 use realmlog_store::{BodyLocation, Result, filter_local};
 
@@ -9,6 +11,7 @@ use crate::keys::Key;
 use crate::ledger::LedgerKind;
 use crate::realm::Realm;
 use crate::realm_reader::{LocatedEntry, RealmReader};
+use crate::redactions::is_record_put;
 use crate::side_record::SideRecord;
 
 /// What a node can say about an event's body.
@@ -172,6 +175,10 @@ impl Content {
         if event.check_body(Some(body)).is_err() || !reader.is_body_missing(&entry)? {
             return Ok(false);
         }
+        if self.is_value_being_dropped(realm, &entry)? {
+            return Ok(false);
+        }
+        realm.first_late_commit.fetch_min(position.commit_number, Ordering::Relaxed);
         let mut writer = self.store.lock_writer();
         let body = writer.append_body(select_body_log(event), &[&body.salt, &body.content]);
         let record = SideRecord::LateBody { realm: realm.get_head().realm, position, body };
@@ -179,6 +186,18 @@ impl Content {
         drop(writer);
         self.index_late_body(realm, position, &body, location);
         Ok(true)
+    }
+
+    /// Returns whether `entry` is a replaced record value whose commit a compaction may be removing. A
+    /// redaction would not find its body.
+    fn is_value_being_dropped(&self, realm: &mut Realm, entry: &LocatedEntry) -> Result<bool> {
+        if entry.position.commit_number >= realm.summary.view.remote_commit_count
+            || !is_record_put(entry)
+            || !self.remote.is_compacting.load(Ordering::SeqCst)
+        {
+            return Ok(false);
+        }
+        Ok(!self.has_current_value(realm, entry)?)
     }
 
     /// Indexes and accounts for the late-body record at `location`.

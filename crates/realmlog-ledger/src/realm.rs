@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -135,6 +135,8 @@ pub(crate) struct Realm {
     pub early_redactions: Option<EarlyRedactions>,
     /// See [`crate::Ledger::get_redaction_version`].
     pub redaction_version: u64,
+    /// The lowest commit number that has got a late body since the last plan of a compaction.
+    pub first_late_commit: AtomicU64,
 }
 
 impl Realm {
@@ -151,6 +153,7 @@ impl Realm {
             is_dropped: false,
             early_redactions: None,
             redaction_version: create_redaction_version(),
+            first_late_commit: AtomicU64::new(u64::MAX),
         }
     }
 

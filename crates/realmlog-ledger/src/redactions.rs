@@ -140,7 +140,7 @@ pub fn is_redaction_target(action: &Action) -> bool {
     *action == Action::MessagePost || is_record_write(action)
 }
 
-fn is_record_put(entry: &LocatedEntry) -> bool {
+pub(crate) fn is_record_put(entry: &LocatedEntry) -> bool {
     matches!(entry.stored.entry.event.action, Action::RecordPut { .. })
 }
 
@@ -419,16 +419,19 @@ impl Content {
         id: EventId,
         location: u64,
     ) -> Result<()> {
-        if is_record_put(post) {
-            if realm.get_loaded_state().is_none() || realm.has_state_delta() {
-                self.update_state(realm)?;
-            }
-            // The state can be ahead of the log, by commits that are stored under the same lock.
-            if realm.get_loaded_state().is_some_and(|state| is_current_value(state, post)) {
-                return self.defer_redaction(realm, post, id, location);
-            }
+        // The state can be ahead of the log, by commits that are stored under the same lock.
+        if is_record_put(post) && self.has_current_value(realm, post)? {
+            return self.defer_redaction(realm, post, id, location);
         }
         self.cover_post(realm, Some(post), id, location)
+    }
+
+    /// Like [`is_current_value`], and loads the state of `realm` if necessary.
+    pub fn has_current_value(&self, realm: &mut Realm, entry: &LocatedEntry) -> Result<bool> {
+        if realm.get_loaded_state().is_none() || realm.has_state_delta() {
+            self.update_state(realm)?;
+        }
+        Ok(realm.get_loaded_state().is_some_and(|state| is_current_value(state, entry)))
     }
 
     /// Hides the body of event `id`, and erases it if `local_post` has its entry.

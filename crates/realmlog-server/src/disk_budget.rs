@@ -46,8 +46,13 @@ pub(crate) async fn watch_disk_usage(directory: PathBuf, budget_bytes: Option<u6
     let mut previous_level = BudgetLevel::Ample;
     loop {
         let (path, budget) = (directory.clone(), disk.get_budget());
+        let counted_budget = budget.clone();
         let measure = move || {
-            let (used_bytes, space) = (measure_path(&path)?, rustix::fs::statvfs(&path)?);
+            let used_bytes = measure_path(&path).unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot measure data_directory, so only this run's writes count");
+                counted_budget.get_used_bytes()
+            });
+            let space = rustix::fs::statvfs(&path)?;
             Ok((used_bytes, space.f_bavail.saturating_mul(space.f_frsize)))
         };
         let shared_budget = budget.clone();
@@ -69,11 +74,15 @@ pub(crate) async fn watch_disk_usage(directory: PathBuf, budget_bytes: Option<u6
     }
 }
 
-/// Returns the allocated bytes at and below `path`. A file may be removed meanwhile.
+/// Returns the allocated bytes at and below `path`. A file may be removed meanwhile. An entry that the
+/// node may not read, such as `lost+found`, is not its own and counts as empty.
 pub fn measure_path(path: &Path) -> io::Result<u64> {
     let result = fs::metadata(path).and_then(|metadata| match metadata.is_dir() {
         true => fs::read_dir(path)?.map(|entry| measure_path(&entry?.path())).sum(),
         false => Ok(metadata.blocks() * 512),
     });
-    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(0) } else { Err(error) })
+    result.or_else(|error| match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::PermissionDenied => Ok(0),
+        _ => Err(error),
+    })
 }

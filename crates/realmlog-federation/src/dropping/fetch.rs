@@ -7,7 +7,9 @@ use foldhash::HashSet;
 use futures::FutureExt;
 use realmlog_core::{CommitSummary, SignaturePolicy, Verifier};
 use realmlog_ledger::{BodyStatus, DroppedBlock, RemoteCommit};
-use realmlog_protocol::{Action, CertifiedRun, CircleId, CommitCertificate, Entry, Hash, RealmId};
+use realmlog_protocol::{
+    Action, CertifiedRun, CircleId, CommitCertificate, Entry, Hash, RealmId, reject,
+};
 use realmlog_transport::Link;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -180,6 +182,9 @@ impl Context {
             requests.extend(missing_ids.map(|id| EvidenceRequest::new(id, named_by)));
         }
         if !requests.is_empty() {
+            let _room = self.reserve_read_room(realm, requests.len()).await.map_err(|_| {
+                reject!(StorageUnavailable, "storage.disk_budget has no room for its bundles")
+            })?;
             self.resolve_evidence(requests, &[], sources, self.get_mirrored_station(&realm))
                 .await?;
         }
@@ -195,7 +200,7 @@ impl Context {
     }
 
     /// Returns the nodes of the stations of the mirror's head and of the next commit, and then those
-    /// of the siblings and some members.
+    /// of the siblings, some members and the station that a replay has yet to reach.
     pub(super) fn list_block_sources(&self, realm: &RealmId) -> (Vec<Link>, Vec<Link>) {
         let stations = self.ledgers.mirror.read_membership(realm, |state| {
             let number = state.get_head()?.header.number;
@@ -208,6 +213,9 @@ impl Context {
         let start = usize::from(self.organization.as_bytes()[0]) % members.len().max(1);
         members.rotate_left(start);
         members.truncate(MAX_MEMBER_SOURCES);
+        let head = self.ledgers.mirror.get_head(realm);
+        let later_station = head.and_then(|head| self.find_later_station(&head));
+        members.extend(later_station.filter(|id| !members.contains(id)));
         let list_nodes =
             |ids: Vec<_>| Vec::from_iter(ids.into_iter().flat_map(|id| self.list_bulk_links(id)));
         (list_nodes(stations), [self.list_sibling_links(), list_nodes(members)].concat())

@@ -1,6 +1,7 @@
 //! History that the mirror drops: which realms it may drop, and how it reads their commits again.
 
 mod fetch;
+mod later_stations;
 mod lookup;
 mod policy;
 mod room;
@@ -18,6 +19,7 @@ use realmlog_ledger::{
 };
 use realmlog_protocol::{OrganizationId, RealmId, Timestamp};
 
+pub(crate) use self::room::estimate_evidence_bytes;
 pub(crate) use self::station_shares::StationShares;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -34,6 +36,7 @@ pub(crate) struct Dropping {
     /// The heads that each station's last listing lacked. It may need their logs for a recovery.
     heads_ahead: Mutex<HashMap<OrganizationId, HashMap<RealmId, u64>>>,
     summaries: summaries::Summaries,
+    later_stations: later_stations::LaterStations,
 }
 
 struct PeerHistory(Weak<Context>);
@@ -95,6 +98,7 @@ impl Context {
     pub fn enable_dropping(self: &Arc<Self>) -> Result<()> {
         self.exempt_earlier_realms()?;
         self.register_lookup_handler();
+        self.register_station_handler();
         self.start_dropping_summaries();
         self.ledgers.mirror.set_remote_history(Arc::new(PeerHistory(Arc::downgrade(self))));
         Ok(())
@@ -108,7 +112,10 @@ impl Context {
 
     fn is_ahead_of_station(&self, head: &RealmHead) -> bool {
         let heads = self.dropping.heads_ahead.lock();
-        heads.get(&head.station).and_then(|numbers| numbers.get(&head.realm)) == Some(&head.number)
+        let number = heads.get(&head.station).and_then(|numbers| numbers.get(&head.realm)).copied();
+        drop(heads);
+        // A former station does not list the realm either.
+        number == Some(head.number) && self.find_later_station(head).is_none()
     }
 
     /// The mirror's listener. A fetched block has only the bodies to which the node was entitled.

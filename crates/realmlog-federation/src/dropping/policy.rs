@@ -32,8 +32,10 @@ impl Context {
         if self.can_fetch_from_former_station(&head) {
             return ReleasePolicy::ReleaseWhenShort;
         }
+        let has_later_station = self.find_later_station(&head).is_some() && !self.is_denied(&head);
         // A transfer or a recovery imports all that the governed ledger lacks.
         match self.ledgers.governed.get_head(realm) {
+            _ if has_later_station => {}
             Some(governed_head) => return ReleasePolicy::ReleaseBefore(governed_head.number),
             None if head.station == self.organization => return ReleasePolicy::Keep,
             None => {}
@@ -41,7 +43,7 @@ impl Context {
         let (current, exempt) = (self.find_abandonment(&head), self.read_exemption(realm));
         if (current.is_denied && !exempt.is_denied) || (current.has_left && !exempt.has_left) {
             ReleasePolicy::ReleaseNow
-        } else if self.can_fetch_again(&head) || self.is_joining(&head) {
+        } else if has_later_station || self.can_fetch_again(&head) || self.is_joining(&head) {
             match self.find_first_kept_commit(&head) {
                 None => ReleasePolicy::ReleaseWhenShort,
                 Some(0) => ReleasePolicy::Keep,
@@ -52,7 +54,7 @@ impl Context {
         }
     }
 
-    fn can_supply_history(&self, station: &OrganizationId) -> bool {
+    pub(super) fn can_supply_history(&self, station: &OrganizationId) -> bool {
         self.find_archived_time(station).is_some()
     }
 

@@ -1,22 +1,30 @@
 //! Keeps the mirror within the disk budget: live commits pause, and history waits for room.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use realmlog_protocol::RealmId;
+use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_store::disk::{RoomReservation, SMALL_LEDGER_DIVISOR, WriteClass};
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
+use crate::intake::Origin;
 
 /// What the live path may write after one check: this much, or this share of a small budget.
 const MAX_UNCHECKED_BYTES: u64 = 4 << 20;
 const UNCHECKED_BUDGET_DIVISOR: u64 = 16;
 /// A page of at most this size fills a gap in the live stream, and has the same limit.
 const MAX_LIVE_PAGE_BYTES: u64 = 128 << 10;
+/// What a bundle part adds to the mirror's files.
+const EVIDENCE_OBJECT_BYTES: u64 = 1_200;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const ROOM_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) fn estimate_evidence_bytes(object_count: usize) -> u64 {
+    object_count as u64 * EVIDENCE_OBJECT_BYTES
+}
 
 impl Context {
     fn has_live_room(&self) -> bool {
@@ -51,13 +59,21 @@ impl Context {
 
     /// Reserves room for `byte_count` bytes of history, without displacing the own station's writes.
     pub fn try_reserve_history_room(&self, byte_count: u64) -> Option<RoomReservation> {
+        self.try_reserve_mirror_room(byte_count, byte_count <= MAX_LIVE_PAGE_BYTES)
+    }
+
+    fn try_reserve_mirror_room(
+        &self,
+        byte_count: u64,
+        has_live_limit: bool,
+    ) -> Option<RoomReservation> {
         let (mirror, budget) = (&self.ledgers.mirror, self.ledgers.mirror.get_disk_budget());
         let is_mirror_small = || {
             let max_bytes = budget.get_limit_bytes() / SMALL_LEDGER_DIVISOR;
             mirror.measure_disk_usage().is_ok_and(|byte_count| byte_count < max_bytes)
         };
         let is_admitted = budget.has_room(WriteClass::Bulk, byte_count)
-            || ((byte_count <= MAX_LIVE_PAGE_BYTES || is_mirror_small())
+            || ((has_live_limit || is_mirror_small())
                 && budget.has_room(WriteClass::Mirror, byte_count));
         is_admitted.then(|| budget.reserve_room(byte_count))
     }
@@ -68,14 +84,77 @@ impl Context {
         realm: RealmId,
         byte_count: u64,
     ) -> Result<RoomReservation> {
+        self.wait_for_room(realm, || self.try_reserve_history_room(byte_count)).await
+    }
+
+    /// Waits for room for the bundles that a read of dropped history restores. However small each read
+    /// is, they stop halfway between the limits of history and of content.
+    pub(super) async fn reserve_read_room(
+        &self,
+        realm: RealmId,
+        object_count: usize,
+    ) -> Result<RoomReservation> {
+        let (budget, byte_count) =
+            (self.ledgers.mirror.get_disk_budget(), estimate_evidence_bytes(object_count));
+        let max_bytes = budget
+            .get_class_limit(WriteClass::Bulk)
+            .midpoint(budget.get_class_limit(WriteClass::Content));
+        let reserve_room = || {
+            self.try_reserve_mirror_room(
+                byte_count,
+                budget.get_used_bytes().saturating_add(byte_count) <= max_bytes,
+            )
+        };
+        self.wait_for_room(realm, reserve_room).await
+    }
+
+    async fn wait_for_room(
+        &self,
+        realm: RealmId,
+        reserve_room: impl Fn() -> Option<RoomReservation>,
+    ) -> Result<RoomReservation> {
         let deadline = Instant::now() + ROOM_TIMEOUT;
         while Instant::now() < deadline {
-            if let Some(room) = self.try_reserve_history_room(byte_count) {
+            if let Some(room) = reserve_room() {
                 return Ok(room);
             }
             sleep(POLL_INTERVAL).await;
         }
         self.record_pause();
         Err(FederationError::RealmStopped(realm))
+    }
+
+    /// Waits for room that leaves enough for the pages before commit `first_number`. Returns `None`
+    /// once the mirror has reached that commit.
+    pub async fn reserve_spare_room(
+        &self,
+        realm: RealmId,
+        first_number: u64,
+        byte_count: u64,
+    ) -> Option<RoomReservation> {
+        loop {
+            let room = self.ledgers.mirror.get_disk_budget().try_reserve_spare_room(byte_count);
+            if room.is_some() || self.get_next_number(&realm) >= first_number {
+                return room;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Like [`Self::reserve_history_room`], for a page from `origin` that `certifier` has certified.
+    pub async fn reserve_replay_room(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        certifier: Option<OrganizationId>,
+        byte_count: u64,
+    ) -> Result<RoomReservation> {
+        if let Some(room) = self.try_reserve_history_room(byte_count) {
+            return Ok(room);
+        }
+        if certifier == self.get_mirrored_station(&realm) {
+            self.start_station_search(realm, origin);
+        }
+        self.reserve_history_room(realm, byte_count).await
     }
 }

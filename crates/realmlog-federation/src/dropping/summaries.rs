@@ -53,6 +53,7 @@ impl Context {
         self.spawn_task(async move {
             loop {
                 tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
+                context.forget_finished_replays();
                 context.send_dropping_summaries(&context.transport.list_sessions());
             }
         });

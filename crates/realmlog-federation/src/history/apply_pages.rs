@@ -28,8 +28,7 @@ impl Context {
     /// Fails unless the mirror then holds `page`.
     pub(super) async fn apply_page(self: &Arc<Self>, page: VerifiedDelivery) -> Result<()> {
         self.check_page_keys(&page)?;
-        let _room =
-            self.reserve_history_room(page.get_realm(), page.estimate_stored_bytes()).await?;
+        let _room = self.reserve_page_room(&page).await?;
         let context = self.clone();
         self.run_as_writer(page.get_realm(), page.is_large(), move || context.write_page(page))
             .await
@@ -44,8 +43,7 @@ impl Context {
         while let Some(page) = next_page {
             let (context, realm, is_large) =
                 (self.clone(), page.delivery.get_realm(), page.delivery.is_large());
-            let room =
-                self.reserve_history_room(realm, page.delivery.estimate_stored_bytes()).await?;
+            let room = self.reserve_page_room(&page.delivery).await?;
             let write_pages =
                 move || context.write_ready_pages(page, room, &mut pages).map(|next| (next, pages));
             (next_page, pages) = self.run_as_writer(realm, is_large, write_pages).await?;
@@ -54,6 +52,15 @@ impl Context {
             }
         }
         Ok(())
+    }
+
+    async fn reserve_page_room(
+        self: &Arc<Self>,
+        page: &VerifiedDelivery,
+    ) -> Result<RoomReservation> {
+        let (realm, byte_count) = (page.get_realm(), page.estimate_stored_bytes());
+        let certifier = Some(page.run.certifier.organization);
+        self.reserve_replay_room(realm, page.origin, certifier, byte_count).await
     }
 
     /// Makes `write` the writer of `realm`, which it must release, and runs it on a suitable thread.
@@ -103,6 +110,7 @@ impl Context {
         self.write_pulled_delivery(page);
         let next_number = self.get_next_number(&realm);
         if next_number > last_number {
+            self.start_station_search(realm, origin);
             Ok(())
         } else if self.is_accepting_commits(&realm, origin) {
             Err(FederationError::InvalidResponse(format!("commit {next_number} was not accepted")))

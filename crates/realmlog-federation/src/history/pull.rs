@@ -300,7 +300,7 @@ impl Pull {
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             let page = context.download_page(origin, request).await;
             let _ = arrivals.send(Arrival::new(&request, page.as_ref().ok()));
-            context.verify_with_evidence(page?, &[]).await
+            context.verify_pulled_page(page?).await
         }));
         self.plan.cover_commits(request.first_number, request.last_number);
         let page = PageInFlight { request, last_number: None, task, reservation };

@@ -7,11 +7,13 @@ use realmlog_core::{
     EvidencePin, RunError, SignaturePolicy, VerifiedCommit, VerifiedRun, Verifier,
 };
 use realmlog_protocol::{Body, CertifiedRun, EvidenceId, Hash, Rejection};
+use realmlog_store::disk::RoomReservation;
 use realmlog_transport::Link;
 
 use super::verified_commits::CommitRange;
 use super::{Delivery, MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery};
 use crate::context::Context;
+use crate::dropping::estimate_evidence_bytes;
 use crate::error::{FederationError, Result};
 use crate::evidence::{SharedObject, is_large_request};
 use crate::wire::{CommitReference, EvidenceRequest, RunWithBodies};
@@ -153,8 +155,38 @@ impl Context {
     /// Verifies one run, taking the evidence that it needs from `supplied` or from other nodes.
     pub async fn verify_with_evidence(
         self: &Arc<Self>,
+        delivery: Delivery,
+        supplied: &[SharedObject],
+    ) -> Result<VerifiedDelivery> {
+        self.verify_in_rounds(delivery, supplied, false).await
+    }
+
+    /// Like [`Self::verify_with_evidence`], but the evidence waits for room in the disk budget. The
+    /// caller must be pulling the commits before `page`.
+    pub async fn verify_pulled_page(self: &Arc<Self>, page: Delivery) -> Result<VerifiedDelivery> {
+        self.verify_in_rounds(page, &[], true).await
+    }
+
+    async fn reserve_evidence_room(
+        self: &Arc<Self>,
+        page: &Delivery,
+        object_count: usize,
+    ) -> Result<RoomReservation> {
+        let CertifiedRun { run, certificate } = &*page.run.certified;
+        let byte_count = estimate_evidence_bytes(object_count);
+        if let Some(room) = self.reserve_spare_room(run.realm, run.first_number, byte_count).await {
+            return Ok(room);
+        }
+        let key = self.evidence_cache.find_station(&certificate.station_certificate);
+        let certifier = key.filter(|_| object_count > 1).map(|key| key.organization);
+        self.reserve_replay_room(run.realm, page.origin, certifier, byte_count).await
+    }
+
+    async fn verify_in_rounds(
+        self: &Arc<Self>,
         mut delivery: Delivery,
         supplied: &[SharedObject],
+        needs_room: bool,
     ) -> Result<VerifiedDelivery> {
         let policy = self.select_signature_policy(delivery.origin);
         let (realm, number) = (delivery.get_realm(), delivery.run.certified.run.first_number);
@@ -176,6 +208,10 @@ impl Context {
             }
             round_count += 1;
             delivery = *unverified;
+            let _room = match needs_room {
+                true => Some(self.reserve_evidence_room(&delivery, requests.len()).await?),
+                false => None,
+            };
             pin.get_or_insert_with(|| self.pin_run_evidence(&delivery));
             self.resolve_run_evidence(&mut delivery, requests, supplied).await?;
         }

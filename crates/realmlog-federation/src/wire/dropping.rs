@@ -28,3 +28,14 @@ pub struct KeptCommits {
     pub first_number: u64,
     pub last_number: u64,
 }
+
+/// Carries calls between siblings whose payload is a [`RealmId`] and whose answer is an optional
+/// [`LaterStation`].
+pub const STATION_CHANNEL: Channel = Channel::new(39, Priority::Normal);
+
+/// The station that governs a realm's commit `last_number`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaterStation {
+    pub station: OrganizationId,
+    pub last_number: u64,
+}

@@ -6,12 +6,14 @@
 //! leaves every stored object with its dependencies.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
 use realmlog_protocol::{EvidenceId, EvidenceObject, RealmId};
+use realmlog_store::disk::BudgetLevel;
 use realmlog_store::{Record, Result, StoreReader};
 
+use super::ReleaseProgress;
 use crate::commit_record::{ChunkHeader, ChunkParts, decode_chunk, decode_chunk_parts};
 use crate::content::Content;
 use crate::ledger::Shared;
@@ -19,6 +21,9 @@ use crate::side_record::SideRecord;
 
 /// The record bytes that one step scans, between which spans are released.
 const STEP_BYTES: u64 = 4 << 20;
+/// The pause between two cycles on a full disk. It doubles after each cycle that frees little.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(3_600);
 
 /// The bundle parts that a cycle keeps. A collision of two prefixes only keeps one more.
 #[derive(Default)]
@@ -64,13 +69,31 @@ impl Default for Collection {
     }
 }
 
+/// When a cycle is repeated although the packs have not grown. The last one has kept the parts in use.
+#[derive(Default)]
+pub(super) struct CollectionBackoff {
+    /// The pack bytes at the start of the last sweep.
+    unswept_bytes: u64,
+    delay: Duration,
+    retry_time: Option<Instant>,
+}
+
+impl CollectionBackoff {
+    fn record_cycle(&mut self, is_effective: bool) {
+        let delay = if is_effective { Duration::ZERO } else { 2 * self.delay };
+        self.delay = delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        self.retry_time = Some(Instant::now() + self.delay);
+    }
+}
+
 impl Shared {
     /// Does one step of a mirror's cycle, and returns whether another one is due at once. A cycle
-    /// scans the whole ledger, so it starts only once that has been written anew and its packs grew.
+    /// scans the whole ledger, so it starts only once that has been written anew and its packs grew, or
+    /// once the disk is too full for that.
     pub(super) fn collect_evidence(
         &self,
         content: &Content,
-        collection: &mut Collection,
+        progress: &mut ReleaseProgress,
         is_short: bool,
         now: u64,
     ) -> Result<bool> {
@@ -78,14 +101,23 @@ impl Shared {
         let mut packs = spans.iter().filter(|span| span.is_compacted());
         let packed_bytes = packs.clone().map(|span| span.stored_bytes).sum();
         let total_bytes = store.get_ends().get_total_bytes();
+        let ReleaseProgress { collection, collection_backoff: backoff, .. } = progress;
         match collection {
             Collection::Idle { appended_bytes, pack_bytes } => {
                 *pack_bytes = (*pack_bytes).min(packed_bytes);
                 let stored_bytes = spans.iter().map(|span| span.stored_bytes).sum();
-                if is_short
-                    && packed_bytes - *pack_bytes > self.get_span_bytes() / 2
-                    && total_bytes.saturating_sub(*appended_bytes) >= stored_bytes
+                let budget = self.disk.get_budget();
+                let is_urgent =
+                    budget.is_room_awaited() || budget.get_level() >= BudgetLevel::Warning;
+                let has_grown = packed_bytes - *pack_bytes > self.get_span_bytes() / 2;
+                let is_rewritten = total_bytes.saturating_sub(*appended_bytes) >= stored_bytes;
+                let is_retry_due = backoff.retry_time.is_some_and(|time| time <= Instant::now());
+                if (is_short && has_grown && is_rewritten)
+                    || (is_urgent && (has_grown || is_retry_due))
                 {
+                    if has_grown {
+                        backoff.delay = Duration::ZERO;
+                    }
                     content.change_evidence_marks(|marks| *marks = Some(EvidenceMarks::default()));
                     *collection = Collection::Waiting(Instant::now());
                 }
@@ -104,6 +136,7 @@ impl Shared {
                 content.change_evidence_marks(|marks| {
                     marks.get_or_insert_default().is_complete = true
                 });
+                backoff.unswept_bytes = packed_bytes;
                 *collection = Collection::Sweeping(0);
             }
             Collection::Marking { locations, packed_end } => {
@@ -126,6 +159,9 @@ impl Shared {
                     }
                     None => {
                         content.change_evidence_marks(|marks| *marks = None);
+                        backoff.record_cycle(
+                            packed_bytes + self.get_span_bytes() / 2 < backoff.unswept_bytes,
+                        );
                         let (appended_bytes, pack_bytes) = (total_bytes, packed_bytes);
                         *collection = Collection::Idle { appended_bytes, pack_bytes };
                     }

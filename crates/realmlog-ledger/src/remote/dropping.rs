@@ -13,7 +13,7 @@ use realmlog_store::{Record, Result, Span};
 
 use super::ReleasePolicy;
 use super::release::{ReleaseProgress, SpanPlan, is_circle_creation};
-use super::stubs::{Anchor, ChunkStub};
+use super::stubs::{Anchor, ChunkStub, MESSAGE_CHANGE_MARKER};
 use crate::commit_record::{ChunkHeader, parse_predecessor};
 use crate::content::Content;
 use crate::error::LedgerError;
@@ -87,8 +87,7 @@ impl Shared {
             span.map(|span| self.sweep_span(content, span, is_short, now)).transpose()?;
             return Ok(true);
         }
-        let is_collecting =
-            self.collect_evidence(content, &mut progress.collection, is_short, now)?;
+        let is_collecting = self.collect_evidence(content, progress, is_short, now)?;
         if !is_short {
             return Ok(is_collecting);
         }
@@ -272,6 +271,10 @@ fn is_before_basis_window(head: &RealmHead, summary: &CommitSummary) -> bool {
         || head.event_count.saturating_sub(summary.event_count) > BASIS_WINDOW_EVENTS
 }
 
+fn is_message_change(action: &Action) -> bool {
+    matches!(action, Action::MessageEdit(_) | Action::MessageRedact(_))
+}
+
 impl SpanPlan<'_> {
     /// Plans the commit in `records`, of a realm that the mirror may release.
     pub(super) fn plan_dropped_commit(
@@ -297,7 +300,8 @@ impl SpanPlan<'_> {
         let needs_entries = is_kept
             || needs_stub
             || peeked.iter().any(|entry| {
-                matches!(entry.event.action, Action::RecordPut { .. } | Action::MessageRedact(_))
+                matches!(entry.event.action, Action::RecordPut { .. })
+                    || is_message_change(&entry.event.action)
             });
         let (mut stubs, mut bodies) = (Vec::new(), Vec::new());
         for record in records {
@@ -306,10 +310,13 @@ impl SpanPlan<'_> {
                 anchor: anchor.take(),
                 ..ChunkStub::default()
             };
-            stub.commit = (needs_stub || stub.anchor.is_some()).then_some((number, summary));
             if needs_entries {
                 let chunk = self.decode_chunk(head.realm, record)?;
                 stub.redactions = chunk.list_redactions(head.realm);
+                if chunk.entries.iter().any(|stored| is_message_change(&stored.entry.event.action))
+                {
+                    stub.event_ids.push(MESSAGE_CHANGE_MARKER);
+                }
                 for entry in chunk.into_located_entries() {
                     stub.event_ids
                         .extend(needs_stub.then(|| entry.stored.entry.event.compute_id()));
@@ -319,6 +326,7 @@ impl SpanPlan<'_> {
                     }
                 }
             }
+            stub.commit = stub.needs_commit().then_some((number, summary));
             let payload = stub.encode_unless_empty();
             is_kept |= payload.as_ref().is_some_and(|payload| payload.len() > record.payload.len());
             stubs.extend(payload.map(|payload| (record, payload)));
@@ -338,8 +346,8 @@ impl SpanPlan<'_> {
         if let Some((number, summary)) = stub.commit
             && !self.pass_commit(stub.realm_start, number, summary, record.location)
         {
-            stub.event_ids.clear();
-            stub.commit.take_if(|_| stub.anchor.is_none());
+            stub.event_ids.retain(|id| *id == MESSAGE_CHANGE_MARKER);
+            stub.commit = stub.commit.filter(|_| stub.needs_commit());
         }
         if let Some(payload) = stub.encode_unless_empty() {
             self.kept.substitute_record(record, &payload);

@@ -4,6 +4,7 @@ use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -50,6 +51,11 @@ pub fn allow_remote_wait<T>(permit: impl Any, read: impl FnOnce() -> T) -> T {
 pub fn detect_pending_fetch<T>(read: impl FnOnce() -> T) -> (T, bool) {
     IS_FETCH_PENDING.set(false);
     (read(), IS_FETCH_PENDING.get())
+}
+
+/// Returns whether the calling thread is inside [`allow_remote_wait`].
+pub(super) fn is_remote_wait_allowed() -> bool {
+    MAY_WAIT.get()
 }
 
 /// Suspends [`allow_remote_wait`] until the result is dropped, for a caller that locks a realm.
@@ -122,6 +128,8 @@ struct FetchState {
 pub(crate) struct RemoteReads {
     pub source: OnceLock<Arc<dyn RemoteHistory>>,
     pub(super) prefixes: PrefixProgress,
+    /// Whether a mirror is compacting a span, by a plan that no later body can change.
+    pub is_compacting: AtomicBool,
     state: Mutex<FetchState>,
 }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use realmlog_protocol::{Cursor, EventId, RealmId};
 use realmlog_store::{Result, StoreError};
 
+use super::fetching::is_remote_wait_allowed;
 use super::{RemoteBlock, RemoteCommit, RemoteKey};
 use crate::bodies::BodyStatus;
 use crate::commit_record::{Chunk, ChunkEntry, ChunkHeader, CommitLinks, MAX_CHUNK_ENTRIES};
@@ -118,7 +119,13 @@ impl RealmReader<'_> {
     pub fn find_remote_commits(&mut self, key: RemoteKey) -> Result<Arc<[u64]>> {
         match self.count_released_commits() {
             count @ 1.. if self.may_fetch => {
-                self.content.remote.find_commits(self.view.head.realm, key, count)
+                let listed = self.content.remote.find_commits(self.view.head.realm, key, count)?;
+                let mut numbers = self.list_stub_commits(key)?;
+                numbers.retain(|number| *number < count);
+                numbers.extend(listed.iter());
+                numbers.sort_unstable();
+                numbers.dedup();
+                Ok(numbers.into())
             }
             _ => Ok(Arc::default()),
         }
@@ -166,10 +173,12 @@ impl RealmReader<'_> {
         Ok(target)
     }
 
-    /// Returns whether a page that has made progress should end before commit `number`.
+    /// Returns whether a page that has made progress should end before commit `number`. A read that
+    /// must not wait ends with its first block, since a repetition may find that one evicted.
     pub fn is_fetch_overdue(&self, number: u64) -> bool {
         self.first_fetch_time.is_some_and(|time| {
-            !self.has_fetched_commit(number) && time.elapsed() > MAX_PAGE_FETCH_TIME
+            !self.has_fetched_commit(number)
+                && (!is_remote_wait_allowed() || time.elapsed() > MAX_PAGE_FETCH_TIME)
         })
     }
 

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
@@ -11,7 +12,7 @@ use realmlog_protocol::{Action, Cursor, Entry, OrganizationId, RealmId, Timestam
 use realmlog_store::disk::BudgetLevel;
 use realmlog_store::{BodyLocation, KeptItems, Record, Result, Span, StoreReader, filter_local};
 
-use super::collection::Collection;
+use super::collection::{Collection, CollectionBackoff};
 use super::dropping::{ABANDONED_METADATA_NAME, SweepProgress};
 use super::{ChunkStub, CommitRanges, ReleasePolicy};
 use crate::commit_record::{Chunk, ChunkHeader, ChunkParts, decode_chunk, decode_chunk_parts};
@@ -30,6 +31,7 @@ pub(crate) struct ReleaseProgress {
     unverified_commits: CommitRanges,
     pub(super) sweeps: SweepProgress,
     pub(super) collection: Collection,
+    pub(super) collection_backoff: CollectionBackoff,
 }
 
 pub(super) struct RealmPlan {
@@ -176,15 +178,28 @@ impl Shared {
         Ok((is_confirmed && !content.is_erasure_awaiting_checkpoint()).then_some(plan))
     }
 
-    /// Returns `false`, having changed nothing, unless the source has verified what `plan` releases.
+    /// Returns `false`, having removed nothing, if the source has not verified what `plan` releases, or
+    /// a body has arrived that `plan` does not know of.
     pub(super) fn compact_span(&self, plan: SpanPlan, span: &Span) -> Result<bool> {
+        let is_compacting = &plan.content.remote.is_compacting;
+        is_compacting.store(self.kind == LedgerKind::Mirror, Ordering::SeqCst);
+        let result = self.execute_plan(plan, span);
+        is_compacting.store(false, Ordering::SeqCst);
+        result
+    }
+
+    fn execute_plan(&self, plan: SpanPlan, span: &Span) -> Result<bool> {
         let content = plan.content;
         if !content.verify_copies(&plan.list_released_commits()) {
             return Ok(false);
         }
         if self.kind == LedgerKind::Mirror {
-            // No restart may go back to a head or a record version that the plan found outdated.
+            // In this order, since a remote prefix takes no more message bodies.
             plan.extend_remote_prefixes();
+            if plan.has_unplanned_body() {
+                return Ok(false);
+            }
+            // No restart may go back to a head or a record version that the plan found outdated.
             content.write_checkpoint(content.plan_checkpoint(None))?;
         }
         content.store.compact_span(span, plan.kept)?;
@@ -217,7 +232,11 @@ impl Content {
 
     fn plan_realms(&self, drops_unarchived_commits: bool) -> Result<HashMap<u64, RealmPlan>> {
         let saved: LedgerState = read_snapshot(&self.store, &LEDGER_STATE_KEY)?.unwrap_or_default();
-        let views = self.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
+        let views = self.list_realms().into_iter().map(|realm| {
+            let realm = realm.read();
+            realm.first_late_commit.store(u64::MAX, Ordering::Relaxed);
+            realm.summary.view.clone()
+        });
         let plan_realm = |view: RealmView| {
             let policy = self.get_release_policy(&view.head.realm);
             let keeps_tail = self.kind == LedgerKind::Governed && policy == ReleasePolicy::Keep;
@@ -525,6 +544,16 @@ impl SpanPlan<'_> {
                 position.commit_number >= realm.commit_count.max(realm.view.remote_commit_count)
                     || self.is_body_needed(realm.view.start_location, &entry)?
             }
+        })
+    }
+
+    /// Returns whether a body has arrived since the plan began, for a commit that it may drop.
+    fn has_unplanned_body(&self) -> bool {
+        self.realms.values().filter(|plan| plan.commit_count > 0).any(|plan| {
+            let realm = self.content.get_realm(&plan.view.head.realm);
+            realm.is_some_and(|realm| {
+                realm.read().first_late_commit.load(Ordering::Relaxed) < plan.commit_count
+            })
         })
     }
 

@@ -7,6 +7,7 @@ use realmlog_core::CommitSummary;
 use realmlog_protocol::{Action, Entry, EventId, Hash, MessageId, RealmId, encode};
 use realmlog_store::{Result, filter_local};
 
+use super::RemoteKey;
 use crate::commit_record::Chunk;
 use crate::error::LedgerError;
 use crate::keys::Key;
@@ -20,20 +21,28 @@ pub(crate) const ANCHOR_COMMIT_INTERVAL: u64 = 256;
 /// Together they bound the size of a [`DroppedBlock`].
 const ANCHOR_EVENT_INTERVAL: u64 = 1_024;
 const ANCHOR_BODY_BYTES: u64 = 32 << 10;
+/// Among a stub's `event_ids`, marks a chunk with an edit or a redaction. No event has this id.
+pub(super) const MESSAGE_CHANGE_MARKER: EventId = EventId(Hash::ZERO);
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ChunkStub {
     pub realm_start: u64,
     /// The posts that the chunk redacted, for ever.
     pub redactions: Vec<(EventId, MessageId)>,
-    /// In a mirror, while rule V7 needs them.
+    /// In a mirror, while rule V7 needs them. [`MESSAGE_CHANGE_MARKER`] stays for ever.
     pub event_ids: Vec<EventId>,
-    /// In a mirror, the commit's number and summary, while rules V6 and V7 need them and in an anchor.
+    /// In a mirror, the commit's number and summary, while rules V6 and V7 need them, in an anchor
+    /// and with that marker.
     pub commit: Option<(u64, CommitSummary)>,
     pub anchor: Option<Anchor>,
 }
 
 impl ChunkStub {
+    /// Returns whether a mirror keeps `commit`.
+    pub fn needs_commit(&self) -> bool {
+        self.anchor.is_some() || !self.event_ids.is_empty()
+    }
+
     /// Returns the payload of the stub's record, or `None` if nothing needs one.
     pub fn encode_unless_empty(self) -> Option<Vec<u8>> {
         (self.commit.is_some() || !self.redactions.is_empty())
@@ -116,7 +125,7 @@ impl RealmReader<'_> {
     pub fn find_stub(
         &self,
         key: Key,
-        is_match: impl Fn(&ChunkStub) -> bool,
+        mut is_match: impl FnMut(&ChunkStub) -> bool,
     ) -> Result<Option<ChunkStub>> {
         let start = self.view.start_location;
         self.content.find_side_record(key, start, |record| match record {
@@ -125,6 +134,22 @@ impl RealmReader<'_> {
             }
             _ => None,
         })
+    }
+
+    /// Lists the commits whose stubs the local index has under `key`. A source cannot omit these.
+    pub fn list_stub_commits(&self, key: RemoteKey) -> Result<Vec<u64>> {
+        let keys = match &key {
+            RemoteKey::Event(id) => vec![Key::Event(id)],
+            RemoteKey::Message(id) => vec![Key::Edit(id), Key::Redaction(id)],
+        };
+        let mut numbers = Vec::new();
+        for key in keys {
+            self.find_stub(key, |stub| {
+                numbers.extend(stub.commit.map(|(number, _)| number));
+                false
+            })?;
+        }
+        Ok(numbers)
     }
 
     /// Returns the location and the stub of commit `number`, if it has one with its summary.

@@ -1,7 +1,7 @@
 //! What a mirror keeps of the history that it drops.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use realmlog_core::CheckError;
@@ -25,6 +25,11 @@ fn create_dropped_mirror(
     reopen_over_budget(&mut mirror, &source);
     wait_for_release(&mirror);
     (mirror, source)
+}
+
+fn count_pack_bytes(mirror: &TestLedger) -> u64 {
+    let paths = mirror.list_files(".pack.records").into_iter();
+    paths.filter_map(|path| path.metadata().ok()).map(|metadata| metadata.len()).sum()
 }
 
 /// Returns the verdict of rules V6 to V9 on `entry` after the mirror's head.
@@ -130,18 +135,14 @@ fn blocks_cover_the_prefix_and_stubs_leave_with_the_basis_window() {
     fixture.commit_action(Action::MessagePost, &"x".repeat(40_000));
     fixture.commit_posts(30, 40);
     let (mirror, _) = create_dropped_mirror(&fixture, true);
-    let count_pack_bytes = || -> u64 {
-        let lengths =
-            mirror.list_files(".pack.records").into_iter().filter_map(|path| path.metadata().ok());
-        lengths.map(|metadata| metadata.len()).sum()
-    };
-    let (window_bytes, commit_count) = (count_pack_bytes(), mirror.count_remote_commits(&realm));
+    let (window_bytes, commit_count) =
+        (count_pack_bytes(&mirror), mirror.count_remote_commits(&realm));
 
     fixture.realm.time += 2 * BASIS_WINDOW_MILLISECONDS;
     fixture.commit_posts(1, 1);
     fixture.synchronize(&mirror, true);
 
-    wait_until("the stubs are dropped", || count_pack_bytes() < window_bytes / 4);
+    wait_until("the stubs are dropped", || count_pack_bytes(&mirror) < window_bytes / 4);
     let (mut starts, mut number) = (Vec::new(), 0);
     while number < commit_count {
         let block = mirror.locate_dropped_block(&realm, number).unwrap();
@@ -252,4 +253,116 @@ fn late_body_that_is_dropped_during_a_read_comes_from_the_source() {
 
     assert_eq!(page.unwrap().entries, [expected]);
     assert!(source.call_count.load(Ordering::Relaxed) > 0);
+}
+
+#[test]
+fn redaction_erases_a_body_that_arrives_while_its_commit_is_being_dropped() {
+    let mut fixture = Fixture::new();
+    let (realm, author) = (fixture.realm.id, fixture.owner.get_identity());
+    fixture.commit_action(Action::MessagePost, "a late body");
+    let post = fixture.expected_entries.last().unwrap().clone();
+    fixture.commit_action(Action::MessagePost, &"x".repeat(100_000));
+    let large_post = fixture.expected_entries.last().unwrap().clone();
+    fixture.commit_posts(1, 1);
+    let (mut mirror, source) = (fixture.create_mirror(|_| {}), Arc::new(MemorySource::default()));
+    fixture.synchronize(&mirror, false);
+    let store_body = |mirror: &TestLedger, entry: &StoredEntry| {
+        let body = entry.body.get_present().unwrap().clone();
+        assert!(mirror.write_batch(|batch| batch.put_body(&realm, entry.position, body)));
+    };
+    // This body fills the first span. The second one is never sealed.
+    store_body(&mirror, &large_post);
+    mirror.options.span_bytes = 100_000;
+    mirror.options.min_local_history = Duration::ZERO;
+    mirror.options.maintenance_interval = Duration::from_millis(10);
+    mirror.options.mirror_checkpoint_interval = Duration::from_millis(10);
+    mirror.write_checkpoint("");
+    mirror.reopen().unwrap();
+    let ((plan_sender, plan_receiver), (body_sender, body_receiver)) =
+        (mpsc::channel(), mpsc::channel());
+    *source.plan_hook.lock() = Some(Box::new(move || {
+        plan_sender.send(()).unwrap();
+        _ = body_receiver.recv();
+    }));
+    mirror.set_remote_history(source);
+    mirror.disk.get_budget().set_usage(7 << 40, 10 << 40);
+
+    plan_receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+    store_body(&mirror, &post);
+    body_sender.send(()).unwrap();
+    wait_until("the first span is compacted", || mirror.get_released_time() > 0);
+    assert!(mirror.has_text_on_disk("a late body"));
+    let message = MessageReference { author, post: post.event_id };
+    fixture.commit_action(Action::MessageRedact(message), "");
+    fixture.synchronize(&mirror, true);
+
+    wait_until("the body is erased", || !mirror.has_text_on_disk("a late body"));
+}
+
+/// Returns a mirror that has dropped a post and its edit, and whose source denies both.
+fn create_mirror_with_false_lookups(
+    fixture: &mut Fixture,
+) -> (TestLedger, MessageReference, StoredEntry) {
+    fixture.commit_action(Action::MessagePost, "the original text");
+    let post = fixture.expected_entries.last().unwrap().event_id;
+    let message = MessageReference { author: fixture.owner.get_identity(), post };
+    fixture.realm.time += 2 * BASIS_WINDOW_MILLISECONDS;
+    fixture.commit_action(Action::MessageEdit(message), "the edited text");
+    let edit = fixture.expected_entries.last().unwrap().clone();
+    fixture.commit_posts(100, 1);
+    let (mirror, source) = create_dropped_mirror(fixture, true);
+    let window_bytes = count_pack_bytes(&mirror);
+    fixture.realm.time += 2 * BASIS_WINDOW_MILLISECONDS;
+    fixture.commit_posts(1, 1);
+    fixture.synchronize(&mirror, true);
+    wait_until("the basis window is dropped", || count_pack_bytes(&mirror) < window_bytes / 2);
+    source.is_down.store(false, Ordering::Relaxed);
+    source.omits_matches.store(true, Ordering::Relaxed);
+    (mirror, message, edit)
+}
+
+#[test]
+fn source_cannot_omit_a_dropped_edit() {
+    let mut fixture = Fixture::new();
+    let (mirror, message, edit) = create_mirror_with_false_lookups(&mut fixture);
+    let (realm, circle) = (fixture.realm.id, fixture.realm.get_root_circle());
+    let range = SearchRange {
+        positions: Cursor::default()..Cursor { entry_index: 1, ..edit.position },
+        is_descending: false,
+        max_entries: 10,
+        max_bytes: 1 << 20,
+        deadline: std::time::Instant::now(),
+    };
+
+    let page =
+        allow_remote_wait((), || mirror.find_message_entries(&realm, &range, circle, &message));
+
+    assert!(!mirror.has_text_on_disk("the edited text"));
+    assert_eq!(page.unwrap().entries.last(), Some(&edit));
+}
+
+#[test]
+#[should_panic = "known issue: the mirror trusts the source's denial"]
+fn source_cannot_deny_a_dropped_event() {
+    let mut fixture = Fixture::new();
+    let (mirror, message, _) = create_mirror_with_false_lookups(&mut fixture);
+
+    let position = allow_remote_wait((), || mirror.find_event(&fixture.realm.id, &message.post));
+
+    assert!(!matches!(position, Ok(None)), "known issue: the mirror trusts the source's denial");
+}
+
+#[test]
+fn page_that_must_not_wait_needs_only_one_fetched_block() {
+    let mut fixture = Fixture::new();
+    fixture.commit_posts(30, 1);
+    let (mirror, source) = create_dropped_mirror(&fixture, true);
+    source.is_down.store(false, Ordering::Relaxed);
+    let read_page =
+        || mirror.read_entry_page(&fixture.realm.id, &WHOLE_LOG, |_| EntryAccess::WithBody);
+
+    wait_until("a page is readable", || read_page().is_ok());
+
+    assert_eq!(read_page().unwrap().entries, fixture.expected_entries[..7]);
+    assert_eq!(source.call_count.load(Ordering::Relaxed), 1);
 }

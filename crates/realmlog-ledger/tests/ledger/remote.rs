@@ -18,6 +18,10 @@ pub struct MemorySource {
     pub is_down: AtomicBool,
     is_kept: AtomicBool,
     pub call_count: AtomicUsize,
+    /// Whether every lookup gets an empty answer.
+    pub omits_matches: AtomicBool,
+    /// Runs once, while the next compaction is being planned.
+    pub plan_hook: Mutex<Option<Box<dyn FnOnce() + Send>>>,
 }
 
 impl MemorySource {
@@ -46,9 +50,18 @@ impl RemoteHistory for MemorySource {
 
     fn find_commits(&self, realm: &RealmId, key: RemoteKey) -> Result<Vec<u64>, String> {
         self.begin_call()?;
+        if self.omits_matches.load(Ordering::Relaxed) {
+            return Ok(Vec::new());
+        }
         let commits = self.commits.lock();
         let is_match = |commit: &&RemoteCommit| commit.list_keys(*realm).any(|other| other == key);
         Ok(commits.iter().filter(is_match).map(|commit| commit.number).collect())
+    }
+
+    fn get_archived_time(&self, _: &OrganizationId) -> Timestamp {
+        let hook = self.plan_hook.lock().take();
+        hook.into_iter().for_each(|hook| hook());
+        Timestamp::MAX
     }
 
     fn get_policy(&self, _: &RealmId) -> ReleasePolicy {

@@ -234,6 +234,14 @@ impl DiskBudget {
         self.has_room(class, byte_count).then(|| self.reserve_room(byte_count))
     }
 
+    /// Reserves `byte_count` bytes for a prefetch, if one headroom then remains below the limit of
+    /// [`WriteClass::Bulk`]. A refusal does not make the node release.
+    pub fn try_reserve_spare_room(self: &Arc<Self>, byte_count: u64) -> Option<RoomReservation> {
+        let room = self.reserve_room(byte_count);
+        (self.count_committed_bytes() <= self.compute_limit(WriteClass::Bulk as u64 + 100))
+            .then_some(room)
+    }
+
     /// Reserves `byte_count` bytes for a write that has already been admitted.
     pub fn reserve_room(self: &Arc<Self>, byte_count: u64) -> RoomReservation {
         self.create_reservation(byte_count, false)

@@ -113,6 +113,12 @@ impl CatchUp {
         claims.into_iter().flatten().map(|(_, number)| number).max().unwrap_or(0)
     }
 
+    /// Lists each source with the last commit of `realm` that it claims.
+    pub fn list_claims(&self, realm: &RealmId) -> Vec<(Link, u64)> {
+        let state = self.0.lock();
+        state.realms.get(realm).into_iter().flat_map(|it| it.machine.list_claims()).collect()
+    }
+
     pub fn list_lagging_realms(&self) -> Vec<RealmId> {
         let state = self.0.lock();
         let lagging = state.realms.iter().filter(|(_, tracked)| tracked.machine.is_lagging());
