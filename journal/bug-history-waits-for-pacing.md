@@ -1,4 +1,4 @@
-# A join or a transfer under a disk budget waited for two deliberate delays
+# A join or a transfer under a disk budget waited for delays of its own
 
 **Found by** models that ran the Rust tests on a loaded machine: 1 of 4 runs had timeouts of 60 s. A model's fault check had also seen nodes at the end of their budget take 31 to 50 s to serve a realm.
 
@@ -7,6 +7,7 @@
 | `not_realm_member` in `join_transfer_and_refill_stay_within_the_budget_while_own_realms_commit`. Adding 15 ms to each `fdatasync` reproduced it | History is released only after a checkpoint, whose write-back pauses for 80 fsync latencies per MiB. At 15 ms, a full node freed under 1 MiB/s | The write-back does not pause while a writer waits for room |
 | That test's import of 96 MiB took 40 s | An import waits until every replica has its last run but one, and the leader deferred that run for 200 ms for the follower outside the quorum | The import ends the deferral |
 | "has a pack" in `mirror_without_room_for_the_basis_window_fetches_an_old_basis`. Blocking the link during the first compaction reproduced it | The test was wrong. It took a remote prefix as the sign of a pack, but a compaction before the station's listing of heads drops nothing | It waits for the pack itself, and passes in either order. Its assertions and limits are unchanged |
+| "history is dropped" in `joining_mirror_at_its_budget_drops_history_before_it_is_a_member`, in 29 of 150 runs on four cores | A realm that its station's listing lacks is kept until its head advances, which a full mirror's cannot | From 80% of the budget, the mirror asks that station for a new listing every 6 s: `full_mirror_drops_a_realm_that_an_earlier_listing_lacked` |
 
 The timeout of `realm_larger_than_the_budget_is_transferred_in` did not reproduce at 15 ms. Its import waits for the same checkpoints.
 

@@ -33,6 +33,7 @@ impl Context {
             }
             if round % RESYNCHRONIZATION_INTERVALS == 0 {
                 self.resubscribe_after_failed_claims();
+                self.recheck_heads_ahead();
             }
             self.send_heads_for_comparison(round);
             self.send_cursors();

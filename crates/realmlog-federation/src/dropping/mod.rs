@@ -18,6 +18,8 @@ use realmlog_ledger::{
     AppliedBatch, RealmHead, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
 };
 use realmlog_protocol::{OrganizationId, RealmId, Timestamp};
+use realmlog_store::disk::BudgetLevel;
+use realmlog_transport::Link;
 
 pub(crate) use self::room::estimate_evidence_bytes;
 pub(crate) use self::station_shares::StationShares;
@@ -108,6 +110,20 @@ impl Context {
     pub fn set_heads_ahead(&self, station: OrganizationId, heads: &[RealmHead]) {
         let numbers = heads.iter().map(|head| (head.realm, head.number)).collect();
         self.dropping.heads_ahead.lock().insert(station, numbers);
+    }
+
+    /// Asks for a new listing from each station that lacked a head, if the mirror is out of room. Such a
+    /// realm is kept until its head advances, which it then cannot.
+    pub fn recheck_heads_ahead(&self) {
+        if self.ledgers.mirror.get_disk_budget().get_level() < BudgetLevel::Warning {
+            return;
+        }
+        let heads = self.dropping.heads_ahead.lock().clone();
+        for (station, numbers) in heads {
+            if numbers.iter().any(|(realm, number)| self.get_next_number(realm) == number + 1) {
+                self.resubscribe(Link::Organization(station));
+            }
+        }
     }
 
     fn is_ahead_of_station(&self, head: &RealmHead) -> bool {

@@ -378,6 +378,16 @@ async fn mirror_stops_at_the_budget_and_catches_up_when_there_is_space() {
 
 #[tokio::test]
 async fn joining_mirror_at_its_budget_drops_history_before_it_is_a_member() {
+    join_with_full_disk(false).await;
+}
+
+#[tokio::test]
+async fn full_mirror_drops_a_realm_that_an_earlier_listing_lacked() {
+    join_with_full_disk(true).await;
+}
+
+/// With `reconnects`, the mirror compacts without its station, which then lists its heads without the realm.
+async fn join_with_full_disk(reconnects: bool) {
     let mut consortium = Consortium::start(&[1, 1]);
     let mut realm = consortium.create_realm(0, &[]);
     consortium.commit_posts(&mut realm, 0, 30);
@@ -404,7 +414,15 @@ async fn joining_mirror_at_its_budget_drops_history_before_it_is_a_member() {
     let mut batch = node.ledgers.mirror.begin_batch();
     batch.apply_runs(vec![input]).unwrap();
     batch.finish().unwrap();
+    if reconnects {
+        consortium.block_links(1, &[0]);
+    }
     node.disk.get_budget().set_usage(100 << 40, 100 << 40);
+    if reconnects {
+        wait_until("the mirror has a pack", || node.ledgers.mirror.get_released_time() > 0).await;
+        consortium.block_links(1, &[]);
+        consortium.connect_all(&[0, 1]).await;
+    }
 
     let root = realm.get_root_circle();
     consortium.add_member(&mut realm, 0, root, 1);
