@@ -8,6 +8,7 @@
 | That test's import of 96 MiB took 40 s | An import waits until every replica has its last run but one, and the leader deferred that run for 200 ms for the follower outside the quorum | The import ends the deferral |
 | "has a pack" in `mirror_without_room_for_the_basis_window_fetches_an_old_basis`. Blocking the link during the first compaction reproduced it | The test was wrong. It took a remote prefix as the sign of a pack, but a compaction before the station's listing of heads drops nothing | It waits for the pack itself, and passes in either order. Its assertions and limits are unchanged |
 | "history is dropped" in `joining_mirror_at_its_budget_drops_history_before_it_is_a_member`, in 29 of 150 runs on four cores | A realm that its station's listing lacks is kept until its head advances, which a full mirror's cannot | From 80% of the budget, the mirror asks that station for a new listing every 6 s: `full_mirror_drops_a_realm_that_an_earlier_listing_lacked` |
+| The same timeout after that fix, and unreleased bundles in 18 of 24 runs of `bundle_is_released_with_its_commits_and_returns_with_them` on four cores | A step either swept a pack, if `maintenance_interval` had passed, or released a span. Once a step took that long, none released | A timed sweep is followed by the release. The same runs then passed 50 of 50 and 24 of 24 times |
 
 The timeout of `realm_larger_than_the_budget_is_transferred_in` did not reproduce at 15 ms. Its import waits for the same checkpoints.
 

@@ -139,7 +139,7 @@ impl Shared {
         is_due
     }
 
-    /// Sweeps the next pack or releases the oldest span, and returns whether it did either.
+    /// Sweeps the next pack if that is due, and releases the oldest span. Returns whether more may be due.
     pub(super) fn free_space(
         &self,
         content: &Content,
@@ -157,7 +157,10 @@ impl Shared {
                 let cost_bytes = span.stored_bytes.max(MIN_SWEEP_COST_BYTES) as i64;
                 sweeps.pack_credit_bytes = sweeps.pack_credit_bytes.max(0) - cost_bytes;
                 self.sweep_span(content, span, true, now)?;
-                return Ok(true);
+                // On a slow node every call can be the turn of a sweep, so that alone must not end it.
+                if sweeps.pack_credit_bytes > 0 {
+                    return Ok(true);
+                }
             }
         }
         let has_released = match self.release_oldest_span(content, progress, now) {
