@@ -265,8 +265,10 @@ async fn failed_allocation_of_the_next_segment_does_not_fail_a_later_rotation() 
 }
 
 #[tokio::test]
-async fn changed_times_are_accepted_only_if_no_reboot_ended_the_last_run() {
-    for (has_rebooted, is_changed) in [(false, true), (true, false), (true, true)] {
+async fn changed_times_after_a_reboot_are_accepted_only_with_a_synced_marker() {
+    for (has_rebooted, is_changed, is_synced) in
+        [(false, true, false), (true, false, false), (true, true, false), (true, true, true)]
+    {
         let directory = tempfile::tempdir().unwrap();
         let wal = open_wal(&directory, LoadedLog::default());
         append_entry(&wal, 1, vec![1; 100]);
@@ -274,13 +276,16 @@ async fn changed_times_are_accepted_only_if_no_reboot_ended_the_last_run() {
         let mut file = state_file::StateFile::open(&Disk::new(), directory.path()).unwrap();
         file.boot_id ^= u32::from(has_rebooted);
         file.write_state(load_log(&directory).state, false).unwrap();
+        if !is_synced {
+            fs::remove_file(directory.path().join(position_marker::SYNC_FLAG_NAME)).unwrap();
+        }
         if is_changed {
             // Change times have the resolution of the kernel's timer.
             tokio::time::sleep(Duration::from_millis(20)).await;
             let path = directory.path().join(state_file::IDENTITY_NAME);
             fs::set_permissions(&path, fs::metadata(&path).unwrap().permissions()).unwrap();
         }
-        assert_eq!(load_log(&directory).is_copy, has_rebooted && is_changed);
+        assert_eq!(load_log(&directory).is_copy, has_rebooted && is_changed && !is_synced);
     }
 }
 
