@@ -403,9 +403,8 @@ async fn full_budget_refuses_content_until_an_archive_is_configured() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     };
     assert!(error.to_string().contains("disk"), "{error}");
-    assert!(
-        fs::read_to_string(node.log_path()).unwrap().contains("the disk budget is nearly used up")
-    );
+    // The warning follows the next periodic measurement, and the refusal does not wait for that.
+    wait_for_text(&node.log_path(), "the disk budget is nearly used up", true).await;
     leaver.revoke_grant(leaver.credential().grant_id()).await.unwrap();
 
     let directory = TempDir::new().unwrap();
