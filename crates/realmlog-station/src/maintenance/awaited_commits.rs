@@ -91,7 +91,16 @@ impl Node {
     /// Also lists the realms whose import has ended since they were marked.
     fn list_awaited_realms(&self) -> BTreeSet<RealmId> {
         let marked_realms = MarkKind::Awaited.list_realms(&self.ledgers.governed);
-        marked_realms.into_iter().chain(self.list_realms_awaiting_commits()).collect()
+        let mut realms = self.list_realms_awaiting_commits();
+        // A realm that is returning also lacks this station's earlier commits until its import ends.
+        realms.retain(|realm| {
+            !self
+                .ledgers
+                .mirror
+                .get_head(realm)
+                .is_some_and(|head| self.is_incoming_transfer(&head))
+        });
+        marked_realms.into_iter().chain(realms).collect()
     }
 
     /// Returns the lowest key epoch that can have certified the awaited commits of `realm`. The mark
