@@ -2,17 +2,11 @@
 
 use foldhash::HashSet;
 use realmlog_core::{RealmState, VerifiedBundle};
-use realmlog_protocol::{CircleId, Permission, Rejection, Role, require};
+use realmlog_protocol::{CircleId, Permission, Rejection, Role};
 
-/// Checks that the reader may see the realm's head, name and settings, which a write-only agent
-/// needs too. Returns the person's role.
+/// See [`RealmState::check_realm_access`].
 pub(crate) fn check_realm(state: &RealmState, bundle: &VerifiedBundle) -> Result<Role, Rejection> {
-    let realm = state.get_realm();
-    for link in bundle.list_links() {
-        let is_allowed = link.grant.scope.realms.has_match(|allowed| *allowed == realm);
-        require!(is_allowed, OutOfScope, "grant {} does not allow realm {realm}", link.grant_id);
-    }
-    Ok(state.find_membership(&realm.get_root_circle(), &bundle.get_identity())?.role)
+    state.check_realm_access(bundle)
 }
 
 /// Returns `only_circle`, or without it every circle that the reader may read.

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use foldhash::HashSet;
 use realmlog_client::{BodyStatus, EventOrder, EventPage, EventQuery, EventView, Head};
+use realmlog_core::VerifiedBundle;
 use realmlog_ledger::{EntryFilter, SearchPage, SearchRange};
 use realmlog_protocol::{Action, CircleId, Cursor, EventId, MessageReference, reject, require};
 
@@ -106,6 +107,37 @@ impl RealmSource<'_> {
         };
         let skipped_count = covered_count.saturating_sub(events.len() as u64);
         Ok(Some(EventPage { head, events, cursor, skipped_count, has_more }))
+    }
+
+    /// If the reader may read no event of the head commit, replaces `page.head.timestamp` with the
+    /// time of the newest event of `page`, or with 0.
+    pub fn restrict_head_timestamp(
+        &self,
+        mut page: EventPage,
+        bundle: &VerifiedBundle,
+    ) -> Result<EventPage> {
+        let listed_time = page.events.iter().map(|event| event.timestamp).max().unwrap_or(0);
+        if listed_time < page.head.timestamp
+            && !self.has_readable_event(page.head.commit_number, bundle)?
+        {
+            page.head.timestamp = listed_time;
+        }
+        Ok(page)
+    }
+
+    fn has_readable_event(&self, commit_number: u64, bundle: &VerifiedBundle) -> Result<bool> {
+        let can_read_all = self.read_state(|state| {
+            Ok(state.list_circles().all(|(circle, _)| state.check_read(bundle, circle).is_ok()))
+        })?;
+        if can_read_all {
+            return Ok(true);
+        }
+        let stored = self.ledger.read_commit_without_bodies(&self.realm, commit_number)?;
+        let entries = stored.iter().flat_map(|stored| &stored.entries);
+        let circles = HashSet::from_iter(entries.map(|entry| entry.event.find_body_circle()));
+        self.read_state(|state| {
+            Ok(circles.iter().any(|circle| state.check_read(bundle, circle).is_ok()))
+        })
     }
 
     /// Returns `None` if most of the first events are hidden, which the index passes faster.

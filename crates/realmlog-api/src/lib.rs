@@ -16,6 +16,7 @@ mod error;
 mod event_pages;
 mod extract;
 mod outbox;
+mod outsiders;
 mod pipeline;
 mod placement;
 mod read_memory;

@@ -189,6 +189,7 @@ impl Reader {
         realm: RealmId,
         query: EventQuery,
     ) -> Result<ReadStart> {
+        self.refuse_outsider(state, realm, query).await?;
         let wait_result = state.wait_for_query(realm, query).await;
         let content = ContentVersion::read(state, &realm);
         self.authorize(state).await?;

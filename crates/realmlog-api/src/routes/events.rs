@@ -43,7 +43,8 @@ async fn list_events(
         let (circles, head) = source.read_state(|state| {
             Ok((access::select_readable_circles(state, &bundle, query.circle)?, build_head(state)?))
         })?;
-        source.read_event_page(&PageRequest::new(query)?, &circles, head)
+        let page = source.read_event_page(&PageRequest::new(query)?, &circles, head)?;
+        page.map(|page| source.restrict_head_timestamp(page, &bundle)).transpose()
     };
     reader.read_page(&state, realm, query, read).await
 }

@@ -102,6 +102,7 @@ impl Subscriber {
     ) -> Result<Box<Self>> {
         find_start(query.after)?;
         reader.check_mirroring(&api, &realm).await?;
+        reader.refuse_outsider(&api, realm, query).await?;
         let wait_result = api.wait_for_query(realm, query).await;
         let (handle, releases) = api.hub.subscribe(realm, &reader.bundle.grant)?;
         let end_commit = api.hub.get_commit_count(&realm);

@@ -185,6 +185,9 @@ impl Client {
         {
             return known;
         }
+        // The head of a page has an earlier time if its commit is hidden.
+        let same_history = known.filter(|known| known.generation == generation);
+        let timestamp = same_history.map_or(timestamp, |known| timestamp.max(known.timestamp));
         let (observed_at, certificate) =
             (Instant::now(), known.and_then(|known| known.certificate));
         let position =

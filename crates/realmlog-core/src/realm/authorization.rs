@@ -14,8 +14,24 @@ use crate::VerifiedBundle;
 impl RealmState {
     /// Checks that the holder of `bundle` may read `circle` now. Liveness is not checked.
     pub fn check_read(&self, bundle: &VerifiedBundle, circle: &CircleId) -> Result<(), Rejection> {
-        self.find_membership(circle, &bundle.get_identity())?;
-        self.check_scope(bundle, circle, Permission::Read)
+        let scope_verdict = self.check_scope(bundle, circle, Permission::Read);
+        if scope_verdict.is_err() {
+            self.check_realm_access(bundle)?;
+        }
+        // Scope comes first, so that an agent learns nothing about its person's other circles.
+        scope_verdict?;
+        self.find_membership(circle, &bundle.get_identity()).map(drop)
+    }
+
+    /// Checks that the holder of `bundle` may see the realm's head, name and settings, which a
+    /// write-only agent needs too. Returns the person's role.
+    pub fn check_realm_access(&self, bundle: &VerifiedBundle) -> Result<Role, Rejection> {
+        let realm = self.get_realm();
+        for VerifiedBundle { grant_id, grant, .. } in bundle.list_links() {
+            let is_allowed = grant.scope.realms.has_match(|allowed| *allowed == realm);
+            require!(is_allowed, OutOfScope, "grant {grant_id} does not allow realm {realm}");
+        }
+        Ok(self.find_membership(&realm.get_root_circle(), &bundle.get_identity())?.role)
     }
 
     pub(super) fn check_authorization(

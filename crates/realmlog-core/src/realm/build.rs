@@ -163,7 +163,9 @@ impl<H: History> BuildJob<'_, H> {
             let entry_index = open.cursor.entry_index;
             verdicts.push(match state.apply_entry(entry, &mut open, write_log, *history) {
                 Ok(()) => Ok(entry_index),
-                Err(CheckError::Invalid(rejection)) => Err(rejection),
+                Err(CheckError::Invalid(rejection)) => {
+                    Err(state.restrict_refusal(entry.get_event(), entry.get_bundle(), rejection))
+                }
                 Err(CheckError::Pending(pending)) => {
                     write_log
                         .roll_back(&mut state.map, first_write_index..write_log.count_writes());

@@ -153,7 +153,7 @@ pub(crate) fn check_basis<E: From<Rejection>>(
     require!(
         event_distance <= BASIS_WINDOW_EVENTS,
         StaleBasis,
-        "basis commit {number} is {event_distance} events behind, and the limit is {BASIS_WINDOW_EVENTS}"
+        "basis commit {number} is more than {BASIS_WINDOW_EVENTS} events behind"
     );
     // The window starts at the commit after the basis, which is no older than the basis itself.
     if !is_head && timestamp.saturating_sub(summary.timestamp) > BASIS_WINDOW_MILLISECONDS {
@@ -161,7 +161,7 @@ pub(crate) fn check_basis<E: From<Rejection>>(
         require!(
             age <= BASIS_WINDOW_MILLISECONDS,
             StaleBasis,
-            "basis commit {number} was superseded {age} ms ago, and the limit is {BASIS_WINDOW_MILLISECONDS} ms"
+            "basis commit {number} was superseded more than {BASIS_WINDOW_MILLISECONDS} ms ago"
         );
     }
     Ok(())

@@ -5,6 +5,7 @@ mod authorization;
 mod build;
 mod commit_rules;
 mod deltas;
+mod disclosure;
 mod history;
 mod leaf_update;
 mod memory_history;

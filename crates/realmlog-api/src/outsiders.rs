@@ -1,0 +1,79 @@
+//! Refuses a reader who may not see a realm's head before any wait, whose result would reveal it.
+
+use std::time::Duration;
+
+use realmlog_client::EventQuery;
+use realmlog_protocol::{ErrorCode, RealmId};
+
+use crate::ApiState;
+use crate::error::Result;
+use crate::reader::{Reader, RealmSource};
+
+/// How long a refusal waits for the station's head and for the commits before it.
+const STATION_HEAD_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Reader {
+    /// Fails if `query` names a commit, and the reader may not see the head of `realm` at its
+    /// current commit. Passes if the node cannot tell: a commit that it lacks can
+    /// have added the reader's person.
+    pub async fn refuse_outsider(
+        &self,
+        state: &ApiState,
+        realm: RealmId,
+        query: EventQuery,
+    ) -> Result<()> {
+        if query.min_commit.is_none() && query.after.or(query.before).is_none() {
+            return Ok(());
+        }
+        let verdict = state.ledgers.select_ledger(&realm).and_then(|ledger| {
+            ledger.read_membership(&realm, |state| state.check_realm_access(&self.bundle))
+        });
+        match verdict {
+            Some(Err(rejection)) => {
+                Box::pin(self.confirm_refusal(state, realm, rejection.code)).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn confirm_refusal(
+        &self,
+        state: &ApiState,
+        realm: RealmId,
+        code: ErrorCode,
+    ) -> Result<()> {
+        self.authorize(state).await?;
+        let wait = tokio::time::timeout(STATION_HEAD_TIMEOUT, state.reach_current_commit(realm));
+        if code == ErrorCode::NotRealmMember && !matches!(wait.await, Ok(Some(()))) {
+            return Ok(());
+        }
+        let verdict = RealmSource::open(state, realm).and_then(|source| {
+            source.read_state(|state| Ok(state.check_realm_access(&self.bundle)))
+        });
+        let Ok(Err(rejection)) = verdict else { return Ok(()) };
+        state.station.record_served(&[realm]).await?;
+        Err(rejection.into())
+    }
+}
+
+impl ApiState {
+    /// Waits for every commit of `realm` that precedes the caller's last read barrier. Returns `None`
+    /// if this node cannot confirm that it has them.
+    async fn reach_current_commit(&self, realm: RealmId) -> Option<()> {
+        let ledger = self.ledgers.select_ledger(&realm)?;
+        let (station, is_closed) = ledger.read_state(&realm, |state| {
+            state.get_settings().map(|settings| (settings.station, settings.closed))
+        })??;
+        if is_closed {
+            return Some(());
+        }
+        if station == self.organization {
+            return self.get_own_head_number(realm).map(drop);
+        }
+        self.node.check_realm(&realm).ok()?;
+        let heads = self.station.fetch_station_heads(station).await.ok()?;
+        let (_, commit_count) = heads.commit_counts.iter().find(|(id, _)| *id == realm)?;
+        self.hub.wait_for_commit(realm, commit_count.checked_sub(1)).await.ok()?;
+        (self.ledgers.get_head(&realm)?.station == station).then_some(())
+    }
+}
