@@ -1,11 +1,13 @@
 //! Keeps an offboarding from leaving a circle whose members nobody can manage.
 
-use realmlog_client::{Client, ClientError, Result};
-use realmlog_protocol::{Action, Identity, RealmId, Role, reject};
+use realmlog_client::{Client, ClientError, MemberView, Result};
+use realmlog_protocol::{Action, ErrorCode, Identity, RealmId, Role, reject};
 
-/// Gives the role of `person` to `new_owner` in each child circle that has other members and no
-/// other admin. Fails with `last_owner` if `new_owner` is not one of those members, because adding
-/// them would open the circle's history.
+use super::offboarding::is_temporary_grant;
+
+/// Gives the role of `person` to `new_owner` in the root circle if no other owner has a key, and in
+/// each child circle that has other members and no other admin with a key. Fails with `last_owner`
+/// if a child circle would keep no admin, because adding `new_owner` would open its history.
 pub async fn hand_over_circles(
     person: &Client,
     realm: RealmId,
@@ -13,12 +15,21 @@ pub async fn hand_over_circles(
 ) -> Result<()> {
     let (identity, mut unmanaged_circles) = (person.credential().identity(), Vec::new());
     for view in person.list_circles(realm).await?.circles {
-        if view.parent.is_none() || view.role < Role::Admin || !view.readable {
+        if view.parent.is_none() {
+            if let Some(member) = new_owner.filter(|_| view.role == Role::Owner) {
+                let members = person.list_members(realm, view.id).await?.members;
+                if !has_other_key_holder(person, &members, Role::Owner).await? {
+                    appoint_owner(person, realm, member).await?;
+                }
+            }
+            continue;
+        }
+        if view.role < Role::Admin || !view.readable {
             continue;
         }
         let mut others = person.list_members(realm, view.id).await?.members;
         others.retain(|other| other.member.get_identity() != identity);
-        if others.is_empty() || others.iter().any(|other| other.role >= Role::Admin) {
+        if others.is_empty() || has_other_key_holder(person, &others, Role::Admin).await? {
             continue;
         }
         match new_owner.filter(|id| others.iter().any(|other| other.member.get_identity() == *id)) {
@@ -26,6 +37,8 @@ pub async fn hand_over_circles(
                 let action = Action::MemberSetRole { member, role: view.role };
                 person.send(realm, view.id, action, "").await?;
             }
+            // That admin can get a key again, or hand the circle over in their own offboarding.
+            None if others.iter().any(|other| other.role >= Role::Admin) => {}
             None => unmanaged_circles.push(view.id.to_string()),
         }
     }
@@ -37,4 +50,37 @@ pub async fn hand_over_circles(
         "the person is the only admin of circles that have other members, and the new owner must be one of them: {}",
         unmanaged_circles.join(", ")
     )))
+}
+
+/// Makes `member` an owner of the root circle of `realm`, whether or not they are in it.
+pub async fn appoint_owner(person: &Client, realm: RealmId, member: Identity) -> Result<()> {
+    let (circle, role) = (realm.get_root_circle(), Role::Owner);
+    match person.send(realm, circle, Action::MemberAdd { member, role }, "").await {
+        Err(error) if error.code() == ErrorCode::AlreadyMember => {
+            person.send(realm, circle, Action::MemberSetRole { member, role }, "").await.map(drop)
+        }
+        result => result.map(drop),
+    }
+}
+
+/// Returns whether one of `members` other than `person` has `min_role` and a live grant. A member of
+/// another organization counts, because their grants cannot be read.
+async fn has_other_key_holder(
+    person: &Client,
+    members: &[MemberView],
+    min_role: Role,
+) -> Result<bool> {
+    let own_identity = person.credential().identity();
+    let members = members.iter().filter(|view| view.role >= min_role);
+    for identity in members.map(|view| view.member.get_identity()).filter(|id| *id != own_identity)
+    {
+        if identity.organization != own_identity.organization {
+            return Ok(true);
+        }
+        let grants = person.list_person_grants(Some(identity.person)).await?;
+        if grants.iter().any(|view| !is_temporary_grant(&view.grant)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
