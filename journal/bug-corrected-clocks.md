@@ -8,7 +8,13 @@
 
 **Fix.** The reference follows a correction back, as far as its first reading or what station time has followed.
 
-**Open.** No fix was tried for `known/clock_jump_freezes_holds` and `known/start_with_wrong_clock_expires_grants`.
+**Open.** `known/start_with_wrong_clock_expires_grants`. To a station, a start two years ahead and its correction equal two years of downtime and clocks that are then set back. These options were considered, and none was built:
+
+| Option | Verdict |
+|---|---|
+| Let station time follow the clocks back | Expired grants return, and an event that was refused as expired can commit |
+| Ignore a long gap at start | After real downtime, commits get old timestamps, so holds do not end and the archive expires messages early |
+| Propose nothing after a long gap until peers or the operator confirm the time | It can work. It needs a durable time of the last run and a new command, and stops an unattended start |
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** They read `GET /v1/time?realm=ID`, for which the node asks the realm's station on channel 40.
 
-**Cost.** One call to the station per 10 s and realm for a client that claims. If the station runs an earlier release or is silent for 1 s, the client's own clock counts.
+**Cost.** One call to the station per 10 s and realm for a client that claims. If the station runs an earlier release, the own organization's time counts.
 
 **Test.** The case.

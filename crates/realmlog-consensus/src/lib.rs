@@ -8,6 +8,7 @@ mod apply_queue;
 mod barrier;
 mod clock;
 mod clock_jumps;
+mod clock_slew;
 mod commands;
 mod compaction;
 mod config;
@@ -40,6 +41,7 @@ mod wal;
 
 pub use barrier::{PayloadFilter, ReadBarrier};
 pub use clock::Clock;
+pub use clock_slew::MAX_UNSLEWED_LEAD_MS;
 pub use config::ConsensusConfig;
 pub use error::ConsensusError;
 pub use handle::{Consensus, PendingProposal, Proposer};

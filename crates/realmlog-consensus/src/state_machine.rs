@@ -59,7 +59,8 @@ pub type CheckpointJob = Box<dyn FnOnce() -> Result<(), StateMachineError> + Sen
 pub struct CommittedProposal<Context> {
     /// The Raft log index. It increases, with gaps.
     pub log_index: u64,
-    /// Station time: equal on every replica, non-decreasing, and reached by a majority of clocks.
+    /// Station time: equal on every replica, non-decreasing, and reached by a majority of clocks
+    /// unless they were set back.
     pub time_ms: u64,
     /// The proposed bytes.
     pub payload: Bytes,

@@ -33,6 +33,7 @@ mod scheduling;
 mod station;
 mod status;
 mod submission;
+mod time_advance;
 mod workers;
 
 pub use config::StationConfig;

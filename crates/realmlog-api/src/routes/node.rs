@@ -12,7 +12,6 @@ use super::Routes;
 use crate::error::Result;
 use crate::extract::{Path, Query, State};
 use crate::reader::{LiveReader, Reader, RealmSource};
-use crate::views::build_head;
 use crate::{ApiState, access};
 
 pub(super) fn list_routes() -> Routes {
@@ -58,18 +57,24 @@ async fn get_time(
     let Some(realm) = query.realm else { return Ok(Json(OrganizationTime { time: own_time })) };
     let read_station = |state: &RealmState| {
         access::check_realm(state, &reader.bundle)?;
-        Ok(build_head(state)?.station)
+        Ok(state
+            .get_settings()
+            .filter(|settings| !settings.closed)
+            .map(|settings| settings.station))
     };
     let station =
         RealmSource::open(&state, realm).and_then(|source| source.read_state(read_station));
     let time = match station {
-        Ok(station) if station == state.organization => Some(own_time),
-        Ok(station) => state.station.fetch_station_time(station).await,
-        Err(_) => None,
+        Ok(Some(station))
+            if station != state.organization && state.node.check_realm(&realm).is_ok() =>
+        {
+            state.station.fetch_station_time(station).await?
+        }
+        Err(error) if error.0.code.is_retryable() => return Err(error),
+        // This organization is the station, or the caller cannot write to the realm.
+        _ => None,
     };
-    let time =
-        time.ok_or_else(|| reject!(NotFound, "the station of realm {realm} reports no time"))?;
-    Ok(Json(OrganizationTime { time }))
+    Ok(Json(OrganizationTime { time: time.unwrap_or(own_time) }))
 }
 
 /// Returns station health, counters and peer lag. It names only the caller's realms.

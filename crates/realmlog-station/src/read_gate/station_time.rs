@@ -4,37 +4,53 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::ready;
 use futures::stream::FuturesUnordered;
-use realmlog_protocol::{OrganizationId, Timestamp, decode, encode};
-use realmlog_transport::{Channel, Link, Priority, create_call_handler};
+use realmlog_protocol::{OrganizationId, Rejection, Timestamp, decode, encode, require};
+use realmlog_transport::{Channel, Link, Priority, TransportError, create_call_handler};
+use tokio::time::{Instant, timeout_at};
 
 use crate::Station;
 use crate::node::Node;
 
 /// An empty request to any node of a station. The response is an `Option<Timestamp>`.
 const TIME_CHANNEL: Channel = Channel::new(40, Priority::Normal);
-const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) fn register_time_handler(node: &Arc<Node>) {
     let handler = create_call_handler(node, |node, _, (), responder| {
-        let time = node.consensus.compute_time_bounds().map(|bounds| *bounds.start());
+        let clock_time = node.consensus.compute_time_bounds().map(|bounds| *bounds.start());
+        let time = node.find_time_ahead_of_clocks().or(clock_time);
         responder.respond(&encode(&time));
     });
     node.transport.register(TIME_CHANNEL, handler);
 }
 
 impl Station {
-    /// Returns a time that a majority of the clocks of `station` has reached, or `None` if none of
-    /// its nodes reports one within a second. An earlier release lacks the call.
-    pub async fn fetch_station_time(&self, station: OrganizationId) -> Option<Timestamp> {
-        let call_node = async |node| {
-            let session = self.node.transport.connect(Link::Bulk(node), CALL_TIMEOUT).await.ok()?;
-            let call = session.call_with_idle_timeout(TIME_CHANNEL, &[], CALL_TIMEOUT);
-            decode::<Option<Timestamp>>(&call.await.ok()?).ok()?
+    /// Returns the time by which `station` judges holds, or `None` if its release lacks the call.
+    /// Fails with `station_unavailable` if none of its nodes reports a time.
+    pub async fn fetch_station_time(
+        &self,
+        station: OrganizationId,
+    ) -> Result<Option<Timestamp>, Rejection> {
+        let call_node = |node_id| {
+            let node = self.node.clone();
+            // The call outlives this request, so that a slow handshake completes for the next one.
+            tokio::spawn(async move {
+                let session = node.transport.connect(Link::Bulk(node_id), CONNECT_TIMEOUT).await?;
+                session.call_with_idle_timeout(TIME_CHANNEL, &[], CALL_TIMEOUT).await
+            })
         };
         let nodes = self.node.list_nodes_to_call(&station).into_iter();
-        let mut times = FuturesUnordered::from_iter(nodes.map(call_node)).filter_map(ready);
-        tokio::time::timeout(CALL_TIMEOUT, times.next()).await.ok()?
+        let mut calls = FuturesUnordered::from_iter(nodes.map(call_node));
+        let (deadline, mut is_older_build) = (Instant::now() + CALL_TIMEOUT, false);
+        while let Ok(Some(Ok(result))) = timeout_at(deadline, calls.next()).await {
+            is_older_build |= result == Err(TransportError::NoResponse);
+            if let Ok(Ok(Some(time))) = result.map(|response| decode(&response)) {
+                return Ok(Some(time));
+            }
+        }
+        require!(is_older_build, StationUnavailable, "station {station} has not reported its time");
+        Ok(None)
     }
 }
