@@ -11,7 +11,7 @@
 
 Which entries are valid, and the verdict on a certified commit, have not changed.
 
-**Cost.** A non-member's read that names a commit costs a mirror one call to the station, and up to 2 s. A page reads the head commit if the reader cannot read every circle.
+**Cost.** A non-member's read that names a commit costs a mirror one call to the station, and up to 2 s. The mirror trusts that head, so a former station that was rolled back can make it refuse a new member who passes `min_commit`. A page reads the head commit if the reader cannot read every circle.
 
 **What remains.**
 

@@ -75,8 +75,9 @@ fn check_request(
         &circle,
         request.action.as_ref().map_or(Permission::Read, Action::get_permission),
     )?;
-    let read_verdict = state.check_read(bundle, &circle);
-    let Some(action) = request.action.clone() else { return Ok(read_verdict?) };
+    let Some(action) = request.action.clone() else {
+        return Ok(state.check_read(bundle, &circle)?);
+    };
     // Clients send the zero key to ask about any record, so its absence is no denial.
     let deletes_any_record =
         matches!(action, Action::RecordDelete { key, .. } if key == RecordKey::ZERO);
@@ -107,12 +108,7 @@ fn check_request(
     result.map_err(|error| {
         ApiError(match error {
             CheckError::Pending(pending) => reject!(StorageUnavailable, "{pending}"),
-            CheckError::Invalid(Rejection { code, .. })
-                if code.get_rule() == Some(9) && read_verdict.is_err() =>
-            {
-                Rejection::new(code, "the details need `read` in the circle")
-            }
-            CheckError::Invalid(rejection) => rejection,
+            CheckError::Invalid(rejection) => state.restrict_refusal(&event, bundle, rejection),
         })
     })
 }

@@ -17,13 +17,13 @@ use realmlog_client::{
 };
 use realmlog_protocol::{
     Action, ControlAction, ErrorCode, Grant, GrantId, Identity, OrganizationId, Permission,
-    PersonId, RealmId, Rejection, Role, Scope, Selection, SigningKey, require,
+    PersonId, RealmId, Rejection, Scope, Selection, SigningKey, require,
 };
 use serde::Serialize;
 use serde_json::json;
 
 use super::Session;
-use super::circle_succession::hand_over_circles;
+use super::circle_succession::{appoint_owner, hand_over_circles};
 use super::grant::{RevocationReport, load_root_key, revoke_grants, submit_grant};
 use super::holds::{HoldReleaser, HoldReport};
 use super::person::{create_renewal, list_person_grants};
@@ -258,29 +258,13 @@ async fn leave_realm(
 ) -> realmlog_client::Result<()> {
     let send_action =
         async |action| person.send(realm, realm.get_root_circle(), action, "").await.map(drop);
-    let role = Role::Owner;
-    let appoint_owner = async |member| match send_action(Action::MemberAdd { member, role }).await {
-        Err(error) if error.code() == ErrorCode::AlreadyMember => {
-            send_action(Action::MemberSetRole { member, role }).await
-        }
-        result => result,
-    };
-    match (hand_over_circles(person, realm, new_owner).await, new_owner) {
-        (Err(error), _) if error.code() == ErrorCode::NotRealmMember => return Ok(()),
-        // The person stays a member, but the realm needs an owner who has a key.
-        (Err(error), Some(member)) if error.code() == ErrorCode::LastOwner => {
-            let members = person.list_members(realm, realm.get_root_circle()).await?.members;
-            let owners = members.iter().filter(|view| view.role == role);
-            if owners.map(|view| view.member.get_identity()).eq([person.credential().identity()]) {
-                appoint_owner(member).await?;
-            }
-            return Err(error);
-        }
-        (result, _) => result?,
+    match hand_over_circles(person, realm, new_owner).await {
+        Err(error) if error.code() == ErrorCode::NotRealmMember => return Ok(()),
+        result => result?,
     }
     match (send_action(Action::MemberLeave).await, new_owner) {
         (Err(error), Some(member)) if error.code() == ErrorCode::LastOwner => {
-            appoint_owner(member).await?;
+            appoint_owner(person, realm, member).await?;
             send_action(Action::MemberLeave).await
         }
         // The node has not yet applied an earlier removal.
