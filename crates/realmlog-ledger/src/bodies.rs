@@ -92,11 +92,13 @@ impl RealmReader<'_> {
     }
 
     pub fn read_body_status(&mut self, entry: &LocatedEntry) -> Result<BodyStatus> {
+        // A late body can arrive after the read has missed it.
+        let was_stored = self.locate_body(entry)?.is_some();
         Ok(match self.read_stored_body(entry)? {
             Some(status) => status,
             None if self.is_redacted(&entry.stored.entry.event)? => BodyStatus::Redacted,
             None if self.is_erased_value(entry)? => BodyStatus::Redacted,
-            None if self.is_body_gone(entry)? => BodyStatus::Gone,
+            None if self.is_body_gone(entry, was_stored)? => BodyStatus::Gone,
             None => BodyStatus::Unavailable,
         })
     }
@@ -110,15 +112,14 @@ impl RealmReader<'_> {
     }
 
     /// Judges an `entry` whose body is neither readable nor redacted.
-    fn is_body_gone(&self, entry: &LocatedEntry) -> Result<bool> {
+    fn is_body_gone(&self, entry: &LocatedEntry, was_stored: bool) -> Result<bool> {
         let event = &entry.stored.entry.event;
         if event.body.is_none() {
             return Ok(false);
         }
         if let Some(location) = self.locate_body(entry)? {
-            return Ok(
-                self.content.store.is_body_expired(&location) || self.is_redaction_lost(event)?
-            );
+            return Ok(self.content.store.is_body_expired(&location)
+                || (was_stored && self.is_redaction_lost(event)?));
         }
         let (realm, circle) = (&self.view.head.realm, event.get_body_circle(event.compute_id()));
         Ok(self.content.kind == LedgerKind::Governed
