@@ -8,4 +8,4 @@
 
 **Fix.** That holds only for a body that was located before the read. It costs one more lookup for a late body.
 
-**Test.** The same test, which depends on timing.
+**Test.** The same test, which depends on timing. It has since passed 60 of 60 runs.
