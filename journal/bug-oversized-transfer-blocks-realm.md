@@ -6,11 +6,11 @@
 
 **Cause.** Nothing compared the realm's size with the budget before the transfer committed.
 
-**Fix.** `accept-transfer` fails with `limit_exceeded` if the realm, with the bodies of foreign circles, exceeds what the governed realms leave of the leader's budget.
+**Fix.** `accept-transfer` fails with `limit_exceeded` if the realm exceeds what the governed realms leave of the leader's budget.
 
-**Cost.** Bodies that only the former station's retention has expired still count, so a realm that would just fit can be refused.
+**Cost.** The size is extrapolated from 32 commits, so it can be wrong for a realm of very uneven commits. A first version counted erased and expired bodies, and refused small realms (`known/erased_bodies_block_transfer`).
 
-**Tests.** The case, and `transfer::node_settings::station_without_an_archive_accepts_no_realm_whose_private_bodies_exceed_its_budget`.
+**Tests.** The case, and `transfer::node_settings::station_without_an_archive_accepts_no_realm_whose_bodies_exceed_its_budget`.
 
-**What remains.** The estimate lacks growth after the acceptance, foreign circles' bodies in dropped commits or beyond a scan of 1 s, and all bodies if this station has `message_retention`.
+**What remains.** The estimate lacks growth after the acceptance, foreign circles' bodies, and all bodies if this station has `message_retention`.
 Such an import still waits for a larger budget or an archive.

@@ -9,6 +9,7 @@
 **Fix.** Every import that ends in a transfer to this station asks the former station for each absent body, and fails without an answer. A recovery's import also supplements the archive from that station, as an ordinary transfer does.
 
 The first version stalled a recovery, which `recovery::later_peer_opens_no_dropped_realm_with_a_prefix_of_its_log` showed. A recovered prefix can end in a transfer that was completed before the loss,
-and its former station then has no copy to answer from. Such a prefix now needs no answer once a member has shown a later commit, and a failed transfer delays only the former station's report.
+and its former station then has no copy to answer from. Such a prefix now needs no answer once a member has shown a later commit.
+A tester then showed two more stalls (`operator/mutual_recoveries_deadlock`, `operator/skipped_former_station_stalls_realm`). A recovery now records the acceptance again, and postpones a transfer whose former station does not answer until it signs.
 
 **Cost.** While the former station is unreachable and bodies are absent, the realm stays closed.

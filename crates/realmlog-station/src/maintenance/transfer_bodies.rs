@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
-    Body, CommitRun, Cursor, Domain, Hash, RealmId, Rejection, reject, require,
+    Body, CommitRun, Cursor, Domain, Event, Hash, RealmId, Rejection, Signed, reject, require,
 };
 
 use crate::Station;
@@ -51,9 +51,11 @@ impl Node {
     }
 
     /// Asks the former station for each unredacted body of `run` that `bodies` lacks. The mirror
-    /// does not fetch again what its own retention has expired.
+    /// does not fetch again what its own retention has expired. After the operator's skip of the transfer
+    /// at `mirror_head`, every other member must answer instead.
     pub(super) async fn fetch_absent_bodies(
         &self,
+        mirror_head: &RealmHead,
         run: &CommitRun,
         bodies: &mut [Option<Body>],
     ) -> Result<(), Rejection> {
@@ -70,6 +72,9 @@ impl Node {
             {
                 absent.push((cursor, &entry.event, body));
             }
+        }
+        if self.has_body_skip(mirror_head)? {
+            return self.fetch_from_members(mirror_head, absent).await;
         }
         while !absent.is_empty() {
             let peers = self.peers.get().expect("an import starts once peer services are set");
@@ -89,6 +94,42 @@ impl Node {
                 );
                 *body = answer;
             }
+        }
+        Ok(())
+    }
+
+    /// Fills `absent` from the members other than the former station. Fails if one does not answer.
+    async fn fetch_from_members(
+        &self,
+        mirror_head: &RealmHead,
+        mut absent: Vec<(Cursor, &Signed<Event>, &mut Option<Body>)>,
+    ) -> Result<(), Rejection> {
+        let (realm, directory) = (mirror_head.realm, self.transport.directory());
+        let peers = self.peers.get().expect("an import starts once peer services are set");
+        let excluded_ids = [Some(self.organization), self.find_certifying_station(mirror_head)];
+        let mut members = self.ledgers.mirror.list_current_organizations(&realm);
+        members.retain(|id| {
+            !excluded_ids.contains(&Some(*id))
+                && directory.get_organization(id).is_some()
+                && !directory.is_peer_withdrawn(id)
+        });
+        for member in members {
+            let mut index = 0;
+            while index < absent.len() {
+                let cursors = absent[index..].iter().map(|(cursor, ..)| *cursor).collect();
+                let answers =
+                    peers.request_bodies(member, realm, cursors).await.ok_or_else(|| {
+                        reject!(
+                            StationUnavailable,
+                            "organization {member} has not answered for the bodies of realm {realm}"
+                        )
+                    })?;
+                for ((_, event, body), answer) in absent[index..].iter_mut().zip(answers) {
+                    **body = answer.filter(|answer| event.check_body(Some(answer)).is_ok());
+                    index += 1;
+                }
+            }
+            absent.retain(|(.., body)| body.is_none());
         }
         Ok(())
     }

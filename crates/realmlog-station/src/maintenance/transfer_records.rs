@@ -103,6 +103,20 @@ impl Node {
         realm: RealmId,
         number: u64,
     ) -> Result<(), Rejection> {
+        let (leaf, action) = self.read_acceptance(realm, number)?;
+        if self.has_acceptance_record(leaf)? {
+            Ok(())
+        } else {
+            self.check_acceptance_key(&action, false)
+        }
+    }
+
+    /// Returns the hash of the acceptance and the transfer in commit `number` of the mirror.
+    pub(super) fn read_acceptance(
+        &self,
+        realm: RealmId,
+        number: u64,
+    ) -> Result<(Hash, Action), Rejection> {
         let commit = self.ledgers.mirror.read_commit_without_bodies(&realm, number);
         let entry =
             commit.map_err(convert_ledger_error)?.and_then(|mut commit| commit.entries.pop());
@@ -112,10 +126,6 @@ impl Node {
             return Err(reject!(ReplicaBehind, "commit {number} of realm {realm} has no transfer"));
         };
         let leaf = Transfer::hash_acceptance(realm, transfer.station, transfer.tenure);
-        if self.has_acceptance_record(leaf)? {
-            Ok(())
-        } else {
-            self.check_acceptance_key(action, false)
-        }
+        Ok((leaf, action.clone()))
     }
 }

@@ -2,15 +2,16 @@
 
 use std::time::{Duration, Instant};
 
-use realmlog_ledger::{Ledger, LedgerError};
-use realmlog_protocol::{Cursor, RealmId, Rejection, reject, require};
+use realmlog_ledger::{Ledger, LedgerError, allow_remote_wait};
+use realmlog_protocol::{RealmId, Rejection, reject, require};
 use realmlog_store::disk::WriteClass;
 
 use crate::errors::convert_ledger_error;
 use crate::node::Node;
 
-/// Keeps the acceptance of a long log within the timeout of a request to the leader.
-const SCAN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The commits that have not been sampled by then count as empty.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(30);
+const SAMPLE_COUNT: u64 = 32;
 
 impl Node {
     /// Fails if this station has no archive, and its disk budget cannot hold the mirrored `realm`
@@ -22,38 +23,42 @@ impl Node {
         {
             return Ok(());
         }
-        let measure =
-            move || Ok((measure_import(&mirror, &realm)?, measure_room(&governed, &realm)?));
+        let measure = move || {
+            let room_bytes = measure_room(&governed, &realm)?;
+            Ok((allow_remote_wait((), || measure_import(&mirror, &realm, room_bytes))?, room_bytes))
+        };
         let result = tokio::task::spawn_blocking(measure).await;
         let (import_bytes, room_bytes) =
             result.map_err(|error| reject!(Internal, "{error}"))?.map_err(convert_ledger_error)?;
         require!(
             import_bytes <= room_bytes,
             LimitExceeded,
-            "realm {realm} needs {import_bytes} bytes, and storage.disk_budget leaves {room_bytes} for an import; raise the budget or add an archive"
+            "realm {realm} needs about {import_bytes} bytes, and storage.disk_budget leaves {room_bytes} for an import; raise the budget or add an archive"
         );
         Ok(())
     }
 }
 
-/// Returns the bytes of `realm`, without the missing bodies of dropped commits and of those that the
-/// scan does not reach. With `message_retention`, any body may expire, so none counts.
-fn measure_import(mirror: &Ledger, realm: &RealmId) -> Result<u64, LedgerError> {
+/// Estimates the bytes of `realm`, without the bodies of foreign circles. The mirror's count includes
+/// erased bodies of dropped commits, so a sample must confirm a count above `room_bytes`.
+fn measure_import(mirror: &Ledger, realm: &RealmId, room_bytes: u64) -> Result<u64, LedgerError> {
     let usage = mirror.get_realm_usage(realm).unwrap_or_default();
-    if mirror.get_message_retention().is_some() {
+    // With `message_retention`, any body may expire.
+    if usage.get_total_bytes() <= room_bytes || mirror.get_message_retention().is_some() {
         return Ok(usage.commit_bytes);
     }
-    let (mut byte_count, start_time) = (usage.get_total_bytes(), Instant::now());
-    let mut start = Cursor { commit_number: mirror.count_remote_commits(realm), entry_index: 0 };
-    while usage.missing_body_count > 0
-        && start.commit_number < mirror.get_commit_count(realm)
-        && start_time.elapsed() < SCAN_TIMEOUT
-    {
-        let page = mirror.list_missing_bodies(realm, start, |_| true)?;
-        byte_count += page.bodies.iter().map(|body| u64::from(body.digest.length)).sum::<u64>();
-        start = page.next;
+    let commit_count = mirror.get_commit_count(realm);
+    let (stride, start_time, mut sampled_bytes) =
+        (commit_count.div_ceil(SAMPLE_COUNT).max(1), Instant::now(), 0);
+    for number in (0..commit_count).step_by(stride as usize) {
+        if start_time.elapsed() < SAMPLE_TIMEOUT
+            && let Some(commit) = mirror.read_commit(realm, number)?
+        {
+            sampled_bytes +=
+                commit.bodies.iter().flatten().map(|body| body.content.len() as u64).sum::<u64>();
+        }
     }
-    Ok(byte_count)
+    Ok(usage.commit_bytes + usage.body_bytes.min(sampled_bytes.saturating_mul(stride)))
 }
 
 /// Returns the bytes that the other realms of `governed` leave for an import of `realm`.

@@ -8,7 +8,7 @@ use realmlog_ledger::{
     AppliedBatch, HistoryPage, HistoryRequest, OversizedRun, RealmHead, allow_remote_wait,
 };
 use realmlog_protocol::{
-    CertifiedRun, Commit, OrganizationId, RealmId, Rejection, Transfer, reject,
+    CertifiedRun, Commit, ErrorCode, OrganizationId, RealmId, Rejection, Transfer, reject,
 };
 
 use super::import_room::ImportPacer;
@@ -190,6 +190,36 @@ impl Node {
         if !self.is_incoming_transfer(&mirror_head) {
             return self.import_pages(mirror_head, true).await;
         }
+        if self.shared_state.mode.borrow().is_operational {
+            return self.import_transfer(mirror_head).await;
+        }
+        // The restore may have lost the record, which a takeover after the recovery needs.
+        let RealmHead { realm, number: last_number, .. } = mirror_head;
+        let (leaf, _) = self.read_acceptance(realm, last_number)?;
+        self.record_signature(SignedLeaf::Acceptance(leaf)).await?;
+        let Err(failure) = self.import_transfer(mirror_head).await else { return Ok(()) };
+        if self
+            .ledgers
+            .governed
+            .get_head(&realm)
+            .is_some_and(|head| head.station == self.organization)
+        {
+            // The restored log ends in an earlier own tenure, which must not continue.
+            if self.has_machine_version(StationState::ARCHIVE_VERSION)? {
+                self.replicate_command(
+                    Command::AwaitCommits { realm, last_number },
+                    Priority::High,
+                )
+                .await?;
+            }
+        } else if failure.code == ErrorCode::StationUnavailable {
+            // The former station may be recovering too, so the transfer continues once this one signs.
+            return Ok(());
+        }
+        Err(failure)
+    }
+
+    async fn import_transfer(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
         let realm = mirror_head.realm;
         // A restored station can still have its copy from before the realm left, with erased bodies.
         if let Some(former_station) = self.find_certifying_station(&mirror_head)
@@ -215,8 +245,7 @@ impl Node {
         let RealmHead { realm, number: last_number, .. } = mirror_head;
         let (mut pacer, mut is_first) = (ImportPacer::default(), true);
         // Also in a recovery, to which the former station may have reported before the transfer.
-        let requires_bodies =
-            self.is_incoming_transfer(&mirror_head) && !self.has_body_skip(&mirror_head)?;
+        let requires_bodies = self.is_incoming_transfer(&mirror_head);
         loop {
             let _import_guard = self.maintenance.import_lock.lock().await;
             let first_number = self.ledgers.governed.get_commit_count(&realm);
@@ -246,7 +275,7 @@ impl Node {
                 ));
             };
             if requires_bodies {
-                self.fetch_absent_bodies(&run, &mut bodies).await?;
+                self.fetch_absent_bodies(&mirror_head, &run, &mut bodies).await?;
             }
             let is_last = last_header.number == last_number;
             // An import of one page is no more than content.

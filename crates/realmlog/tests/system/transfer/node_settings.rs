@@ -60,15 +60,15 @@ async fn station_accepts_no_realm_that_its_mirror_refuses() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn station_without_an_archive_accepts_no_realm_whose_private_bodies_exceed_its_budget() {
+async fn station_without_an_archive_accepts_no_realm_whose_bodies_exceed_its_budget() {
     let partners = Partners::start(1).await;
     let (owner, realm) = (&partners.persons[0], partners.realm);
-    add_table(&partners, "[storage]\ndisk_budget = \"32 MiB\"\n").await;
-    let circle = owner.create_circle(realm, realm.get_root_circle(), "private").await.unwrap();
+    add_table(&partners, "[storage]\ndisk_budget = \"32 MiB\"\nmin_local_history = \"2s\"\n").await;
+    let circle = realm.get_root_circle();
     let arguments = format!("accept-transfer {realm} --output acceptance.json");
     partners.run_station_command(1, &arguments).await;
 
-    for _ in 0..60 {
+    for _ in 0..80 {
         owner.post_message(realm, circle, "x".repeat(500_000)).await.unwrap();
     }
     partners.wait_for_equal_heads().await;
