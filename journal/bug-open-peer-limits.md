@@ -8,5 +8,5 @@ Models found these by reading. None makes a node apply an invalid commit.
 | Each fork of a revocation log holds 52 bytes until a restart, and a lookup may read all forks that revoke one grant | A cap on forks could withhold a log that a valid commit needs. Moving the branches to disk was not attempted | None |
 | k dishonest sources delay the dry run of a retired tenure by 2^k seconds, at most 17 minutes each | A timeout per source makes 100 honest members each spend every step. Concurrent dry runs were not attempted | None |
 | A power loss within 35 s of a misbehaviour proof forgets it until a member sends it again | Not attempted | None |
-| The holder of a key that was retired after the backup can keep a recovered realm closed | The station cannot tell that certificate from a genuine one, and opening the realm would fork it if it is genuine. Only an operator's override could decide | None |
+| The holder of a key that was retired after the backup can keep a recovered realm closed | The station cannot tell that certificate from a genuine one, and opening the realm would fork it if it is genuine. Only an operator's override could decide | `peers/retired_key_keeps_realm_closed`, expected to fail |
 | A station that withholds a third organization's bundle makes a proof uncheckable | Sending the bundle in the proof would disclose it to a realm that its holder never addressed | `proof_discloses_no_foreign_bundle` covers the disclosure |

@@ -750,20 +750,103 @@ async fn run_late_report(arguments: &Arguments) -> Result<bool> {
 
 /// Backs up organization 0, restores it as on a new machine, and writes its new key to `key.json`.
 async fn restore_station(cluster: &Cluster) -> Result<()> {
-    let (config, organization) = (cluster.format_config(0), &cluster.organizations[0]);
-    let node = organization.node(0);
-    save_key(cluster.federation.directory().join("root.key"), organization.root_key())?;
-    cluster.require_command(&format!("station backup backup.bin {config}")).await?;
+    write_backup(cluster).await?;
+    restore_backup(cluster).await
+}
+
+async fn write_backup(cluster: &Cluster) -> Result<()> {
+    let config = cluster.format_config(0);
+    cluster.require_command(&format!("station backup backup.bin {config}")).await.map(drop)
+}
+
+async fn restore_backup(cluster: &Cluster) -> Result<()> {
+    let (config, node) = (cluster.format_config(0), cluster.organizations[0].node(0));
     node.wipe_disk()?;
     std::fs::remove_file(node.directory().join("identity/heads.log"))?;
     cluster.require_command(&format!("station restore backup.bin {config}")).await?;
     node.start()?;
     retry_until_ok(SETUP_TIMEOUT, || node.get_status()).await?;
-    cluster.require_command(&format!("station request-key --output request.json {config}")).await?;
+    certify_key(cluster, "key.json").await
+}
+
+/// Writes a new station key of organization 0 to `file_name`.
+async fn certify_key(cluster: &Cluster, file_name: &str) -> Result<()> {
+    let (config, root_key) = (cluster.format_config(0), cluster.organizations[0].root_key());
+    save_key(cluster.federation.directory().join(format!("{file_name}.root")), root_key)?;
     cluster
-        .require_command("station certify request.json --root-key root.key --output key.json")
+        .require_command(&format!("station request-key --output {file_name}.request {config}"))
+        .await?;
+    let options = format!("--root-key {file_name}.root --output {file_name}");
+    cluster
+        .require_command(&format!("station certify {file_name}.request {options}"))
         .await
         .map(drop)
+}
+
+/// A non-member certifies an invented commit with a retired station key, and reports it as dropped.
+async fn run_retired_key_report(arguments: &Arguments) -> Result<bool> {
+    const COMMIT_NUMBER: u64 = 1_000;
+    let cluster = Cluster::start(arguments, &[(1, "")]).await?;
+    let (alpha, mock, config) =
+        (&cluster.organizations[0], &cluster.mock, cluster.format_config(0));
+    let realm = cluster.persons[0].create_realm("own", alpha.id()).await?;
+    if !cluster.is_control {
+        write_backup(&cluster).await?;
+    }
+    certify_key(&cluster, "rotated.json").await?;
+    cluster.require_command(&format!("station install-key rotated.json {config}")).await?;
+    if cluster.is_control {
+        write_backup(&cluster).await?;
+    }
+    restore_backup(&cluster).await?;
+
+    let fixture = Fixture::create(mock, mock.id, &[], 1).await?;
+    let mut run = fixture.certify_log(fixture.get_head().number).run;
+    (run.realm, run.first_number) = (realm, COMMIT_NUMBER);
+    let header = run.commits[0].compute_header(realm, COMMIT_NUMBER, run.previous_hash);
+    let retired = &alpha.secrets().station;
+    let certificate_id = retired
+        .identity
+        .list_evidence()
+        .last()
+        .context("the identity has no certificate")?
+        .compute_id();
+    let certificate = CommitCertificate::sign_leaf(
+        &retired.to_signing_key(),
+        certificate_id,
+        header.compute_hash(),
+    );
+    let page = RunWithBodies { certified: CertifiedRun { run, certificate }, bodies: Vec::new() };
+    cluster.answer_requests(alpha.id(), move |request| {
+        let response = match request {
+            Request::MirroredHeads => Response::MirroredHeads(vec![(realm, COMMIT_NUMBER)]),
+            Request::History(request) if request.first_number == COMMIT_NUMBER => {
+                Response::History(encode_page(&page))
+            }
+            Request::History(_) => Response::Dropped,
+            Request::Evidence(requests) => build_evidence_response(&fixture, &requests),
+            _ => Response::NotFound,
+        };
+        (Duration::ZERO, response)
+    });
+    let recovery =
+        cluster.run_command(&format!("station recover key.json --wait 15 {config}")).await?;
+    let options = format!("--skip-unreachable --reopen {realm} --wait 5 {config}");
+    let reopening = cluster.run_command(&format!("station recover key.json {options}")).await?;
+    let limit = Duration::from_secs(10);
+    let result = cluster.measure_post(realm, limit).await;
+    println!("expected: the realm takes commits, at the latest after `--reopen`");
+    println!(
+        "got: {}\nrecover: {recovery:?}\nwith `--reopen`: {reopening:?}",
+        format_result(&result, limit)
+    );
+    Ok(result.is_err())
+}
+
+fn build_evidence_response(fixture: &Fixture, requests: &[EvidenceRequest]) -> Response {
+    let mut objects = fixture.list_evidence();
+    objects.retain(|object| requests.iter().any(|request| request.id == object.compute_id()));
+    Response::Evidence(objects)
 }
 
 /// The mock creates realms at alpha for organizations that it invents.
@@ -858,10 +941,7 @@ async fn run_slow_report(arguments: &Arguments) -> Result<bool> {
             (Duration::ZERO, Response::History(encode_page(&run)))
         }
         Request::Evidence(requests) => {
-            let mut objects = fixture.list_evidence();
-            objects
-                .retain(|object| requests.iter().any(|request| request.id == object.compute_id()));
-            (Duration::ZERO, Response::Evidence(objects))
+            (Duration::ZERO, build_evidence_response(&fixture, &requests))
         }
         Request::Bodies { .. } => (delay, Response::Bodies(vec![None])),
         _ => (Duration::ZERO, Response::NotFound),
@@ -973,6 +1053,7 @@ async fn run_scenario() -> Result<bool> {
         "late_report" => run_late_report(&arguments).await,
         "invented_creators" => run_invented_creators(&arguments).await,
         "long_refusals" => run_long_refusals(&arguments).await,
+        "retired_key_report" => run_retired_key_report(&arguments).await,
         "slow_report" => run_slow_report(&arguments).await,
         "slow_bodies" => run_slow_bodies(&arguments).await,
         "false_claim" => run_false_claim(&arguments).await,
