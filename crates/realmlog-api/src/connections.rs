@@ -18,8 +18,10 @@ use tokio::sync::Notify;
 use crate::body_memory::{BodyKind, BodyMemory, Charge, MIN_CHARGED_BYTES};
 use crate::placement::Placement;
 
-/// Above this sum, the connection with the largest backlog is closed.
+/// Above this sum, connections are closed.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
+/// A stream holds its request indefinitely. Above this sum, the oldest streams are closed first.
+const MAX_STREAM_BACKLOG_BYTES: usize = MAX_BACKLOG_BYTES / 2;
 /// This much of each backlog is not counted, so a connection with a few small requests stays open.
 const UNCOUNTED_BACKLOG_BYTES: usize = 48 << 10;
 
@@ -35,6 +37,8 @@ struct Usage {
     last_request: u64,
     open_request_count: usize,
     backlog_bytes: usize,
+    /// The part of `backlog_bytes` that the requests of open streams hold.
+    stream_bytes: usize,
     /// Also set when the socket has closed by itself.
     is_evicted: bool,
 }
@@ -42,6 +46,10 @@ struct Usage {
 impl Usage {
     fn get_counted_bytes(&self) -> usize {
         if self.is_evicted { 0 } else { self.backlog_bytes.saturating_sub(UNCOUNTED_BACKLOG_BYTES) }
+    }
+
+    fn get_counted_stream_bytes(&self) -> usize {
+        Self { backlog_bytes: self.stream_bytes, ..*self }.get_counted_bytes()
     }
 }
 
@@ -112,9 +120,13 @@ impl Connections {
     ) {
         let activities = open.iter().map(|(_, activity)| activity);
         if let Some(activity) = activities.min_by_key(|activity| get_rank(&activity.usage.lock())) {
-            self.update_usage(activity, |usage| usage.is_evicted = true);
-            activity.eviction.notify_one();
+            self.evict_connection(activity);
         }
+    }
+
+    fn evict_connection(&self, activity: &Activity) {
+        self.update_usage(activity, |usage| usage.is_evicted = true);
+        activity.eviction.notify_one();
     }
 
     /// Returns whether `update` has raised `backlog_bytes` above [`MAX_BACKLOG_BYTES`].
@@ -133,8 +145,30 @@ impl Connections {
 
     fn evict_largest_backlog(&self) {
         let open = self.open.lock();
-        if self.backlog_bytes.load(Ordering::Relaxed) > MAX_BACKLOG_BYTES {
+        self.evict_excess_streams(&open);
+        if self.is_backlog_full() {
             self.evict_first_connection(&open, |usage| Reverse(usage.get_counted_bytes()));
+        }
+    }
+
+    fn is_backlog_full(&self) -> bool {
+        self.backlog_bytes.load(Ordering::Relaxed) > MAX_BACKLOG_BYTES
+    }
+
+    /// Closes the oldest streams while the backlog is full and they exceed [`MAX_STREAM_BACKLOG_BYTES`].
+    fn evict_excess_streams(&self, open: &Slab<Arc<Activity>>) {
+        let usages = open.iter().map(|(_, activity)| (activity, *activity.usage.lock()));
+        let mut streams: Vec<_> =
+            usages.filter(|(_, usage)| usage.get_counted_stream_bytes() > 0).collect();
+        let mut stream_bytes: usize =
+            streams.iter().map(|(_, usage)| usage.get_counted_stream_bytes()).sum();
+        streams.sort_unstable_by_key(|(_, usage)| usage.last_request);
+        for (activity, usage) in streams {
+            if stream_bytes <= MAX_STREAM_BACKLOG_BYTES || !self.is_backlog_full() {
+                return;
+            }
+            stream_bytes -= usage.get_counted_stream_bytes();
+            self.evict_connection(activity);
         }
     }
 }
@@ -166,7 +200,7 @@ impl ClientConnection {
             usage.open_request_count += 1;
             usage.backlog_bytes += byte_count;
         });
-        OpenRequest { connection: self.clone(), byte_count }
+        OpenRequest { connection: self.clone(), byte_count, stream_bytes: 0 }
     }
 
     /// The eviction of an upload fails only that request. That of a response closes the connection.
@@ -182,9 +216,18 @@ impl ClientConnection {
 pub(crate) struct OpenRequest {
     pub connection: Arc<ClientConnection>,
     byte_count: usize,
+    stream_bytes: usize,
 }
 
 impl OpenRequest {
+    /// Counts the request's present bytes as held by a stream, which keeps its parsed request.
+    pub fn mark_as_stream(&mut self) {
+        let old_count = std::mem::replace(&mut self.stream_bytes, self.byte_count);
+        self.connection.update_usage(|usage| {
+            usage.stream_bytes = usage.stream_bytes - old_count + self.stream_bytes
+        });
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
@@ -231,6 +274,7 @@ impl Drop for OpenRequest {
         self.connection.update_usage(|usage| {
             usage.open_request_count -= 1;
             usage.backlog_bytes -= self.byte_count;
+            usage.stream_bytes -= self.stream_bytes;
         });
     }
 }
@@ -272,6 +316,20 @@ mod tests {
         // `idle` outlives its socket, and must not be selected again.
         connections.close_excess_connections(1).await;
         assert_eq!([&busy, &used].map(is_evicted), [false, true]);
+    }
+
+    #[tokio::test]
+    async fn streams_that_fill_the_backlog_are_closed_before_a_larger_request() {
+        let (_connections, [writer, readers @ ..]) = open_connections::<9>();
+        let _streams = readers.each_ref().map(|reader| {
+            let mut request = reader.open_request(MAX_BACKLOG_BYTES / 8);
+            request.mark_as_stream();
+            request
+        });
+        let _request = writer.open_request(MAX_BACKLOG_BYTES / 4);
+        assert!(!is_evicted(&writer));
+        assert!(readers[..2].iter().all(is_evicted));
+        assert!(!readers[2..].iter().any(is_evicted));
     }
 
     #[tokio::test]

@@ -124,6 +124,7 @@ pub(crate) async fn charge_response(
 ) -> Response {
     let (parts, body) = response.into_parts();
     if body.size_hint().exact().is_none() {
+        open_request.mark_as_stream();
         let chunks = body.into_data_stream().and_then(move |chunk| {
             let open_request = &open_request;
             let chunk = open_request.connection.open_request(0).charge_bytes(chunk, kind);

@@ -79,12 +79,24 @@ impl Context {
     }
 
     /// Like [`Self::try_reserve_history_room`], but waits while the node releases history.
+    /// The backlog of a pause is admitted like live commits, if it fits below the limit of content.
     pub async fn reserve_history_room(
         &self,
         realm: RealmId,
         byte_count: u64,
     ) -> Result<RoomReservation> {
-        self.wait_for_room(realm, || self.try_reserve_history_room(byte_count)).await
+        let budget = self.ledgers.mirror.get_disk_budget();
+        let reserve_room = || {
+            let end_bytes = budget.get_used_bytes().saturating_add(byte_count);
+            if end_bytes <= budget.get_class_limit(WriteClass::Content)
+                && self.has_regained_share(&realm)
+            {
+                self.try_reserve_mirror_room(byte_count, true)
+            } else {
+                self.try_reserve_history_room(byte_count)
+            }
+        };
+        self.wait_for_room(realm, reserve_room).await
     }
 
     /// Waits for room for the bundles that a read of dropped history restores. However small each read

@@ -15,6 +15,8 @@ pub(crate) struct StationShares {
     shares: DiskShares<OrganizationId>,
     /// The accounts whose commits have been refused, and not been asked for again.
     paused_accounts: Mutex<HashSet<OrganizationId>>,
+    /// The accounts that have been paused since the shares took effect.
+    throttled_accounts: Mutex<HashSet<OrganizationId>>,
     /// The last commit that the station or a sibling has offered, of each mirrored realm that is paused.
     refused_numbers: Mutex<HashMap<RealmId, u64>>,
 }
@@ -24,6 +26,7 @@ impl StationShares {
         Self {
             shares: ledgers.mirror.create_disk_shares(),
             paused_accounts: Mutex::default(),
+            throttled_accounts: Mutex::default(),
             refused_numbers: Mutex::default(),
         }
     }
@@ -60,6 +63,7 @@ impl Context {
         let has_share = account == self.organization
             || self.station_shares.shares.has_share(&account, Instant::now());
         if !has_share && self.station_shares.paused_accounts.lock().insert(account) {
+            self.station_shares.throttled_accounts.lock().insert(account);
             tracing::warn!(%station, "a station has used its share of the disk budget, so its realms do not advance");
         }
         has_share
@@ -69,6 +73,16 @@ impl Context {
     pub fn is_share_exhausted(&self, realm: &RealmId) -> bool {
         self.station_shares.shares.is_enforced()
             && self.get_mirrored_station(realm).is_some_and(|id| !self.has_station_share(&id))
+    }
+
+    /// Returns whether the station of `realm` has been paused, and has a share again.
+    pub(super) fn has_regained_share(&self, realm: &RealmId) -> bool {
+        self.station_shares.shares.is_enforced()
+            && self.get_mirrored_station(realm).is_some_and(|station| {
+                let account = self.get_quota_account(&station);
+                let was_paused = self.station_shares.throttled_accounts.lock().contains(&account);
+                was_paused && self.has_station_share(&station)
+            })
     }
 
     /// Notes that commit `number` of `realm` exists, if the share is why it was refused.
@@ -99,7 +113,11 @@ impl Context {
 
     /// Catches up with the stations that have a share again.
     pub fn resume_paused_stations(&self) {
-        let StationShares { shares, paused_accounts, refused_numbers } = &self.station_shares;
+        let StationShares { shares, paused_accounts, throttled_accounts, refused_numbers } =
+            &self.station_shares;
+        if !shares.is_enforced() {
+            throttled_accounts.lock().clear();
+        }
         let mut realms = self.list_realms_without_share();
         realms.retain(|realm| !self.is_share_exhausted(realm));
         realms.iter().for_each(|realm| _ = refused_numbers.lock().remove(realm));

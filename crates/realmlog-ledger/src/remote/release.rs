@@ -23,6 +23,10 @@ use crate::realm::{RealmView, RecentCommit};
 use crate::realm_reader::RealmReader;
 use crate::side_record::SideRecord;
 
+/// A mirror cannot drop its open span, so that span must be much smaller than a station's disk share.
+const SPANS_PER_SHARE: u64 = 8;
+const MIN_SHARE_SPAN_BYTES: u64 = 64 << 10;
+
 #[derive(Default)]
 pub(crate) struct ReleaseProgress {
     /// The commit that stopped the last release. It saves scanning the span again in vain.
@@ -115,7 +119,14 @@ impl Shared {
     }
 
     pub(super) fn get_span_bytes(&self) -> u64 {
-        if self.disk.get_budget().is_shortage_injected() { 1 } else { self.options.span_bytes }
+        let (budget, span_bytes) = (self.disk.get_budget(), self.options.span_bytes);
+        match budget.get_share_bytes() {
+            _ if budget.is_shortage_injected() => 1,
+            Some(share_bytes) if self.kind == LedgerKind::Mirror => {
+                span_bytes.min((share_bytes / SPANS_PER_SHARE).max(MIN_SHARE_SPAN_BYTES))
+            }
+            _ => span_bytes,
+        }
     }
 
     /// Returns `false` if there is no span to release, or it has a commit that must stay for now.

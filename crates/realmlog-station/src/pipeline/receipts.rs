@@ -14,6 +14,7 @@ use realmlog_protocol::{
 
 use super::batch_order::has_precondition;
 use super::former_members::{is_own_commit, refuse_former_member};
+use super::sequencing::record_committed_growth;
 use crate::errors::{convert_ledger_error, convert_to_outcome, make_retryable};
 use crate::machine::{Applied, EntryPosition};
 use crate::node::Node;
@@ -111,6 +112,7 @@ pub(super) fn answer_events(
             return reject_jobs(lookups, &rejection);
         }
     };
+    record_committed_growth(node, &applied);
     let mut receipts = ReceiptBatch::default();
     receipts.slots.reserve(slots.len());
     applied.commits.iter().for_each(|commit| prefetch_value(&**commit));

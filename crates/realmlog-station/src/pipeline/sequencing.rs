@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use realmlog_consensus::{ConsensusError, Priority};
 use realmlog_core::VerifiedEntry;
 use realmlog_protocol::{Action, ErrorCode, EvidenceId, RealmId, Rejection, reject};
@@ -13,7 +13,7 @@ use super::batch_order::{UndecidedGuard, refuse_overtaken_events};
 use super::receipts::{EventKey, WaitingEvents, answer_without_proposal};
 use super::redaction_rules::{ProposedMessages, RedactionRules};
 use crate::errors::convert_consensus_error;
-use crate::machine::{EntryWithBody, Proposal, list_entry_evidence};
+use crate::machine::{Applied, EntryWithBody, Proposal, list_entry_evidence};
 use crate::node::Node;
 use crate::replication::{EncodedProposal, EvidenceCollector};
 use crate::scheduling::{Job, Slot, estimate_event_bytes, estimate_job_bytes};
@@ -166,9 +166,23 @@ fn enforce_disk_shares(
         );
         refuse_content(node, jobs, lookups, &rejection, has_share);
     }
-    for job in jobs {
-        let byte_count = estimate_event_bytes(&job.body) as u64;
-        shares.record_growth(job.item.get_bundle().get_organization(), byte_count);
+}
+
+/// Counts the committed entries of `applied` against the disk shares of their signers' organizations.
+pub(super) fn record_committed_growth(node: &Node, applied: &Applied) {
+    if !node.disk_shares.is_enforced() {
+        return;
+    }
+    let mut growths = HashMap::<_, u64>::default();
+    for applied_commit in &applied.commits {
+        for (entry, body) in applied_commit.commit.get_entries().iter().zip(&applied_commit.bodies)
+        {
+            *growths.entry(entry.get_bundle().get_organization()).or_default() +=
+                estimate_event_bytes(body) as u64;
+        }
+    }
+    for (organization, byte_count) in growths {
+        node.disk_shares.record_growth(organization, byte_count);
     }
 }
 

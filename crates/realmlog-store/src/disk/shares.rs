@@ -30,14 +30,28 @@ pub struct DiskShares<Party> {
 
 struct ShareState<Party> {
     growths: HashMap<Party, u64>,
+    /// The size of the ledger without the recorded growth.
+    baseline_bytes: u64,
     measurement: Option<Measurement>,
 }
 
 #[derive(Clone, Copy)]
 struct Measurement {
     time: Instant,
-    /// The size of the ledger without the recorded growth.
-    baseline_bytes: u64,
+    ledger_bytes: u64,
+}
+
+impl DiskBudget {
+    /// Returns the bytes that one party may add, or `None` if the use is too low for shares to apply.
+    pub fn get_share_bytes(&self) -> Option<u64> {
+        let (used_bytes, bulk_limit) =
+            (self.get_used_bytes(), self.get_class_limit(WriteClass::Bulk));
+        (used_bytes > bulk_limit).then(|| {
+            let content_limit = self.get_class_limit(WriteClass::Content);
+            let min_share_bytes = content_limit.saturating_sub(bulk_limit) / MIN_SHARE_DIVISOR;
+            content_limit.saturating_sub(used_bytes).max(min_share_bytes)
+        })
+    }
 }
 
 impl<Party: Eq + Hash> DiskShares<Party> {
@@ -46,17 +60,16 @@ impl<Party: Eq + Hash> DiskShares<Party> {
         budget: Arc<DiskBudget>,
         measure_ledger: impl Fn() -> Option<u64> + Send + Sync + 'static,
     ) -> Self {
-        let state = Mutex::new(ShareState { growths: HashMap::default(), measurement: None });
+        let state = Mutex::new(ShareState::new());
         Self { budget, measure_ledger: Box::new(measure_ledger), has_growth: false.into(), state }
     }
 
     /// Returns whether the use is high enough for shares to apply. Otherwise it forgets all growth.
     pub fn is_enforced(&self) -> bool {
-        let is_enforced =
-            self.budget.get_used_bytes() > self.budget.get_class_limit(WriteClass::Bulk);
+        let is_enforced = self.budget.get_share_bytes().is_some();
         if !is_enforced && self.has_growth.load(Relaxed) {
             let mut state = self.state.lock();
-            *state = ShareState { growths: HashMap::default(), measurement: None };
+            *state = ShareState::new();
             self.has_growth.store(false, Relaxed);
         }
         is_enforced
@@ -66,6 +79,11 @@ impl<Party: Eq + Hash> DiskShares<Party> {
     pub fn record_growth(&self, party: Party, byte_count: u64) {
         if self.is_enforced() {
             let mut state = self.state.lock();
+            if state.growths.is_empty() {
+                // A later baseline would miss what the ledger has released since this growth.
+                let ledger_bytes = (self.measure_ledger)().unwrap_or(0);
+                state.baseline_bytes = ledger_bytes.saturating_sub(byte_count);
+            }
             *state.growths.entry(party).or_default() += byte_count;
             self.has_growth.store(true, Relaxed);
         }
@@ -77,10 +95,7 @@ impl<Party: Eq + Hash> DiskShares<Party> {
             return true;
         }
         let budget = &self.budget;
-        let content_limit = budget.get_class_limit(WriteClass::Content);
-        let shared_bytes = content_limit.saturating_sub(budget.get_class_limit(WriteClass::Bulk));
-        let free_bytes = content_limit.saturating_sub(budget.get_used_bytes());
-        let share_bytes = free_bytes.max(shared_bytes / MIN_SHARE_DIVISOR);
+        let Some(share_bytes) = budget.get_share_bytes() else { return true };
         let is_within_share = |state: &ShareState<Party>| {
             state.growths.get(party).is_none_or(|growth| *growth <= share_bytes)
         };
@@ -94,26 +109,26 @@ impl<Party: Eq + Hash> DiskShares<Party> {
             state.deduct_freed_bytes(ledger_bytes, now);
         }
         let is_ledger_small = |measurement: Measurement| {
-            measurement.baseline_bytes + state.growths.values().sum::<u64>()
-                < budget.get_limit_bytes() / SMALL_LEDGER_DIVISOR
+            measurement.ledger_bytes < budget.get_limit_bytes() / SMALL_LEDGER_DIVISOR
         };
         is_within_share(&state) || state.measurement.is_some_and(is_ledger_small)
     }
 }
 
 impl<Party> ShareState<Party> {
+    fn new() -> Self {
+        Self { growths: HashMap::default(), baseline_bytes: 0, measurement: None }
+    }
+
     /// Credits what the ledger has released to the parties, in proportion to their growth.
     fn deduct_freed_bytes(&mut self, ledger_bytes: u64, time: Instant) {
         let recorded_bytes: u64 = self.growths.values().sum();
-        let previous_baseline = self.measurement.map_or(0, |last| last.baseline_bytes);
-        let remaining_bytes = recorded_bytes.min(ledger_bytes.saturating_sub(previous_baseline));
+        let remaining_bytes = recorded_bytes.min(ledger_bytes.saturating_sub(self.baseline_bytes));
         let ratio = remaining_bytes as f64 / recorded_bytes.max(1) as f64;
         self.growths.values_mut().for_each(|growth| *growth = (*growth as f64 * ratio) as u64);
         // It never rises, or the removal of a temporary file would count as a release.
-        let baseline_bytes = self
-            .measurement
-            .map_or(ledger_bytes - remaining_bytes, |last| last.baseline_bytes.min(ledger_bytes));
-        self.measurement = Some(Measurement { time, baseline_bytes });
+        self.baseline_bytes = self.baseline_bytes.min(ledger_bytes);
+        self.measurement = Some(Measurement { time, ledger_bytes });
     }
 }
 
@@ -144,6 +159,17 @@ mod tests {
         }
         shares.budget.set_usage(79_000, LIMIT_BYTES);
         assert!(shares.has_share(&0, now));
+    }
+
+    #[test]
+    fn bytes_released_before_the_share_is_exceeded_do_not_count() {
+        let ((shares, ledger_bytes), now) = (create_shares(81_000, 81_000), Instant::now());
+        for round_index in 0..30 {
+            ledger_bytes.store(82_000, Relaxed);
+            shares.record_growth(0, 1_000);
+            assert!(shares.has_share(&0, now + round_index * MEASUREMENT_INTERVAL));
+            ledger_bytes.store(81_000, Relaxed);
+        }
     }
 
     #[test]
