@@ -199,15 +199,22 @@ impl AgentTools {
             match (input.key, input.event_id, input.offset.unwrap_or(0)) {
                 (_, Some(id), offset) => {
                     let event = self.client.get_event(records.realm, id.parse()?).await?.event;
+                    // An invalid `offset` must fail before the version counts as read.
+                    let item = self.budget.render_item(&event, select_content(&event), offset)?;
                     records.observe_events(std::slice::from_ref(&event))?;
-                    Ok(json!({ "event": self.budget.render_item(&event, select_content(&event), offset)? }))
+                    Ok(json!({ "event": item }))
                 }
                 (Some(key), None, 0) => {
                     let view = records.get_record(&key).await?;
-                    let view = view.map(|view| self.budget.render_item(&view, select_value(&view), 0));
+                    let view =
+                        view.map(|view| self.budget.render_item(&view, select_value(&view), 0));
                     Ok(json!({ "record": view.transpose()? }))
                 }
-                _ => Err(reject!(InvalidRequest, "pass either `key`, or `event_id` and optionally `offset`").into()),
+                _ => Err(reject!(
+                    InvalidRequest,
+                    "pass either `key`, or `event_id` and optionally `offset`"
+                )
+                .into()),
             }
         })
         .await
