@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -11,7 +12,7 @@ use realmlog_protocol::{ControlAction, Grant, GrantKind, PublicKey, SigningKey, 
 use serde_json::json;
 
 use super::grant::{load_root_key, print_issued, submit_grant, submit_revocations};
-use super::input::{check_new_file, create_new_file};
+use super::input::{check_new_file, create_new_file, parse_duration};
 use super::{Session, offboarding};
 use crate::output::{format_author, format_table};
 
@@ -68,6 +69,9 @@ pub struct RotateArguments {
     /// An earlier bundle or credential file of a person who has no live grant. Nothing is revoked
     #[arg(long, value_name = "FILE")]
     previous_bundle: Option<PathBuf>,
+    /// How long the new grant lasts; required if the earlier one has expired [default: until its expiry]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    lifetime: Option<Duration>,
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
@@ -197,7 +201,10 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
             (select_current_grant(&grants)?, Vec::from_iter(grants.iter().map(|view| view.id)))
         }
     };
-    let request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;
+    let mut request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;
+    if let Some(lifetime) = arguments.lifetime {
+        request = request.with_lifetime(lifetime);
+    }
     let (_, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
     create_new_file(&arguments.output, |path| save_bundle(path, &bundle))?;
     if !arguments.keep_old_keys && !old_grant_ids.is_empty() {
