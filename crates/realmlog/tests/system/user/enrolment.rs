@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::ensure;
 use realmlog_client::files::save_key;
-use realmlog_client::{Client, EnrolmentCode, EnrolmentOffer, GrantQuery, RecordWrite};
+use realmlog_client::{Client, Credential, EnrolmentCode, EnrolmentOffer, GrantQuery, RecordWrite};
 use realmlog_protocol::{Action, ExpectedVersion, Identity, RealmId, Role, Scope};
 use realmlog_testkit::retry_until_ok;
 use serde_json::json;
@@ -93,11 +93,20 @@ async fn offboarding_ends_memberships_and_resumes_where_it_could_not() {
     assert_eq!(report["has_left_all_realms"], false);
     assert!(report["realms"].to_string().contains("last_owner"), "{report}");
     wait_until_only_bob_remains(joined_realm).await;
+    let pending_path = cli.directory().join(format!("offboarding/{person}.json"));
+    assert!(pending_path.exists());
 
     let Identity { organization, person } = bob.credential().identity();
     let report = cli.run_json(&format!("{offboard} --new-owner {person}@{organization}")).await;
     assert_eq!(report["has_left_all_realms"], true, "{report}");
     wait_until_only_bob_remains(*owned_realm).await;
+    assert!(!pending_path.exists());
+    // The temporary grant lasts an hour, so only a revocation removes it from this list.
+    let administrator = Credential::load(cli.directory().join("admin.json")).unwrap();
+    let administrator = Client::new(alice.connection().clone(), administrator);
+    let leaver = alice.credential().identity().person;
+    let live_grants = administrator.list_person_grants(Some(leaver)).await.unwrap();
+    assert!(live_grants.is_empty(), "{live_grants:?}");
     let report = cli.run_json(&offboard).await;
     assert_eq!(report["has_left_all_realms"], true);
     assert_eq!(report["realms"].as_array().map(Vec::len), Some(0));
