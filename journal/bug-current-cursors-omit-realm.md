@@ -8,6 +8,6 @@
 
 **Fix.** They try the other nodes, and fail with `replica_behind` after the retry timeout.
 
-**Cost.** The call fails while every node has lost its floors and any organization has not answered.
+**Cost.** The call fails while every node omits a realm that it knows of. See `bug-unrelated-outage-blocks-tail.md`.
 
 **Test.** `client-leads/current_cursors_omit_realm`, and `user::lagging_views` for Rust.

@@ -48,7 +48,7 @@ impl Client {
     }
 
     /// Returns the cursors with which [`Self::subscribe_to_all_realms`] starts now. Fails with
-    /// `replica_behind` if no node can list all realms: an omitted one would start at its first event.
+    /// `replica_behind` if every node omits a known realm, which would start at its first event.
     pub async fn get_current_cursors(&self) -> Result<BTreeMap<RealmId, Cursor>> {
         let realms = self.list_all_realms().await?.into_iter().filter(|realm| !realm.is_pending);
         Ok(realms.map(|realm| (realm.id, realm.head.get_cursor())).collect())

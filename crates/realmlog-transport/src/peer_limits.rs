@@ -42,8 +42,8 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         1 => (2 << 20, Immediate),
         // Admitted events.
         16 => (8 << 20, HandlerQuota),
-        // Revocation notices, heads, lookups and floors.
-        19 | 26 | 37 | 47 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
+        // Revocation notices, heads, lookups, floors and left realms.
+        19 | 26 | 37 | 47 | 48 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         // Checkpoints, round-trip probes, acceptances, dropping summaries, station time and clocks.
         21 | 22 | 24 | 38 | 40 | 56 => (SMALL_PAYLOAD_BYTES, Immediate),
         // A realm's last station, which the handler tells only siblings.

@@ -99,14 +99,15 @@ export class Client {
 
   /**
    * Returns the cursors with which `subscribeToAllRealms` starts now. Fails with `replica_behind`
-   * if no node can list all realms: an omitted one would start at its first event.
+   * if every node omits a known realm, which would start at its first event.
    */
   async getCurrentCursors(): Promise<Record<string, string>> {
     const backoff = this.connection.startBackoff();
-    for (;;) {
+    for (let attemptCount = 1; ; attemptCount++) {
       const nodeIndex = this.connection.preferredIndex;
       const list = await this.getRealmList();
-      if (!list.is_incomplete) {
+      const hasTriedAllNodes = attemptCount >= this.connection.endpoints.length;
+      if (!list.is_incomplete || (list.has_all_known_realms && hasTriedAllNodes)) {
         const realms = list.realms.filter((realm) => !realm.is_pending);
         return Object.fromEntries(realms.map(({ id, head }) => [id, computeCursor(head)]));
       }

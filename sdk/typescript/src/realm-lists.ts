@@ -17,7 +17,7 @@ export async function fetchRealmList(connection: Connection, signer: Signer): Pr
     if (!(error instanceof RealmlogError && error.code === "not_found")) throw error;
   }
   const realms = await signer.fetchJson<Realm[]>(connection, { path: "/v1/realms" });
-  return { realms, is_incomplete: false };
+  return { realms, is_incomplete: false, has_all_known_realms: true };
 }
 
 /** Returns `undefined` if the signer may not see the realm as of the session's position. */
@@ -53,7 +53,7 @@ export async function completeRealmList(
 ): Promise<RealmList> {
   const views: (Realm | undefined)[] = [];
   const outdatedSessions: RealmSession[] = [];
-  let { is_incomplete } = list;
+  let { is_incomplete, has_all_known_realms } = list;
   for (const view of list.realms) {
     const session = getSession(view.id);
     session.observeHead(view.head);
@@ -62,18 +62,20 @@ export async function completeRealmList(
     if (isBehind && !view.stop_reason) outdatedSessions.push(session);
     else views.push(view);
   }
-  // The node cannot serve the realms that an incomplete list omits.
-  if (!is_incomplete) {
-    const listedIds = new Set(list.realms.map((view) => view.id));
-    for (const session of [...knownIds].filter((id) => !listedIds.has(id)).map(getSession)) {
-      if (session.minCommit !== undefined && session.minCommit !== session.refusedCommit) {
-        outdatedSessions.push(session);
-      }
+  const listedIds = new Set(list.realms.map((view) => view.id));
+  for (const session of [...knownIds].filter((id) => !listedIds.has(id)).map(getSession)) {
+    if (session.minCommit !== undefined && session.minCommit !== session.refusedCommit) {
+      // The node cannot serve the realms that an incomplete list omits.
+      if (is_incomplete) has_all_known_realms = false;
+      else outdatedSessions.push(session);
     }
   }
   for (const session of outdatedSessions) {
-    if (session.minCommit === session.unavailableCommit) is_incomplete = true;
-    else views.push(await readView(session));
+    if (session.minCommit === session.unavailableCommit) {
+      is_incomplete = true;
+      has_all_known_realms = false;
+    } else views.push(await readView(session));
   }
-  return { realms: views.filter((view) => view !== undefined).sort(compareViews), is_incomplete };
+  const realms = views.filter((view) => view !== undefined).sort(compareViews);
+  return { realms, is_incomplete, has_all_known_realms };
 }

@@ -59,6 +59,8 @@ export interface RealmList {
   realms: Realm[];
   /** The node is still fetching or confirming realms that it omits. */
   is_incomplete: boolean;
+  /** Any missing realm is refused by the mirror policy, or unknown to the node. */
+  has_all_known_realms: boolean;
 }
 
 /** The result of a dry run against commit `commit_number`. */

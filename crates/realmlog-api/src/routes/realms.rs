@@ -54,7 +54,8 @@ pub(super) async fn build_realm_list(
 ) -> Result<RealmList> {
     state.node.wait_for_catch_up(None).await?;
     state.record_earlier_realms().await?;
-    let (mut views, mut is_incomplete) = (Vec::new(), state.station.may_lack_realms());
+    let (mut views, may_lack_realms) = (Vec::new(), state.station.may_lack_realms());
+    let mut has_all_known_realms = !may_lack_realms || state.station.has_all_known_realms();
     let person = reader.bundle.get_identity();
     let list_realms = || async {
         match &query.reference {
@@ -88,7 +89,7 @@ pub(super) async fn build_realm_list(
     let _ = tokio::time::timeout(GATE_TIMEOUT, join_all(waits)).await;
     for realm in gated_realms {
         tokio::task::coop::consume_budget().await;
-        is_incomplete |= !add_view(realm)?;
+        has_all_known_realms &= add_view(realm)?;
     }
     // The absence of a realm reveals its state too.
     let served_realms = match query.reference.is_some() && !views.is_empty() {
@@ -105,7 +106,8 @@ pub(super) async fn build_realm_list(
         views.retain(|view| !view.is_pending);
     }
     views.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
-    Ok(RealmList { realms: views, is_incomplete, ..RealmList::default() })
+    let is_incomplete = may_lack_realms || !has_all_known_realms;
+    Ok(RealmList { realms: views, is_incomplete, has_all_known_realms, ..RealmList::default() })
 }
 
 fn may_be_id_prefix(reference: &str) -> bool {

@@ -84,9 +84,14 @@ async fn get_realm_list(
         reader.authorize(&state).await?;
     }
     let list = build_realm_list(&state, &reader, &RealmQuery::default()).await?;
-    let is_incomplete =
-        list.is_incomplete || !unreachable_stations.is_empty() || !lagging_stations.is_empty();
-    Ok(Json(RealmList { is_incomplete, unreachable_stations, lagging_stations, ..list }))
+    let has_all_heads = unreachable_stations.is_empty() && lagging_stations.is_empty();
+    Ok(Json(RealmList {
+        is_incomplete: list.is_incomplete || !has_all_heads,
+        has_all_known_realms: list.has_all_known_realms && has_all_heads,
+        unreachable_stations,
+        lagging_stations,
+        ..list
+    }))
 }
 
 enum CatchUpResult {
@@ -102,7 +107,7 @@ impl ApiState {
             return CatchUpResult::Unreachable;
         };
         let wait = async {
-            let mut is_complete = heads.is_complete;
+            let mut stopped_realms = Vec::new();
             for (realm, commit_count) in &heads.commit_counts {
                 tokio::task::coop::consume_budget().await;
                 if self.node.check_realm(realm).is_ok() {
@@ -110,15 +115,24 @@ impl ApiState {
                 } else {
                     // The commits that this node will not apply can have added any person.
                     let last_number = self.ledgers.get_head(realm).map(|head| head.number);
-                    is_complete &= last_number >= commit_count.checked_sub(1);
+                    if last_number < commit_count.checked_sub(1) {
+                        stopped_realms.push(*realm);
+                    }
                 }
             }
-            Some(is_complete)
+            Some(stopped_realms)
         };
-        match tokio::time::timeout(CATCH_UP_TIMEOUT, wait).await {
-            Ok(Some(true)) => CatchUpResult::Reached,
-            Ok(Some(false)) => CatchUpResult::Unreachable,
-            _ => CatchUpResult::Lagging,
+        let Ok(Some(mut stopped_realms)) = tokio::time::timeout(CATCH_UP_TIMEOUT, wait).await
+        else {
+            return CatchUpResult::Lagging;
+        };
+        if !stopped_realms.is_empty() {
+            let left_realms = self.station.fetch_left_realms(station).await;
+            stopped_realms.retain(|realm| !left_realms.contains(realm));
+        }
+        match heads.is_complete && stopped_realms.is_empty() {
+            true => CatchUpResult::Reached,
+            false => CatchUpResult::Unreachable,
         }
     }
 }

@@ -59,14 +59,19 @@ impl Client {
         self.get_from_upgraded_node(&path, &query).await.map(|UnreadableHolds { circles }| circles)
     }
 
-    /// Tries the nodes in turn, for at most `retry_timeout`, until one omits no realm.
+    /// Tries the nodes in turn, for at most `retry_timeout`, until one omits no realm. Once each
+    /// node was tried, a list with `has_all_known_realms` suffices.
     pub(crate) async fn list_all_realms(&self) -> Result<Vec<RealmView>> {
         let transport = self.connection.transport();
         let mut backoff = transport.start_backoff();
+        let mut attempt_count = 0;
         loop {
+            attempt_count += 1;
             let node_index = transport.get_preferred_index();
             let list = self.get_realm_list().await?;
-            if !list.is_incomplete {
+            if !list.is_incomplete
+                || (list.has_all_known_realms && attempt_count >= transport.count_nodes())
+            {
                 return Ok(list.realms);
             }
             transport.report_node_fault(node_index);
@@ -105,15 +110,18 @@ impl Client {
         let listed_realms = HashSet::from_iter(list.realms.iter().map(|view| view.id));
         let outdated_views = list.realms.extract_if(.., |view| !self.observe_view(view));
         let mut outdated_realms = Vec::from_iter(outdated_views.map(|view| view.id));
+        let known_realms = self.list_known_realms().into_iter();
+        let mut unlisted_realms = known_realms.filter(|realm| !listed_realms.contains(realm));
         // The node cannot serve the realms that an incomplete list omits.
-        if !list.is_incomplete {
-            let known_realms = self.list_known_realms().into_iter();
-            outdated_realms.extend(known_realms.filter(|realm| !listed_realms.contains(realm)));
+        if list.is_incomplete {
+            list.has_all_known_realms &= unlisted_realms.next().is_none();
+        } else {
+            outdated_realms.extend(unlisted_realms);
         }
         for realm in outdated_realms {
             let min_commit = self.get_min_commit(realm);
             if self.state.lock().unavailable_commits.get(&realm) == Some(&min_commit) {
-                list.is_incomplete = true;
+                (list.is_incomplete, list.has_all_known_realms) = (true, false);
             } else {
                 list.realms.extend(self.read_view(realm).await?);
             }

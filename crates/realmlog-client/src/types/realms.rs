@@ -90,6 +90,9 @@ pub struct RealmList {
     pub realms: Vec<RealmView>,
     /// Realms may be missing: the node cannot serve all of its realms yet, or a station is listed below.
     pub is_incomplete: bool,
+    /// Any missing realm is refused by the mirror policy, or unknown to the node.
+    #[serde(default)]
+    pub has_all_known_realms: bool,
     /// With `ask_stations`: the stations that did not report all of their heads.
     #[schema(value_type = Vec<String>)]
     pub unreachable_stations: Vec<OrganizationId>,

@@ -3,12 +3,12 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_protocol::{OrganizationId, Rejection, reject};
+use realmlog_protocol::{OrganizationId, RealmId, Rejection, reject};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::station_heads::StationHeads;
+use super::station_heads::{HEADS_CHANNEL, LEFT_REALMS_CHANNEL, StationHeads};
 use crate::Station;
 
 /// Leaves time to wait for the reported commits within a client's request timeout.
@@ -42,6 +42,21 @@ impl Station {
         records.iter().map(|record| record.id).filter(|id| *id != self.node.organization).collect()
     }
 
+    /// Returns the realms in which `station` states that this organization has no member any more.
+    /// The set is empty if `station` does not answer, or if its build lacks the call.
+    pub async fn fetch_left_realms(&self, station: OrganizationId) -> HashSet<RealmId> {
+        let fetch = async {
+            loop {
+                match self.node.race_station_heads(station, LEFT_REALMS_CHANNEL).await {
+                    Some(heads) => return heads.commit_counts,
+                    None => sleep(RETRY_DELAY).await,
+                }
+            }
+        };
+        let commit_counts = timeout(REQUEST_TIMEOUT, fetch).await.unwrap_or_default();
+        commit_counts.into_iter().map(|(realm, _)| realm).collect()
+    }
+
     /// Returns the heads of `station` as of a time after this call began, or fails with
     /// `station_unavailable`. They are unsigned, and valid only for that station's own realms.
     pub async fn fetch_station_heads(
@@ -62,7 +77,7 @@ impl Station {
                 let node = self.node.clone();
                 let call = tokio::spawn(async move {
                     let called_at = Instant::now();
-                    match node.race_station_heads(station).await {
+                    match node.race_station_heads(station, HEADS_CHANNEL).await {
                         Some(heads) => *response = Some((called_at, Arc::new(heads))),
                         None => sleep(RETRY_DELAY).await,
                     }

@@ -42,6 +42,8 @@ pub(super) struct StationReports {
     has_all_reports: bool,
     /// Whether the ledgers hold a realm that does not pass the gate.
     has_waiting_realms: bool,
+    /// Whether every stored or reported realm passes the gate, or is refused by the mirror policy.
+    pub has_all_known_realms: bool,
 }
 
 impl StationReports {
@@ -279,8 +281,10 @@ impl Node {
         let reports = &state.reports;
         let mut awaited_realms =
             reports.reports.values().flat_map(|report| report.commit_counts.keys()).chain(&*realms);
-        if reports.has_all_reports
-            && awaited_realms.all(|realm| self.is_refused_by_policy(realm))
+        state.reports.has_all_known_realms =
+            awaited_realms.all(|realm| self.is_refused_by_policy(realm));
+        if state.reports.has_all_reports
+            && state.reports.has_all_known_realms
             && state.floors.list_floors().all(|floor| self.has_reached_floor(floor))
         {
             // No further realm will arrive, so a list is served at once, as incomplete if one is refused.

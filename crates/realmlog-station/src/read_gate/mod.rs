@@ -312,6 +312,17 @@ impl Station {
         is_recovering || !node.has_reached_all_floors(&node.read_gate.state.read())
     }
 
+    /// Returns whether this node serves every realm that it stores, has a floor for, or that a station
+    /// has reported, except those that the mirror policy refuses. A silent station can govern others.
+    pub fn has_all_known_realms(&self) -> bool {
+        let node = &self.node;
+        let is_recovering = node.read_state().recovery.is_some();
+        let state = node.read_gate.state.read();
+        !is_recovering
+            && (state.floors.get_header().is_complete || state.reports.has_all_known_realms)
+            && state.floors.list_floors().all(|floor| node.has_reached_floor(floor))
+    }
+
     /// Returns once this node can never again serve a state of `realms` before the current one.
     /// Call it after reading and before answering. Concurrent calls share one fsync.
     pub async fn record_served(&self, realms: &[RealmId]) -> Result<(), Rejection> {

@@ -12,9 +12,11 @@ use realmlog_transport::{Channel, Link, Priority, TransportError, create_call_ha
 use crate::node::Node;
 
 /// An empty request to any node of a station. The response is an `Option<StationHeads>`.
-const HEADS_CHANNEL: Channel = Channel::new(26, Priority::Normal);
+pub(super) const HEADS_CHANNEL: Channel = Channel::new(26, Priority::Normal);
 /// Like [`HEADS_CHANNEL`], but each redaction of a closed realm counts as a commit.
 const FLOORS_CHANNEL: Channel = Channel::new(47, Priority::Normal);
+/// Like [`HEADS_CHANNEL`], but only with the realms in which the caller has no member any more.
+pub(super) const LEFT_REALMS_CHANNEL: Channel = Channel::new(48, Priority::Normal);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Covers the handshake of a new bulk connection on a slow link.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -35,11 +37,12 @@ pub struct StationHeads {
 }
 
 pub(super) fn register_heads_handler(node: &Arc<Node>) {
-    register_channel(node, HEADS_CHANNEL, false);
-    register_channel(node, FLOORS_CHANNEL, true);
+    for channel in [HEADS_CHANNEL, FLOORS_CHANNEL, LEFT_REALMS_CHANNEL] {
+        register_channel(node, channel);
+    }
 }
 
-fn register_channel(node: &Arc<Node>, channel: Channel, counts_redactions: bool) {
+fn register_channel(node: &Arc<Node>, channel: Channel) {
     let handler = create_call_handler(node, move |node, session, (), responder| {
         let (node, caller) = (node.clone(), session.peer().organization);
         // One call per organization at a time bounds the work that a peer can cause.
@@ -47,8 +50,7 @@ fn register_channel(node: &Arc<Node>, channel: Channel, counts_redactions: bool)
             return responder.respond(&encode(&None::<StationHeads>));
         }
         tokio::spawn(async move {
-            responder
-                .respond(&encode(&read_own_heads(node.clone(), caller, counts_redactions).await));
+            responder.respond(&encode(&read_own_heads(node.clone(), caller, channel).await));
             node.read_gate.callers.lock().remove(&caller);
         });
     });
@@ -58,20 +60,14 @@ fn register_channel(node: &Arc<Node>, channel: Channel, counts_redactions: bool)
 async fn read_own_heads(
     node: Arc<Node>,
     caller: OrganizationId,
-    counts_redactions: bool,
+    channel: Channel,
 ) -> Option<StationHeads> {
     node.wait_for_authority().await.ok()?;
-    tokio::task::spawn_blocking(move || node.list_own_heads(&caller, counts_redactions))
-        .await
-        .ok()?
+    tokio::task::spawn_blocking(move || node.list_own_heads(&caller, channel)).await.ok()?
 }
 
 impl Node {
-    fn list_own_heads(
-        &self,
-        caller: &OrganizationId,
-        counts_redactions: bool,
-    ) -> Option<StationHeads> {
+    fn list_own_heads(&self, caller: &OrganizationId, channel: Channel) -> Option<StationHeads> {
         let governed = &self.ledgers.governed;
         let is_complete = self.read_state().recovery.is_none();
         let count_commits = |realm: RealmId| {
@@ -80,24 +76,31 @@ impl Node {
             let last_number = governed.get_last_visible_commit(&realm, caller)?;
             // A former member receives none of them.
             let redaction_count = Some(governed.get_closed_redactions(&realm).count)
-                .filter(|count| counts_redactions && *count > 0)
+                .filter(|count| channel == FLOORS_CHANNEL && *count > 0)
                 .filter(|_| governed.list_current_organizations(&realm).contains(caller));
             // After a transfer, only the next station knows whether a former member has rejoined.
             (head.station == self.organization || last_number >= head.number)
                 .then_some((realm, last_number + 1 + redaction_count.unwrap_or(0)))
         };
-        let realms = governed.list_realms_of_organization(caller);
+        let mut realms = governed.list_realms_of_organization(caller);
+        if channel == LEFT_REALMS_CHANNEL {
+            realms.retain(|realm| !governed.has_current_organization(realm, caller));
+        }
         let commit_counts = realms.into_iter().filter_map(count_commits).collect();
         self.require_intact_ledger().ok()?;
         Some(StationHeads { commit_counts, is_complete })
     }
 
     /// Returns the first answer of any node of `station`, so that a hung node costs no timeout.
-    pub(super) async fn race_station_heads(&self, station: OrganizationId) -> Option<StationHeads> {
+    pub(super) async fn race_station_heads(
+        &self,
+        station: OrganizationId,
+        channel: Channel,
+    ) -> Option<StationHeads> {
         let call_node = async |(node, index)| {
             tokio::time::sleep(HEDGE_DELAY * index).await;
             let session = self.transport.connect(Link::Bulk(node), CONNECT_TIMEOUT).await.ok()?;
-            let call = session.call_with_idle_timeout(HEADS_CHANNEL, &[], CALL_TIMEOUT);
+            let call = session.call_with_idle_timeout(channel, &[], CALL_TIMEOUT);
             Some(call.await)
         };
         let nodes = self.list_nodes_to_call(&station).into_iter().zip(0u32..);
@@ -113,6 +116,9 @@ impl Node {
         }
         if !is_older_build {
             return None;
+        }
+        if channel == LEFT_REALMS_CHANNEL {
+            return Some(StationHeads::default());
         }
         let heads = self.ledgers.mirror.list_heads().into_iter();
         let realms = heads.filter(|head| head.station == station).map(|head| head.realm).collect();

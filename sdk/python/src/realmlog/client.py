@@ -90,14 +90,19 @@ class Client:
     async def get_current_cursors(self) -> dict[str, str]:
         """Return the cursors with which `subscribe_to_all_realms` starts now.
 
-        Fail with `replica_behind` if no node can list all realms: an omitted one would start at its
+        Fail with `replica_behind` if every node omits a known realm, which would start at its
         first event.
         """
         backoff = self.connection.start_backoff()
+        attempt_count = 0
         while True:
+            attempt_count += 1
             node_index = self.connection.preferred_index
             realm_list = await self.get_realm_list()
-            if not realm_list["is_incomplete"]:
+            if not realm_list["is_incomplete"] or (
+                realm_list["has_all_known_realms"]
+                and attempt_count >= len(self.connection.endpoints)
+            ):
                 realms = [realm for realm in realm_list["realms"] if not realm["is_pending"]]
                 return {realm["id"]: compute_cursor(realm["head"]) for realm in realms}
             self.connection.prefer_next_node(node_index)

@@ -15,13 +15,17 @@ REFUSAL_CODES = ("not_realm_member", "out_of_scope", "unknown_realm")
 async def fetch_realm_list(connection: Connection, signer: Signer) -> RealmList:
     try:
         response = await signer.fetch_json(connection, Request("/v1/realm-list"))
-        return {"realms": response["realms"], "is_incomplete": response["is_incomplete"]}
+        return {
+            "realms": response["realms"],
+            "is_incomplete": response["is_incomplete"],
+            "has_all_known_realms": response.get("has_all_known_realms", False),
+        }
     except RealmlogError as error:
         # A node that is not upgraded yet lacks the route.
         if error.code != "not_found":
             raise
     realms = await signer.fetch_json(connection, Request("/v1/realms"))
-    return {"realms": realms, "is_incomplete": False}
+    return {"realms": realms, "is_incomplete": False, "has_all_known_realms": True}
 
 
 async def read_view(session: RealmSession) -> Realm | None:
@@ -49,6 +53,7 @@ async def complete_realm_list(
     views: list[Realm | None] = []
     outdated_sessions = []
     is_incomplete = realm_list["is_incomplete"]
+    has_all_known_realms = realm_list["has_all_known_realms"]
     for view in realm_list["realms"]:
         session = get_session(view["id"])
         session.observe_head(view["head"])
@@ -58,16 +63,22 @@ async def complete_realm_list(
             outdated_sessions.append(session)
         else:
             views.append(view)
-    # The node cannot serve the realms that an incomplete list omits.
-    if not is_incomplete:
-        unlisted_ids = set(known_ids) - {view["id"] for view in realm_list["realms"]}
-        for session in map(get_session, unlisted_ids):
-            if session.min_commit not in (None, session.refused_commit):
+    unlisted_ids = set(known_ids) - {view["id"] for view in realm_list["realms"]}
+    for session in map(get_session, unlisted_ids):
+        if session.min_commit not in (None, session.refused_commit):
+            # The node cannot serve the realms that an incomplete list omits.
+            if is_incomplete:
+                has_all_known_realms = False
+            else:
                 outdated_sessions.append(session)
     for session in outdated_sessions:
         if session.min_commit == session.unavailable_commit:
-            is_incomplete = True
+            is_incomplete, has_all_known_realms = True, False
         else:
             views.append(await read_view(session))
     realms = sorted(filter(None, views), key=lambda view: (view["name"] or "", view["id"]))
-    return {"realms": realms, "is_incomplete": is_incomplete}
+    return {
+        "realms": realms,
+        "is_incomplete": is_incomplete,
+        "has_all_known_realms": has_all_known_realms,
+    }

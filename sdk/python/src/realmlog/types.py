@@ -76,6 +76,8 @@ class RealmList(TypedDict):
 
     realms: list[Realm]
     is_incomplete: bool
+    has_all_known_realms: bool
+    """Any missing realm is refused by the mirror policy, or unknown to the node."""
 
 
 class GrantView(TypedDict):
