@@ -1,5 +1,6 @@
 //! The public handle of a node's federation layer.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -32,6 +33,9 @@ pub trait StationLink: Send + Sync + 'static {
     /// Returns whether the replicated state records that this station has ended a tenure with the
     /// commit `commit_hash`. The record outlives the node's copy of the realm.
     fn has_transfer_record(&self, commit_hash: &Hash) -> bool;
+
+    /// Returns the last commit number of each realm that the station has released after a transfer.
+    fn list_released_realms(&self) -> BTreeMap<RealmId, u64>;
 
     /// Reports a verified certificate of the own organization for a commit that the governed
     /// ledger lacks.

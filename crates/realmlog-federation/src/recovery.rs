@@ -117,8 +117,19 @@ impl Context {
             return Err(build_variant_error());
         };
         heads.retain(|(realm, _)| realms.is_none_or(|realms| realms.contains(realm)));
+        // A released tenure is not lost, and its replay may exceed the disk budget.
+        let released_realms =
+            self.station.get().map(|station| station.list_released_realms()).unwrap_or_default();
+        heads.retain(|(realm, number)| released_realms.get(realm) <= Some(number));
+        let released_realms = &released_realms;
         let _recovering = self.recovery_lock.read().await;
         let recoveries = stream::iter(heads).map(|(realm, number)| async move {
+            if released_realms.get(&realm) == Some(&number) {
+                let origin = self.build_recovery_origin(link, &realm, min_key_epoch);
+                if self.is_recorded_transfer(realm, origin, number).await {
+                    return Ok(None);
+                }
+            }
             match self.clone().recover_realm(link, realm, number, min_key_epoch).await {
                 Err(FederationError::Dropped) => {
                     let origin = self.build_recovery_origin(link, &realm, min_key_epoch);
@@ -131,6 +142,21 @@ impl Context {
         let dropped_heads: Vec<_> =
             recoveries.buffer_unordered(CONCURRENT_REALM_COUNT).try_collect().await?;
         Ok(dropped_heads.into_iter().flatten().collect())
+    }
+
+    /// Returns whether the station has a record of the transfer in commit `number` at `origin`. A backup
+    /// of version 0.1 has none, and only the replay restores it.
+    async fn is_recorded_transfer(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        number: u64,
+    ) -> bool {
+        let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
+        let Ok(page) = self.clone().fetch_page(origin, request).await else { return false };
+        self.station
+            .get()
+            .is_some_and(|station| station.has_transfer_record(&page.run.commits[0].get_hash()))
     }
 
     pub fn list_mirrored_heads(&self, station: &OrganizationId) -> Vec<RealmHead> {

@@ -1,5 +1,7 @@
 //! Connects the station, the federation layer and the client API, which do not know each other.
 
+use std::collections::BTreeMap;
+
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
 use realmlog_api::{NodeView, SiblingDenials};
@@ -25,6 +27,10 @@ impl StationLink for StationAdapter {
 
     fn has_transfer_record(&self, commit_hash: &Hash) -> bool {
         self.0.has_transfer_record(commit_hash)
+    }
+
+    fn list_released_realms(&self) -> BTreeMap<RealmId, u64> {
+        self.0.list_released_realms()
     }
 
     fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, key_epoch: KeyEpoch) {

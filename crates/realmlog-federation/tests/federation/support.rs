@@ -1,5 +1,6 @@
 //! A consortium of in-process nodes whose stations are driven by the test.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -75,6 +76,10 @@ impl StationLink for TestStation {
 
     fn has_transfer_record(&self, _: &Hash) -> bool {
         false
+    }
+
+    fn list_released_realms(&self) -> BTreeMap<RealmId, u64> {
+        BTreeMap::new()
     }
 
     fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, _: KeyEpoch) {
