@@ -287,11 +287,12 @@ impl Consortium {
         let old = organization.nodes.remove(node_index);
         let directory =
             if keeps_disk { old.directory.clone() } else { Arc::new(TempDir::new().unwrap()) };
-        let (transport, mirror) =
-            (organization.network.recreate(&old.transport), Arc::downgrade(&old.ledgers.mirror));
+        let (transport, budget) =
+            (organization.network.recreate(&old.transport), Arc::downgrade(old.disk.get_budget()));
         old.ledgers.mirror.sync().unwrap();
         drop(old);
-        wait_until("the old node has closed its ledgers", || mirror.strong_count() == 0).await;
+        // A maintenance thread outlives the last reference to its ledger, and holds the disk.
+        wait_until("the old node has closed its ledgers", || budget.strong_count() == 0).await;
         let node = Node::open(
             transport,
             directory,
