@@ -181,12 +181,14 @@ impl Context {
 
     /// Brings the mirror of `realm` to the governed head. Returns `false` if it was there already.
     async fn copy_governed_commits(self: &Arc<Self>, realm: RealmId) -> Result<bool> {
-        let mut has_copied = false;
+        let (mut has_copied, mut has_live_limit) = (false, false);
         loop {
             if self.get_next_number(&realm) >= self.ledgers.governed.get_commit_count(&realm) {
                 return Ok(has_copied);
             }
-            let _room = self.reserve_history_room(realm, COPIED_PAGE_BYTES as u64).await?;
+            let _room = self
+                .reserve_copy_room(realm, COPIED_PAGE_BYTES as u64, &mut has_live_limit)
+                .await?;
             let context = self.clone();
             let result = run_remote_read(move || context.copy_governed_page(&realm)).await;
             if !result.ok_or(FederationError::ShuttingDown)?? {

@@ -99,6 +99,21 @@ impl Context {
         self.wait_for_room(realm, reserve_room).await
     }
 
+    /// Waits for room for a page that a recovery copies from the governed ledger. A mirror drops no
+    /// current record value, so the first timeout sets `has_live_limit` for the rest of the copy.
+    pub async fn reserve_copy_room(
+        &self,
+        realm: RealmId,
+        byte_count: u64,
+        has_live_limit: &mut bool,
+    ) -> Result<RoomReservation> {
+        if !*has_live_limit && let Ok(room) = self.reserve_history_room(realm, byte_count).await {
+            return Ok(room);
+        }
+        *has_live_limit = true;
+        self.wait_for_room(realm, || self.try_reserve_mirror_room(byte_count, true)).await
+    }
+
     /// Waits for room for the bundles that a read of dropped history restores. However small each read
     /// is, they stop halfway between the limits of history and of content.
     pub(super) async fn reserve_read_room(
