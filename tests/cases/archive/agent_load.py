@@ -4,6 +4,7 @@ Usage: agent_load.py URL CREDENTIAL_FILE REALM_ID POST_COUNT AGENT_COUNT BODY_BY
 """
 
 import asyncio
+import os
 import secrets
 import sys
 import time
@@ -16,7 +17,7 @@ from realmlog.grants import issue_agent_grant
 
 URL, CREDENTIAL_PATH, REALM_ID = sys.argv[1:4]
 POST_COUNT, AGENT_COUNT, BODY_BYTES = map(int, sys.argv[4:7])
-BATCH_SIZE = 100
+BATCH_SIZE = int(os.getenv("AGENT_BATCH_SIZE", 100))
 
 
 def encode_post(agent, basis):
