@@ -1,4 +1,4 @@
-# Open: a recovery lost a body that only one node of a member held
+# A recovery lost a body that only one node of a member held
 
 **Found by** a model, by reading.
 
@@ -7,6 +7,8 @@
 **Cause.** The station asked every node for commits, but only the gateway for the bodies of commits that it already had, for example from a member outside the circle.
 The gateway can copy the body from its sibling first, and did so in a first version of the case. The case prevents that with `denied_realms`.
 
-**Not fixed.** The recovery, and the import of awaited commits, would have to ask each node of a member.
+**Fix.** The recovery, and the import of awaited commits, ask each node of a member for the bodies that the ledger or the archive lacks.
 
-**Test.** `known/recovery_misses_body_of_one_node`, expected to fail.
+**Cost.** A body that nobody holds is requested once per node instead of once per organization. No format or protocol changes.
+
+**Test.** `known/recovery_misses_body_of_one_node`.

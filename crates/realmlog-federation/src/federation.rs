@@ -232,14 +232,14 @@ impl Federation {
         self.0.request_station_bodies(realm, cursors).await
     }
 
-    /// Returns what `peer` holds at each of the first `cursors`, at least one, without checking it.
+    /// Returns what `source` holds at each of the first `cursors`, at least one, without checking it.
     pub async fn request_bodies(
         &self,
-        peer: OrganizationId,
+        source: Link,
         realm: RealmId,
         cursors: &[Cursor],
     ) -> Result<Vec<Option<Body>>> {
-        self.0.request_bodies(Link::Organization(peer), realm, cursors).await
+        self.0.request_bodies(source, realm, cursors).await
     }
 
     /// Verifies `resume`, stores it and passes it to the siblings and the realm's members.

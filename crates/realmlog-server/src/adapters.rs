@@ -12,7 +12,7 @@ use realmlog_protocol::{
     RealmId, Rejection,
 };
 use realmlog_station::{PeerServices, Station};
-use realmlog_transport::{NodeId, Transport};
+use realmlog_transport::{Link, NodeId, Transport};
 
 use crate::node::Node;
 use crate::sibling_denials::fetch_denials;
@@ -91,12 +91,12 @@ impl PeerServices for FederationAdapter {
 
     fn request_bodies(
         &self,
-        peer: OrganizationId,
+        source: Link,
         realm: RealmId,
         cursors: Vec<Cursor>,
     ) -> BoxFuture<'static, Option<Vec<Option<Body>>>> {
         let federation = self.0.clone();
-        async move { federation.request_bodies(peer, realm, &cursors).await.ok() }.boxed()
+        async move { federation.request_bodies(source, realm, &cursors).await.ok() }.boxed()
     }
 
     fn probe_commit_count<'a>(

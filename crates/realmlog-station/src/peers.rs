@@ -5,7 +5,7 @@ use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
     Body, Cursor, Entry, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection,
 };
-use realmlog_transport::{NodeId, Transport};
+use realmlog_transport::{Link, NodeId, Transport};
 
 /// Exchanges with other organizations. Only the leader calls the methods that send data.
 pub trait PeerServices: Send + Sync + 'static {
@@ -46,11 +46,11 @@ pub trait PeerServices: Send + Sync + 'static {
         cursors: Vec<Cursor>,
     ) -> BoxFuture<'static, Option<Vec<Option<Body>>>>;
 
-    /// Returns what `peer` holds at each of the first `cursors`, at least one, without checking it.
-    /// Returns `None` if `peer` does not answer.
+    /// Returns what `source` holds at each of the first `cursors`, at least one, without checking it.
+    /// Returns `None` if `source` does not answer.
     fn request_bodies(
         &self,
-        peer: OrganizationId,
+        source: Link,
         realm: RealmId,
         cursors: Vec<Cursor>,
     ) -> BoxFuture<'static, Option<Vec<Option<Body>>>>;

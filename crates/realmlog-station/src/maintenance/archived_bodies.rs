@@ -11,6 +11,7 @@ use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::{BodyStatus, MissingBody};
 use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, Rejection};
+use realmlog_transport::Link;
 use tokio::sync::Mutex;
 
 use super::archive_adoption::ArchiveSkip;
@@ -116,13 +117,14 @@ impl Node {
         realm: RealmId,
         numbers: Range<u64>,
     ) -> Result<(), Rejection> {
-        self.supplement_readable_blocks(peer, realm, numbers, ArchiveSkip::None).await
+        self.supplement_readable_blocks(Link::Organization(peer), realm, numbers, ArchiveSkip::None)
+            .await
     }
 
     /// Like [`Self::supplement_archive`], without the blocks that `skip` gives up.
     pub(super) async fn supplement_readable_blocks(
         &self,
-        peer: OrganizationId,
+        source: Link,
         realm: RealmId,
         numbers: Range<u64>,
         skip: ArchiveSkip,
@@ -139,7 +141,11 @@ impl Node {
             let mut missing = &missing[..];
             while !missing.is_empty() {
                 let (found, answered_count) = self
-                    .find_bodies(peer, realm, &missing[..missing.len().min(MAX_BODIES_PER_REQUEST)])
+                    .find_bodies(
+                        source,
+                        realm,
+                        &missing[..missing.len().min(MAX_BODIES_PER_REQUEST)],
+                    )
                     .await?;
                 missing = &missing[answered_count..];
                 byte_count +=
@@ -157,11 +163,11 @@ impl Node {
     /// Like [`Self::fetch_bodies`], and also takes those that the restored files still hold.
     async fn find_bodies(
         &self,
-        peer: OrganizationId,
+        source: Link,
         realm: RealmId,
         missing: &[MissingBody],
     ) -> Result<(Vec<(Cursor, Body)>, usize), Rejection> {
-        let (mut bodies, answered_count) = self.fetch_bodies(peer, realm, missing).await?;
+        let (mut bodies, answered_count) = self.fetch_bodies(source, realm, missing).await?;
         for MissingBody { position, .. } in &missing[..answered_count] {
             if bodies.iter().all(|(other, _)| other != position)
                 && let Ok(Some(entry)) = self.ledgers.governed.read_entry(&realm, *position)

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, decode, require};
+use realmlog_transport::Link;
 use tokio::time::sleep;
 
 use super::recovery::MAX_CONCURRENT_PEERS;
@@ -208,8 +209,8 @@ impl Node {
                         StationUnavailable,
                         "a node of organization {member} has not reported its head of realm {realm}"
                     );
-                    self.recover_realm_bodies(*member, realm).await?;
                     for node in self.transport.directory().list_nodes(member) {
+                        self.recover_realm_bodies(Link::Bulk(node), realm).await?;
                         self.recover_closed_redactions(node, &[realm]).await?;
                     }
                 }

@@ -1,21 +1,23 @@
 //! Fetches the bodies of recovered commits. The peer that returns a commit first may be outside
-//! its circle, so every peer is asked for the bodies that the governed ledger or the archive still lacks.
+//! its circle, so every node of every peer is asked for the bodies that the governed ledger or the
+//! archive still lacks.
 
 use std::ops::Range;
 
 use realmlog_consensus::Priority;
 use realmlog_ledger::{MissingBody, RepairScope};
-use realmlog_protocol::{Action, Body, Cursor, OrganizationId, RealmId, Rejection, reject};
+use realmlog_protocol::{Action, Body, Cursor, RealmId, Rejection, reject};
+use realmlog_transport::{Link, NodeId};
 
 use crate::errors::convert_ledger_error;
 use crate::machine::Command;
 use crate::node::Node;
 
 impl Node {
-    /// Returns once the governed ledger holds every body that `peer` can supply.
-    pub(super) async fn recover_bodies(&self, peer: OrganizationId) -> Result<(), Rejection> {
-        for realm in self.ledgers.governed.list_realms_of_organization(&peer) {
-            self.recover_realm_bodies(peer, realm).await?;
+    /// Returns once the governed ledger holds every body that `node` can supply.
+    pub(super) async fn recover_bodies(&self, node: NodeId) -> Result<(), Rejection> {
+        for realm in self.ledgers.governed.list_realms_of_organization(&node.organization) {
+            self.recover_realm_bodies(Link::Bulk(node), realm).await?;
         }
         Ok(())
     }
@@ -23,24 +25,24 @@ impl Node {
     /// Like [`Self::recover_bodies`], for one realm.
     pub(super) async fn recover_realm_bodies(
         &self,
-        peer: OrganizationId,
+        source: Link,
         realm: RealmId,
     ) -> Result<(), Rejection> {
         let plan = self.ledgers.governed.plan_body_repair(&realm, RepairScope::All, |_, _| true);
         let commits =
             plan.map_err(convert_ledger_error)?.map_or(0..0, |plan| plan.get_commit_range());
-        self.import_bodies(peer, realm, commits.clone()).await?;
+        self.import_bodies(source, realm, commits.clone()).await?;
         // After the import, which is refused for the commits that have been archived meanwhile.
         let commits = match self.count_commits_before_departure(&realm) {
             0 => commits,
             count => 0..commits.end.max(count),
         };
-        self.supplement_readable_blocks(peer, realm, commits, self.read_archive_skip()?).await
+        self.supplement_readable_blocks(source, realm, commits, self.read_archive_skip()?).await
     }
 
     async fn import_bodies(
         &self,
-        peer: OrganizationId,
+        source: Link,
         realm: RealmId,
         commits: Range<u64>,
     ) -> Result<(), Rejection> {
@@ -55,7 +57,7 @@ impl Node {
                 .map_err(convert_ledger_error)?;
             let mut missing = &page.bodies[..];
             while !missing.is_empty() {
-                let (bodies, answered_count) = self.fetch_bodies(peer, realm, missing).await?;
+                let (bodies, answered_count) = self.fetch_bodies(source, realm, missing).await?;
                 let bodies = self.select_unexpired_bodies(realm, bodies)?;
                 if !bodies.is_empty() {
                     // A volume that is being written would lack these bodies.
@@ -98,19 +100,24 @@ impl Node {
         Ok(unexpired_bodies)
     }
 
-    /// Asks `peer` for the first of `missing`. Returns the genuine bodies, and the number of answers.
+    /// Asks `source` for the first of `missing`. Returns the genuine bodies, and the number of answers.
     pub(super) async fn fetch_bodies(
         &self,
-        peer: OrganizationId,
+        source: Link,
         realm: RealmId,
         missing: &[MissingBody],
     ) -> Result<(Vec<(Cursor, Body)>, usize), Rejection> {
         let peers = self.peers.get().expect("an import starts once peer services are set");
         let cursors = missing.iter().map(|body| body.position).collect();
-        let answers = peers.request_bodies(peer, realm, cursors).await.ok_or_else(|| {
+        let answers = peers.request_bodies(source, realm, cursors).await.ok_or_else(|| {
+            let source_name = match source {
+                Link::Organization(peer) => format!("organization {peer}"),
+                Link::Bulk(node) => node.to_string(),
+                Link::Sibling(index) => format!("node {index}"),
+            };
             reject!(
                 StationUnavailable,
-                "organization {peer} has not returned the bodies of realm {realm}"
+                "{source_name} has not returned the bodies of realm {realm}"
             )
         })?;
         let answered_count = answers.len().min(missing.len());

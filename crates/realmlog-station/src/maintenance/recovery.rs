@@ -222,11 +222,11 @@ impl Node {
         for (realm, last_number) in dropped_heads {
             self.await_dropped_commits(peer, realm, last_number).await?;
         }
-        if !is_bug_planted("bodies_from_first_peer") {
-            self.recover_bodies(peer).await?;
-        }
         let realms = self.ledgers.governed.list_realms_of_organization(&peer);
         for node in nodes.into_iter().filter(|node| !absent_nodes.contains(node)) {
+            if !is_bug_planted("bodies_from_first_peer") {
+                self.recover_bodies(node).await?;
+            }
             self.recover_closed_redactions(node, &realms).await?;
         }
         self.set_absent_nodes(peer, absent_nodes.clone());

@@ -117,8 +117,10 @@ impl Node {
             let mut index = 0;
             while index < absent.len() {
                 let cursors = absent[index..].iter().map(|(cursor, ..)| *cursor).collect();
-                let answers =
-                    peers.request_bodies(member, realm, cursors).await.ok_or_else(|| {
+                let answers = peers
+                    .request_bodies(realmlog_transport::Link::Organization(member), realm, cursors)
+                    .await
+                    .ok_or_else(|| {
                         reject!(
                             StationUnavailable,
                             "organization {member} has not answered for the bodies of realm {realm}"
