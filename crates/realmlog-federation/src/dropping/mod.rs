@@ -112,10 +112,10 @@ impl Context {
         self.dropping.heads_ahead.lock().insert(station, numbers);
     }
 
-    /// Asks for a new listing from each station that lacked a head, if the mirror is out of room. Such a
-    /// realm is kept until its head advances, which it then cannot.
+    /// Asks for a new listing from each station that lacked a head, if the mirror is short of room. Such a
+    /// realm is kept until its head advances, which an idle or paused one does not.
     pub fn recheck_heads_ahead(&self) {
-        if self.ledgers.mirror.get_disk_budget().get_level() < BudgetLevel::Warning {
+        if self.ledgers.mirror.get_disk_budget().get_level() < BudgetLevel::Short {
             return;
         }
         let heads = self.dropping.heads_ahead.lock().clone();
