@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -36,6 +37,8 @@ pub struct Recoverer {
     pub secret: Hash,
     /// Whether its operator has given up what is damaged or does not continue the restored logs.
     pub skips_damage: bool,
+    /// How long the reads of an inaccessible object must fail before it counts as damaged.
+    pub read_timeout: Duration,
 }
 
 /// Consecutive archived commits that the station's log lacks.
@@ -205,7 +208,7 @@ impl Session {
             // Another directory or bucket would look like an archive without later volumes.
             let name = id.get_name(Part::Index);
             let read = async || self.archive.objects.read_length(&name).await;
-            recoverer.tolerate(self.retry_read(&name, read).await)?;
+            recoverer.tolerate(self.retry_read(&name, recoverer.read_timeout, read).await)?;
         }
         let (mut attempts, mut has_manifest) = (Attempts::new(), false);
         let list_group = async |number| self.list_readable_attempts(number, recoverer).await;
@@ -251,7 +254,7 @@ impl Session {
     ) -> Result<Attempts> {
         let list_prefix = async |prefix: String| {
             let list = async || self.list_attempts(&prefix).await;
-            recoverer.tolerate(self.retry_read(&prefix, list).await)
+            recoverer.tolerate(self.retry_read(&prefix, recoverer.read_timeout, list).await)
         };
         if let Some(attempts) = list_prefix(VolumeId::format_group_name(first_number)).await? {
             return Ok(attempts);
@@ -319,7 +322,9 @@ impl Session {
 
     async fn read_own_manifest(&self, id: VolumeId, recoverer: &Recoverer) -> Result<Manifest> {
         let name = id.get_name(Part::Manifest);
-        let manifest = self.retry_read(&name, async || self.read_manifest(id).await).await?;
+        let manifest = self
+            .retry_read(&name, recoverer.read_timeout, async || self.read_manifest(id).await)
+            .await?;
         let mut rotations = manifest.identity.rotations.iter().zip(&recoverer.identity.rotations);
         match rotations.all(|(theirs, own)| theirs == own) {
             true => Ok(manifest),
@@ -359,7 +364,7 @@ impl Session {
             return Ok((later, None));
         };
         let repair = async || self.repair_run(&volume, &index_seed).await;
-        match self.retry_read(&volume.get_name(Part::Index), repair).await {
+        match self.retry_read(&volume.get_name(Part::Index), recoverer.read_timeout, repair).await {
             Err(error) if error.is_transient() => Err(error),
             result => Ok((later, result.ok().map(|()| Listing { volume, index_seed, blocks }))),
         }
@@ -376,7 +381,9 @@ impl Session {
         let (mut objects, mut is_whole) = (BlockBytes::default(), true);
         for part in Part::OF_BLOCKS {
             let read = async || self.read_part(volume, part).await;
-            let object = recoverer.tolerate(self.retry_read(&volume.get_name(part), read).await)?;
+            let object = recoverer.tolerate(
+                self.retry_read(&volume.get_name(part), recoverer.read_timeout, read).await,
+            )?;
             is_whole &= object.is_some();
             objects[part as usize] = object.flatten();
         }
@@ -411,7 +418,7 @@ impl Session {
                 commits.push(decoded);
             }
             is_whole &= recoverer
-                .tolerate(self.add_new_commits(volume.id, realm, commits, later).await)?
+                .tolerate(self.add_new_commits(volume.id, realm, commits, recoverer, later).await)?
                 .is_some();
         }
         Ok(is_whole.then_some(listed_blocks))
@@ -423,6 +430,7 @@ impl Session {
         id: VolumeId,
         realm: RealmId,
         blocks: Vec<Vec<RemoteCommit>>,
+        recoverer: &Recoverer,
         later: &mut LaterVolume,
     ) -> Result<()> {
         let commit_count = self.governed.get_head(&realm).map_or(0, |head| head.number + 1);
@@ -430,7 +438,8 @@ impl Session {
         if let Some(commit) = blocks.iter().flatten().rfind(|commit| commit.number < commit_count)
             && let name = format!("with commit {} of realm {realm}", commit.number)
             && let find_summary = (async || self.find_summary(realm, commit.number).await)
-            && self.retry_read(&name, find_summary).await? != Some(commit.summary)
+            && self.retry_read(&name, recoverer.read_timeout, find_summary).await?
+                != Some(commit.summary)
         {
             return Err(ArchiveError::Conflict(format!(
                 "commit {} of realm {realm} differs between the archive and the restored data, in {}: an earlier recovery or a trial restore has begun another history; see \"Backup and restore\" in archive.md",

@@ -1,7 +1,7 @@
 //! Checks that a node's configured location is the station's archive, before the node changes it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::archive::{Archive, Session};
 use crate::error::{ArchiveError, Result};
@@ -9,7 +9,7 @@ use crate::volume::{Part, VOLUMES_PER_GROUP, VolumeId};
 
 /// The object that marks a location as the archive although it has no listed volume.
 const ACCEPTANCE_NAME: &str = "accepted-location";
-const MAX_READ_RETRIES: usize = 2;
+const MIN_READ_RETRIES: usize = 2;
 const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Archive {
@@ -45,17 +45,22 @@ impl Archive {
 }
 
 impl Session {
-    /// Runs `read`, and reports the object `name` as damaged if it keeps failing while the store
-    /// answers. [`ArchiveError::Unreachable`] therefore means that the whole store fails.
-    pub async fn retry_read<T>(&self, name: &str, read: impl AsyncFn() -> Result<T>) -> Result<T> {
-        let mut retry_count = 0;
+    /// Runs `read`, and reports the object `name` as damaged if it keeps failing for `timeout` while
+    /// the store answers. [`ArchiveError::Unreachable`] therefore means that the whole store fails.
+    pub async fn retry_read<T>(
+        &self,
+        name: &str,
+        timeout: Duration,
+        read: impl AsyncFn() -> Result<T>,
+    ) -> Result<T> {
+        let (mut retry_count, start_time) = (0, Instant::now());
         loop {
             let result = read().await;
             if result.is_err() {
                 self.archive.objects.check_access().await?;
             }
             let Err(ArchiveError::Unreachable(cause)) = result else { return result };
-            if retry_count == MAX_READ_RETRIES {
+            if retry_count >= MIN_READ_RETRIES && start_time.elapsed() >= timeout {
                 return Err(ArchiveError::damaged(name, format!("is inaccessible: {cause}")));
             }
             retry_count += 1;

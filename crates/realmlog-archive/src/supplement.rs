@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use realmlog_ledger::{BodyStatus, MissingBody, RemoteCommit};
 use realmlog_protocol::{Body, Cursor, RealmId};
@@ -30,7 +31,7 @@ impl Archive {
             let expiry_time = session.compute_expiry_time()?;
 let name = format!("with commit {first_number} of realm {realm}");
 let read = async || session.read_commits(realm, first_number).await;
-let commits = match session.retry_read(&name, read).await {
+let commits = match session.retry_read(&name, Duration::ZERO, read).await {
 Err(error) if skips_damage && !error.is_transient() => {
 tracing::error!(%realm, %error, "the recovery skips the bodies of damaged commits");
 return Ok((missing, session.find_damage_end(&realm, first_number).await));

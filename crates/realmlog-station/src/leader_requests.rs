@@ -36,6 +36,7 @@ pub(crate) enum LeaderRequest {
     StoreGenerations(Vec<GenerationEntry>),
     SkipArchiveFailure,
     ReopenRealms(Reopening),
+    SkipArchiveFailureWithTimeout { read_timeout_seconds: u32 },
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
@@ -110,7 +111,10 @@ impl Node {
             LeaderRequest::StoreGenerations(entries) => {
                 encode(&self.store_generations(&entries).await?)
             }
-            LeaderRequest::SkipArchiveFailure => encode(&self.skip_archive_failure().await?),
+            LeaderRequest::SkipArchiveFailure => encode(&self.skip_archive_failure(None).await?),
+            LeaderRequest::SkipArchiveFailureWithTimeout { read_timeout_seconds } => {
+                encode(&self.skip_archive_failure(Some(read_timeout_seconds)).await?)
+            }
             LeaderRequest::ReopenRealms(reopening) => {
                 encode(&self.reopen_realms(&reopening).await?)
             }

@@ -131,9 +131,17 @@ async fn declare_data_loss(
     Ok(Json(node.station.declare_data_loss(&voters, new_key_epoch).await?))
 }
 
-async fn skip_archive_failure(State(node): NodeState) -> RouteResult<()> {
+#[derive(Deserialize)]
+struct ArchiveSkipQuery {
+    read_timeout_seconds: Option<u32>,
+}
+
+async fn skip_archive_failure(
+    State(node): NodeState,
+    Query(query): Query<ArchiveSkipQuery>,
+) -> RouteResult<()> {
     tracing::warn!("an operator has given up what the recovery cannot read from the archive");
-    Ok(Json(node.station.skip_archive_failure().await?))
+    Ok(Json(node.station.skip_archive_failure(query.read_timeout_seconds).await?))
 }
 
 async fn skip_unreachable_organizations(State(node): NodeState) -> RouteResult<()> {

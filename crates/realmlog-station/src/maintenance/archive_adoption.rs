@@ -2,6 +2,8 @@
 //!
 //! The archive comes before the peers, because they may hold only the commits that follow it.
 
+use std::time::Duration;
+
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -10,7 +12,7 @@ use realmlog_archive::{ArchiveError, Catalog, LaterVolume, Recoverer};
 use realmlog_consensus::Priority;
 use realmlog_protocol::{
     AuthorityCheckpoint, ErrorCode, EvidenceId, EvidenceObject, GrantId, RealmId, Rejection,
-    require,
+    decode, encode, require,
 };
 
 use super::import_room::ImportPacer;
@@ -24,6 +26,8 @@ use crate::{AdoptionStatus, Station};
 const PROPOSAL_BYTES: usize = 1 << 20;
 /// The value of [`ArchiveStep::Finished`] if the operator has skipped an unreachable store.
 const STORE_SKIPPED: &[u8] = &[1];
+/// Applies if [`ArchiveStep::DamageSkipped`] has an empty value in place of a read timeout.
+const DEFAULT_READ_TIMEOUT_SECONDS: u32 = 60;
 
 /// What the operator of a recovery has given up.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,8 +75,18 @@ impl Failure {
 
 impl Station {
     /// Lets a recovery go on without the damaged volumes or, if it is unreachable, without the archive.
-    pub async fn skip_archive_failure(&self) -> Result<(), Rejection> {
-        self.node.call_leader(LeaderRequest::SkipArchiveFailure).await
+    /// An inaccessible object counts as damaged once its reads have failed for `read_timeout_seconds`.
+    pub async fn skip_archive_failure(
+        &self,
+        read_timeout_seconds: Option<u32>,
+    ) -> Result<(), Rejection> {
+        let request = match read_timeout_seconds {
+            Some(read_timeout_seconds) => {
+                LeaderRequest::SkipArchiveFailureWithTimeout { read_timeout_seconds }
+            }
+            None => LeaderRequest::SkipArchiveFailure,
+        };
+        self.node.call_leader(request).await
     }
 }
 
@@ -107,9 +121,9 @@ impl Node {
         Ok(key.read_value(&self.ledgers.governed).map_err(convert_ledger_error)?.is_some())
     }
 
-    async fn put_record(&self, key: RecordKey, value: &'static [u8]) -> Result<(), Rejection> {
+    async fn put_record(&self, key: RecordKey, value: &[u8]) -> Result<(), Rejection> {
         self.replicate_command(
-            Command::PutRecords(vec![(key, Bytes::from_static(value))]),
+            Command::PutRecords(vec![(key, Bytes::copy_from_slice(value))]),
             Priority::High,
         )
         .await
@@ -142,15 +156,21 @@ impl Node {
         })
     }
 
-    pub async fn skip_archive_failure(&self) -> Result<(), Rejection> {
+    pub async fn skip_archive_failure(
+        &self,
+        read_timeout_seconds: Option<u32>,
+    ) -> Result<(), Rejection> {
         let failure = self.maintenance.adoption.0.lock().1.clone();
         let (step, value) = match failure {
             Some(failure) if failure.is_store_unreachable() => {
-                (ArchiveStep::Finished, STORE_SKIPPED)
+                (ArchiveStep::Finished, STORE_SKIPPED.to_vec())
             }
-            _ => (ArchiveStep::DamageSkipped, &[][..]),
+            _ => (
+                ArchiveStep::DamageSkipped,
+                read_timeout_seconds.as_ref().map(encode).unwrap_or_default(),
+            ),
         };
-        self.put_record(self.get_step_key(step)?, value).await?;
+        self.put_record(self.get_step_key(step)?, &value).await?;
         self.maintenance.request_work();
         Ok(())
     }
@@ -172,14 +192,24 @@ impl Node {
         let identity = self.read_state().control.get_identity().cloned();
         let identity = identity.expect("a key's commit starts a recovery");
         let key_epoch = identity.certificate.key_epoch;
+        let skip_value = RecordKey::ArchiveRecovery(key_epoch, ArchiveStep::DamageSkipped)
+            .read_value(&self.ledgers.governed)
+            .map_err(convert_ledger_error)?;
+        let skips_damage = skip_value.is_some();
+        // Without a skip, a failed read discards nothing, so it is reported at once.
+        let read_timeout_seconds =
+            skip_value.map_or(0, |value| decode(&value).unwrap_or(DEFAULT_READ_TIMEOUT_SECONDS));
         let recoverer = Recoverer {
             identity,
             min_key_epoch: self.read_halt_key_epoch()?,
             secret: self.read_archive_secret()?,
-            skips_damage: self
-                .has_record(RecordKey::ArchiveRecovery(key_epoch, ArchiveStep::DamageSkipped))?,
+            skips_damage,
+            read_timeout: Duration::from_secs(read_timeout_seconds.into()),
         };
-        let skips_damage = recoverer.skips_damage;
+        // Skipped damage must not count toward the duration of a later failure.
+        self.maintenance.adoption.0.lock().1.take_if(|failure| {
+            skips_damage && matches!(failure, Failure::Archive(ArchiveError::Damaged { .. }))
+        });
         let mut adoption = archive.begin_adoption(recoverer).await?;
         // The store answers, so a skip must no longer give up the whole archive.
         self.maintenance.adoption.0.lock().1.take_if(|failure| failure.is_store_unreachable());

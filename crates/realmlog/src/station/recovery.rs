@@ -77,7 +77,9 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
     nodes.wait_until_key_is_current(&key).await?;
 
     let timeout = Duration::from_secs(arguments.wait.into());
-    let skip_archive = async || node.post::<()>("/operator/station/archive-skip", &()).await;
+    let skip_path =
+        format!("/operator/station/archive-skip?read_timeout_seconds={}", arguments.wait);
+    let skip_archive = async || node.post::<()>(&skip_path, &()).await;
     while let Some(error) = wait_for_archive(&nodes, timeout).await? {
         ensure!(
             arguments.skip_archive,
