@@ -22,9 +22,11 @@ pub(crate) struct ExpiryQueue {
 }
 
 impl Session {
-    /// Returns the commit time before which messages were past retention when the last volume was written.
+    /// Returns the commit time before which messages are past retention. The last volume's write time
+    /// is the fallback while the retention clock is unavailable.
     pub fn compute_expiry_time(&self) -> Result<Timestamp> {
-        let time = self.read_last_volume()?.map_or(0, |last| last.write_time);
+        let write_time = self.read_last_volume()?.map_or(0, |last| last.write_time);
+        let time = write_time.max(self.governed.read_retention_time().unwrap_or(0));
         let retention = self.archive.options.message_retention;
         Ok(retention.map_or(0, |age| u128::from(time).saturating_sub(age.as_millis()) as Timestamp))
     }

@@ -256,3 +256,20 @@ async fn volume_expires_before_an_earlier_one_with_younger_commits() {
     let report = fixture.archive.verify_volumes(KEY_EPOCH, false, [].into()).await.unwrap();
     assert_eq!(report.damaged_volume_count, 0);
 }
+
+#[tokio::test]
+async fn message_that_expired_after_the_last_volume_is_not_listed_as_missing() {
+    for (min_age_ms, expected_count) in [(59_000, 1), (61_000, 0)] {
+        let mut fixture = Fixture::with_retention(u64::MAX, Some(Duration::from_secs(60)));
+        fixture.commit_posts(1, 64);
+        fixture.write_round().await;
+        let min_time = fixture.realm.time + min_age_ms;
+        fixture.realm.time += 61_000;
+        fixture.write_round().await;
+        fixture.ledger.set_retention_clock(Box::new(move || Some(min_time..=u64::MAX)));
+
+        let result = fixture.archive.list_missing_bodies(fixture.realm.id, 1, false).await;
+
+        assert_eq!(result.unwrap().0.len(), expected_count, "min_age_ms = {min_age_ms}");
+    }
+}

@@ -23,6 +23,11 @@ impl Ledger {
     pub fn set_retention_clock(&self, clock: RetentionClock) {
         self.shared.retention_clock.get_or_init(|| clock);
     }
+
+    /// Returns the lower bound of the retention clock, by which messages expire.
+    pub fn read_retention_time(&self) -> Option<u64> {
+        self.shared.retention_clock.get()?().map(|bounds| *bounds.start())
+    }
 }
 
 impl Shared {

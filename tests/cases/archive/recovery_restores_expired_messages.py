@@ -22,6 +22,7 @@ def run_scenario():
     wait_until(lambda: find_files_with("archive", MARKER), 30, "the post is archived")
     wait_until(lambda: not find_files_with("archive", MARKER), 60, "the post expires in the archive")
     wait_until(lambda: read_body_status("project", event_id, "alpha") == "gone", 40, "the post expires at the station")
+    old_objects = set(Path("archive").rglob("*.messages"))
 
     node.kill_server()
     if not IS_CONTROL:
@@ -35,8 +36,11 @@ def run_scenario():
     time.sleep(6)
     statuses = {name: read_body_status("project", event_id, name) for name in ("alpha", "gamma")}
     file_count = len(find_files_with("archive", MARKER))
+    # A body that was archived again and has expired again leaves a tombstone.
+    new_object_count = len(set(Path("archive").rglob("*.messages")) - old_objects)
     return (
-        file_count == 0 and set(statuses.values()) == {"gone"},
+        file_count == new_object_count == 0 and set(statuses.values()) == {"gone"},
+        f"the archive has {new_object_count} new message objects; "
         f"{file_count} archive objects hold the body; body_status is {statuses['alpha']} at the station "
         f"and {statuses['gamma']} at a member that joined after the expiry",
     )
