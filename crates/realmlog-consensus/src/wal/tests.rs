@@ -266,9 +266,14 @@ async fn failed_allocation_of_the_next_segment_does_not_fail_a_later_rotation() 
 
 #[tokio::test]
 async fn changed_times_after_a_reboot_are_accepted_only_with_a_synced_marker() {
-    for (has_rebooted, is_changed, is_synced) in
-        [(false, true, false), (true, false, false), (true, true, false), (true, true, true)]
-    {
+    for (has_rebooted, is_changed, is_synced) in [
+        (false, true, false),
+        (true, false, false),
+        (true, true, false),
+        (false, true, true),
+        (true, false, true),
+        (true, true, true),
+    ] {
         let directory = tempfile::tempdir().unwrap();
         let wal = open_wal(&directory, LoadedLog::default());
         append_entry(&wal, 1, vec![1; 100]);
