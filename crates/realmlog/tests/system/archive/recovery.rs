@@ -383,6 +383,12 @@ async fn former_member_supplies_a_body_after_its_commit_was_recovered_and_archiv
     let partners = start_partners(1, &config.replace("\"1s\"", "\"1h\"")).await;
     let Partners { organizations, persons, realm, .. } = &partners;
     let (owner, realm, root) = (&persons[0], *realm, realm.get_root_circle());
+    // A recovery refuses an empty archive.
+    let has_volume = || async {
+        ensure!(count_manifests(directory.path()) > 0, "the archive has no volume");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, has_volume).await.unwrap();
     partners.run_station_command(0, "backup backup.bin").await;
     let circle = owner.create_circle(realm, root, "private").await.unwrap();
     owner
