@@ -11,3 +11,5 @@
 **Test.** The case.
 
 **Cost.** A realm that the policy or its share has stopped gets no more redactions, whether it is open or closed.
+
+**Still open.** The case failed 1 of 5 later runs, on a loaded machine. The node stayed within its budget of 32 MiB, but at 29 MiB it refused its own organization's posts. The cause was not examined.
