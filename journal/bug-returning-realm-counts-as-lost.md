@@ -1,4 +1,4 @@
-# A change of leader during a realm's return counted as lost history
+# A change of leader during a realm's return counted as lost history (partly fixed)
 
 **Found by** a model that tested the fixes of transfers. The fix of A6 introduced it; 3790743 does not have it.
 
@@ -8,6 +8,6 @@
 
 **Fix.** A realm without the mark of a recovery is left to the transfer's job if its mirror ends in a transfer to this station.
 
-**Limit.** By reading, a new leader whose own mirror has not reached the transfer can still make that mistake. That has no test.
+**Still open.** The case failed 1 of 3 runs with the fix. By reading, a new leader whose own mirror has not reached the transfer still makes that mistake, so the decision must come from the replicated state.
 
-**Test.** `stress/returning_realm_counts_as_lost`.
+**Test.** `stress/returning_realm_counts_as_lost`, listed as intermittent.
