@@ -204,7 +204,11 @@ impl Disk {
 
     /// Makes file creations, renames and removals in `directory` durable.
     pub fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        let directory = File::open(directory)?;
+        self.sync_open_directory(&File::open(directory)?)
+    }
+
+    /// Like [`Self::sync_directory`], but needs no free file descriptor.
+    pub fn sync_open_directory(&self, directory: &File) -> io::Result<()> {
         let Some(state) = &self.fault_state else { return directory.sync_all() };
         let sequence_limit = state.lock().next_sequence;
         self.inject_sync_faults()?;

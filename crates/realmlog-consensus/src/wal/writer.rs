@@ -1,5 +1,6 @@
 //! The writer thread: one write and one fsync for everything queued since the previous batch.
 
+use std::fs::File;
 use std::io;
 use std::mem::take;
 use std::ops::RangeInclusive;
@@ -37,6 +38,8 @@ pub(super) struct Writer {
     shared: Arc<Shared>,
     disk: Disk,
     directory: PathBuf,
+    /// Stays open, so that a batch needs no free file descriptor.
+    directory_file: File,
     peers: Arc<PeerTable>,
     max_segment_age: Duration,
     state_file: StateFile,
@@ -81,6 +84,7 @@ impl Writer {
             shared,
             disk,
             directory: directory.to_owned(),
+            directory_file: File::open(directory)?,
             peers,
             max_segment_age,
             durable_state: HardState::default(),
@@ -201,7 +205,7 @@ impl Writer {
 
     fn publish_state(&mut self, state: HardState) -> io::Result<()> {
         self.state_file.advance_marker(state.counter)?;
-        self.disk.sync_directory(&self.directory)?;
+        self.disk.sync_open_directory(&self.directory_file)?;
         self.shared.witness.record_counter(state.counter);
         self.shared.durable_counter.store(state.counter, Ordering::SeqCst);
         self.shared.fsync_count.fetch_add(1, Ordering::Relaxed);
