@@ -294,6 +294,39 @@ async fn changed_times_after_a_reboot_are_accepted_only_with_a_synced_marker() {
     }
 }
 
+#[tokio::test]
+async fn restore_in_place_is_detected_after_a_reboot() {
+    for is_later_marker_removed in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let list_files = || fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+        let wal = open_wal(&directory, LoadedLog::default());
+        append_entry(&wal, 1, vec![1; 100]);
+        wal.close().unwrap();
+        // The copy is that of an open log, under an earlier boot id.
+        let mut file = state_file::StateFile::open(&Disk::new(), directory.path()).unwrap();
+        file.boot_id ^= 1;
+        file.write_state(load_log(&directory).state, false).unwrap();
+        let copies: Vec<_> = list_files().map(|path| (fs::read(&path).unwrap(), path)).collect();
+        let log = load_log(&directory);
+        assert!(!log.is_copy);
+        let wal = open_wal(&directory, log);
+        append_entry(&wal, 1, vec![2; 100]);
+        wal.close().unwrap();
+
+        // Birth times have the resolution of the kernel's timer.
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        for path in list_files().filter(|path| copies.iter().all(|(_, copied)| copied != path)) {
+            if is_later_marker_removed || !path.to_string_lossy().contains("position-") {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        copies.iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+
+        let log = load_log(&directory);
+        assert_eq!((log.damage, log.is_copy), (None, true));
+    }
+}
+
 /// An uncommitted entry of a failed leader can have a greater log id than a later committed one.
 #[tokio::test]
 async fn snapshot_replaces_a_shorter_log_of_a_higher_term() {
