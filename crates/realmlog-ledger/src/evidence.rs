@@ -63,6 +63,11 @@ impl RecentIdSet {
 
 impl Content {
     pub fn read_evidence(&self, id: &EvidenceId) -> Result<Option<EvidenceObject>, StoreError> {
+        let object = self.read_stored_evidence(id)?;
+        Ok(object.or_else(|| self.remote.unstored_bundles.lock().get_object(id)))
+    }
+
+    fn read_stored_evidence(&self, id: &EvidenceId) -> Result<Option<EvidenceObject>, StoreError> {
         self.find_side_record(Key::Evidence(id), 0, |record| match record {
             SideRecord::Evidence { id: found, object } if found == *id => Some(object.into_owned()),
             _ => None,
@@ -74,7 +79,7 @@ impl Content {
         while !recent_ids.refresh(id) {
             let change_count = recent_ids.change_count;
             drop(recent_ids);
-            let Some(object) = self.read_evidence(id)? else { return Ok(false) };
+            let Some(object) = self.read_stored_evidence(id)? else { return Ok(false) };
             recent_ids = self.stored_evidence.lock();
             if recent_ids.is_unused(id, &object) {
                 return Ok(false);

@@ -10,9 +10,11 @@ use realmlog_ledger::{BodyStatus, DroppedBlock, RemoteCommit};
 use realmlog_protocol::{
     Action, CertifiedRun, CircleId, CommitCertificate, Entry, Hash, RealmId, reject,
 };
+use realmlog_store::disk::WriteClass;
 use realmlog_transport::Link;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::estimate_evidence_bytes;
 use crate::bodies::is_entitled_to_circle;
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
@@ -181,13 +183,18 @@ impl Context {
                 named_ids.filter(|id| ids.insert(*id) && !self.is_in_mirror(id, evidence_epoch));
             requests.extend(missing_ids.map(|id| EvidenceRequest::new(id, named_by)));
         }
-        if !requests.is_empty() {
-            let _room = self.reserve_read_room(realm, requests.len()).await.map_err(|_| {
-                reject!(StorageUnavailable, "storage.disk_budget has no room for its bundles")
-            })?;
-            self.resolve_evidence(requests, &[], sources, self.get_mirrored_station(&realm))
-                .await?;
+        let (budget, byte_count) =
+            (self.ledgers.mirror.get_disk_budget(), estimate_evidence_bytes(requests.len()));
+        if requests.is_empty()
+            || (!budget.has_room(WriteClass::Bulk, byte_count)
+                && self.resolve_bundles_in_memory(&requests, sources).await?)
+        {
+            return Ok(());
         }
+        let _room = self.reserve_read_room(realm, requests.len()).await.map_err(|_| {
+            reject!(StorageUnavailable, "storage.disk_budget has no room for its bundles")
+        })?;
+        self.resolve_evidence(requests, &[], sources, self.get_mirrored_station(&realm)).await?;
         Ok(())
     }
 

@@ -79,7 +79,8 @@ impl Context {
     }
 
     /// Like [`Self::try_reserve_history_room`], but waits while the node releases history.
-    /// The backlog of a pause is admitted like live commits, if it fits below the limit of content.
+    /// After a pause, or if that wait frees too little, history is admitted like live commits, provided
+    /// that it fits below the limit of content.
     pub async fn reserve_history_room(
         &self,
         realm: RealmId,
@@ -89,7 +90,7 @@ impl Context {
         let reserve_room = || {
             let end_bytes = budget.get_used_bytes().saturating_add(byte_count);
             if end_bytes <= budget.get_class_limit(WriteClass::Content)
-                && self.has_regained_share(&realm)
+                && self.request_backlog_share(&realm, ROOM_TIMEOUT)
             {
                 self.try_reserve_mirror_room(byte_count, true)
             } else {

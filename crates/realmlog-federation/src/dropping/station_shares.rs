@@ -1,6 +1,6 @@
 //! Pauses the realms of the stations that fill the disk, before they displace any other realm.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
@@ -15,8 +15,9 @@ pub(crate) struct StationShares {
     shares: DiskShares<OrganizationId>,
     /// The accounts whose commits have been refused, and not been asked for again.
     paused_accounts: Mutex<HashSet<OrganizationId>>,
-    /// The accounts that have been paused since the shares took effect.
-    throttled_accounts: Mutex<HashSet<OrganizationId>>,
+    /// The accounts that have been paused or have waited for room since the shares took effect, with
+    /// the time from which their history may use their share.
+    throttled_accounts: Mutex<HashMap<OrganizationId, Instant>>,
     /// The last commit that the station or a sibling has offered, of each mirrored realm that is paused.
     refused_numbers: Mutex<HashMap<RealmId, u64>>,
 }
@@ -63,7 +64,7 @@ impl Context {
         let has_share = account == self.organization
             || self.station_shares.shares.has_share(&account, Instant::now());
         if !has_share && self.station_shares.paused_accounts.lock().insert(account) {
-            self.station_shares.throttled_accounts.lock().insert(account);
+            self.station_shares.throttled_accounts.lock().insert(account, Instant::now());
             tracing::warn!(%station, "a station has used its share of the disk budget, so its realms do not advance");
         }
         has_share
@@ -75,14 +76,21 @@ impl Context {
             && self.get_mirrored_station(realm).is_some_and(|id| !self.has_station_share(&id))
     }
 
-    /// Returns whether the station of `realm` has been paused, and has a share again.
-    pub(super) fn has_regained_share(&self, realm: &RealmId) -> bool {
-        self.station_shares.shares.is_enforced()
-            && self.get_mirrored_station(realm).is_some_and(|station| {
-                let account = self.get_quota_account(&station);
-                let was_paused = self.station_shares.throttled_accounts.lock().contains(&account);
-                was_paused && self.has_station_share(&station)
-            })
+    /// Returns whether history of `realm` may use the share of its station: after a pause, or once the
+    /// shares have been in effect for `delay` since the first call.
+    pub(super) fn request_backlog_share(&self, realm: &RealmId, delay: Duration) -> bool {
+        let StationShares { shares, throttled_accounts, .. } = &self.station_shares;
+        if !shares.is_enforced() {
+            throttled_accounts.lock().clear();
+            return false;
+        }
+        // No share limits the own station.
+        let station = self.get_mirrored_station(realm).filter(|id| *id != self.organization);
+        station.is_some_and(|station| {
+            let (account, now) = (self.get_quota_account(&station), Instant::now());
+            let start_time = *throttled_accounts.lock().entry(account).or_insert(now + delay);
+            start_time <= now && self.has_station_share(&station)
+        })
     }
 
     /// Notes that commit `number` of `realm` exists, if the share is why it was refused.

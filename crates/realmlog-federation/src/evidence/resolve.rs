@@ -75,6 +75,27 @@ impl Context {
         Ok(invalid_objects)
     }
 
+    /// Obtains the closure of `requests` for reads only, and writes none of it to disk. Applied commits
+    /// name those ids, so the objects need no verification. Returns `false`, having kept nothing, if
+    /// they exceed the bound of one gathering.
+    pub async fn resolve_bundles_in_memory(
+        self: &Arc<Self>,
+        requests: &[EvidenceRequest],
+        sources: &[Link],
+    ) -> Result<bool> {
+        // The quotas limit stored bytes, and the own organization has none.
+        let payer = Payer { sender: self.organization, certifier: None };
+        let gathering = Gathering::new(requests, ObjectMap::default());
+        let gathering = self.gather_closure(gathering, sources, payer).await?;
+        let is_complete = gathering.count_roots() == requests.len() && !gathering.is_full();
+        if is_complete {
+            let objects = gathering.into_ordered_objects().into_iter();
+            let objects = objects.map(|object| (object.get_id(), (*object).clone()));
+            self.ledgers.mirror.cache_unstored_bundles(objects.collect());
+        }
+        Ok(is_complete)
+    }
+
     /// Returns the invalid objects. Keys that no commit names count against the sender's quota.
     async fn store_gathered_objects(
         self: &Arc<Self>,

@@ -1,13 +1,14 @@
 //! On a nearly full disk, no organization's data displaces that of the others.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_federation::RealmCondition;
 use realmlog_federation::wire::{MAX_REQUEST_ITEMS, Message};
 use realmlog_protocol::{Action, EventId, EvidenceObject, Hash, MessageReference, Signable};
 
-use crate::support::{Consortium, wait_until};
+use crate::support::{Consortium, Organization, wait_until};
 
 const LIMIT_BYTES: u64 = 100_000;
 /// Leaves a share of 9,000 bytes.
@@ -48,6 +49,32 @@ async fn only_the_busy_station_pauses_and_it_resumes_with_space() {
     assert_eq!(member.get_head_number(&busy), paused_number);
     member.disk.get_budget().set_usage(0, LIMIT_BYTES);
     consortium.wait_for_head(&busy, &[1]).await;
+}
+
+#[tokio::test]
+async fn missed_commits_use_the_share_if_the_mirror_can_drop_nothing() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let mut realm = consortium.create_realm(0, &[1]);
+    consortium.commit_posts(&mut realm, 0, 3_000);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let member = consortium.get_gateway(1);
+    member.ledgers.mirror.sync().unwrap();
+    // The mirror is more than a tenth of this budget.
+    let limit_bytes = 9 * member.ledgers.mirror.measure_disk_usage().unwrap();
+    member.disk.get_budget().set_usage(limit_bytes * 81 / 100, limit_bytes);
+
+    consortium.block_links(0, &[1]);
+    let Organization { keys, person, .. } = &mut consortium.organizations[0];
+    for _ in 0..130 {
+        let agent = keys.add_agent(person);
+        realm.submit_action(&agent, keys, realm.get_root_circle(), Action::MessagePost).unwrap();
+    }
+    consortium.commit_at_station(&mut realm, 0);
+    consortium.block_links(0, &[]);
+
+    // History waits this long for the mirror to drop commits.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    consortium.wait_for_head(&realm, &[1]).await;
 }
 
 /// Closes `realm`, and adds `count` redactions of absent posts to the list of its `station`.

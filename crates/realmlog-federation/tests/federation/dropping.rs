@@ -340,11 +340,12 @@ async fn bundle_is_released_with_its_commits_and_returns_with_them() {
     consortium.commit_at_station(&mut realm, 0);
     consortium.wait_for_head(&realm, &[1]).await;
     assert_eq!(count_copies(writer.evidence_id), 2);
+    // Without room, the read succeeds and stores nothing.
+    consortium.organizations[1].nodes[0].disk.get_budget().set_usage(88, 100);
+    read_entries(&mirrors[0], &realm).unwrap();
+    assert!(mirrors[0].get_evidence(&reader.evidence_id).unwrap().is_some());
+    assert!(!mirrors[0].has_evidence(&reader.evidence_id).unwrap());
     let budget = consortium.organizations[1].nodes[1].disk.get_budget();
-    budget.set_usage(88, 100);
-    let error = read_entries(&mirrors[1], &realm).unwrap_err();
-    assert_eq!(count_copies(reader.evidence_id), 0, "{error}");
-    budget.set_usage(0, 10 << 40);
     wait_until("a read has restored the bundle", || {
         read_entries(&mirrors[1], &realm).is_ok()
             && mirrors[1].has_evidence(&reader.evidence_id).unwrap()

@@ -14,6 +14,7 @@ use realmlog_protocol::{Cursor, Entry, EventId, RealmId};
 use realmlog_store::{Result, StoreError};
 
 use super::archiving::PrefixProgress;
+use super::unstored_bundles::UnstoredBundles;
 use super::{RemoteCommit, RemoteHistory, RemoteKey};
 use crate::bodies::BodyStatus;
 use crate::history_reads::HistoryRequest;
@@ -130,6 +131,7 @@ pub(crate) struct RemoteReads {
     pub(super) prefixes: PrefixProgress,
     /// Whether a mirror is compacting a span, by a plan that no later body can change.
     pub is_compacting: AtomicBool,
+    pub unstored_bundles: Mutex<UnstoredBundles>,
     state: Mutex<FetchState>,
 }
 

@@ -10,6 +10,7 @@ mod prefix;
 mod reading;
 mod release;
 mod stubs;
+mod unstored_bundles;
 
 use std::ops::Range;
 use std::sync::Arc;
