@@ -23,6 +23,7 @@ use crate::block::{BlockBytes, BlockDescriptor};
 use crate::catalog::{ArchivedCommits, CatalogUpdate};
 use crate::error::{ArchiveError, Result};
 use crate::manifest::{ArchivedGrant, Manifest, hash_object};
+use crate::skipping::DamageSkip;
 use crate::unlisted::Attempts;
 use crate::volume::{Part, VOLUMES_PER_GROUP, Volume, VolumeId};
 
@@ -35,10 +36,8 @@ pub struct Recoverer {
     pub min_key_epoch: KeyEpoch,
     /// See [`crate::VolumeSigner::secret`].
     pub secret: Hash,
-    /// Whether its operator has given up what is damaged or does not continue the restored logs.
-    pub skips_damage: bool,
-    /// How long the reads of an inaccessible object must fail before it counts as damaged.
-    pub read_timeout: Duration,
+    /// Present if its operator has chosen to skip damage.
+    pub skip: Option<DamageSkip>,
 }
 
 /// Consecutive archived commits that the station's log lacks.
@@ -93,13 +92,18 @@ pub struct Adoption {
 impl Recoverer {
     /// Returns `None` in place of an error that the operator has chosen to skip.
     fn tolerate<T>(&self, result: Result<T>) -> Result<Option<T>> {
-        match result {
-            Err(error) if self.skips_damage && !error.is_transient() => {
-                tracing::error!(%error, "the recovery skips a part of the archive");
+        match (result, &self.skip) {
+            (Err(error), Some(skip)) if !error.is_transient() => {
+                skip.errors.record_error(error);
                 Ok(None)
             }
-            result => result.map(Some),
+            (result, _) => result.map(Some),
         }
+    }
+
+    /// Without a skip, a failed read discards nothing, so it is reported at once.
+    fn get_read_timeout(&self) -> Duration {
+        self.skip.as_ref().map_or(Duration::ZERO, |skip| skip.read_timeout)
     }
 }
 
@@ -208,7 +212,7 @@ impl Session {
             // Another directory or bucket would look like an archive without later volumes.
             let name = id.get_name(Part::Index);
             let read = async || self.archive.objects.read_length(&name).await;
-            recoverer.tolerate(self.retry_read(&name, recoverer.read_timeout, read).await)?;
+            recoverer.tolerate(self.retry_read(&name, recoverer.get_read_timeout(), read).await)?;
         }
         let (mut attempts, mut has_manifest) = (Attempts::new(), false);
         let list_group = async |number| self.list_readable_attempts(number, recoverer).await;
@@ -227,12 +231,11 @@ impl Session {
             Ok(())
         })
         .await?;
+        // A store that has been unmounted meanwhile has listed nothing.
+        self.archive.objects.require_volumes().await?;
         // A station writes a volume in its first round, also without commits.
         if last_listed.is_none() && !has_manifest {
-            return Err(ArchiveError::Unreachable(
-                "its location has no volume of this organization, so it may be unmounted or wrong"
-                    .to_owned(),
-            ));
+            return Err(ArchiveError::describe_empty_location());
         }
         let get_position = |id: &VolumeId| (id.key_epoch, id.number);
         let mut ids = Vec::from_iter(attempts.keys().rev().copied());
@@ -254,7 +257,7 @@ impl Session {
     ) -> Result<Attempts> {
         let list_prefix = async |prefix: String| {
             let list = async || self.list_attempts(&prefix).await;
-            recoverer.tolerate(self.retry_read(&prefix, recoverer.read_timeout, list).await)
+            recoverer.tolerate(self.retry_read(&prefix, recoverer.get_read_timeout(), list).await)
         };
         if let Some(attempts) = list_prefix(VolumeId::format_group_name(first_number)).await? {
             return Ok(attempts);
@@ -323,7 +326,7 @@ impl Session {
     async fn read_own_manifest(&self, id: VolumeId, recoverer: &Recoverer) -> Result<Manifest> {
         let name = id.get_name(Part::Manifest);
         let manifest = self
-            .retry_read(&name, recoverer.read_timeout, async || self.read_manifest(id).await)
+            .retry_read(&name, recoverer.get_read_timeout(), async || self.read_manifest(id).await)
             .await?;
         let mut rotations = manifest.identity.rotations.iter().zip(&recoverer.identity.rotations);
         match rotations.all(|(theirs, own)| theirs == own) {
@@ -364,7 +367,10 @@ impl Session {
             return Ok((later, None));
         };
         let repair = async || self.repair_run(&volume, &index_seed).await;
-        match self.retry_read(&volume.get_name(Part::Index), recoverer.read_timeout, repair).await {
+        match self
+            .retry_read(&volume.get_name(Part::Index), recoverer.get_read_timeout(), repair)
+            .await
+        {
             Err(error) if error.is_transient() => Err(error),
             result => Ok((later, result.ok().map(|()| Listing { volume, index_seed, blocks }))),
         }
@@ -382,7 +388,7 @@ impl Session {
         for part in Part::OF_BLOCKS {
             let read = async || self.read_part(volume, part).await;
             let object = recoverer.tolerate(
-                self.retry_read(&volume.get_name(part), recoverer.read_timeout, read).await,
+                self.retry_read(&volume.get_name(part), recoverer.get_read_timeout(), read).await,
             )?;
             is_whole &= object.is_some();
             objects[part as usize] = object.flatten();
@@ -438,7 +444,7 @@ impl Session {
         if let Some(commit) = blocks.iter().flatten().rfind(|commit| commit.number < commit_count)
             && let name = format!("with commit {} of realm {realm}", commit.number)
             && let find_summary = (async || self.find_summary(realm, commit.number).await)
-            && self.retry_read(&name, recoverer.read_timeout, find_summary).await?
+            && self.retry_read(&name, recoverer.get_read_timeout(), find_summary).await?
                 != Some(commit.summary)
         {
             return Err(ArchiveError::Conflict(format!(

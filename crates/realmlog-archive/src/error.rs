@@ -29,6 +29,13 @@ impl ArchiveError {
         Self::Damaged { name: name.to_owned(), reason: reason.into() }
     }
 
+    pub(crate) fn describe_empty_location() -> Self {
+        Self::Unreachable(
+            "its location has no volume of this organization, so it may be unmounted or wrong"
+                .to_owned(),
+        )
+    }
+
     /// Returns whether the same request may succeed later, without a repair.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unreachable(_) | Self::Catalog(_))

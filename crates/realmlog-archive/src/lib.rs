@@ -21,6 +21,7 @@ mod objects;
 mod reading;
 mod release_check;
 mod rollback;
+mod skipping;
 mod staged_file;
 mod supplement;
 #[cfg(test)]
@@ -38,5 +39,6 @@ pub use error::{ArchiveError, Result};
 pub use manifest::{ArchivedGrant, VolumeSigner};
 pub use objects::{ArchiveLocation, S3Credentials, S3Location};
 pub use rollback::RollbackProof;
+pub use skipping::{DamageSkip, SkippedErrors};
 pub use unlisted_erasure::ErasureContext;
 pub use writing::Round;

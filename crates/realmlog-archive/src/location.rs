@@ -54,12 +54,20 @@ impl Session {
         read: impl AsyncFn() -> Result<T>,
     ) -> Result<T> {
         let (mut retry_count, start_time) = (0, Instant::now());
+        let mut has_met_damage = false;
         loop {
-            let result = read().await;
-            if result.is_err() {
-                self.archive.objects.check_access().await?;
-            }
-            let Err(ArchiveError::Unreachable(cause)) = result else { return result };
+            let error = match read().await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            self.archive.objects.require_volumes().await?;
+            let ArchiveError::Unreachable(cause) = error else {
+                // The store may have been mounted again between the first read and the check.
+                if std::mem::replace(&mut has_met_damage, true) {
+                    return Err(error);
+                }
+                continue;
+            };
             if retry_count >= MIN_READ_RETRIES && start_time.elapsed() >= timeout {
                 return Err(ArchiveError::damaged(name, format!("is inaccessible: {cause}")));
             }

@@ -103,10 +103,19 @@ impl Objects {
 
     /// Fails unless the directory or the bucket exists and the credentials are accepted.
     pub async fn check_access(&self) -> Result<()> {
+        self.has_groups().await.map(drop)
+    }
+
+    /// Like [`Self::check_access`], and also fails in a location without volumes, such as an empty mount point.
+    pub async fn require_volumes(&self) -> Result<()> {
+        self.has_groups().await?.then_some(()).ok_or_else(ArchiveError::describe_empty_location)
+    }
+
+    async fn has_groups(&self) -> Result<bool> {
         self.require_directory().await?;
         match run_request("listing", READ_TIMEOUT, self.store.list_with_delimiter(None)).await {
             Err(ArchiveError::Damaged { .. }) => Err(describe_failure("the bucket does not exist")),
-            result => result.map(drop),
+            result => result.map(|listing| !listing.common_prefixes.is_empty()),
         }
     }
 

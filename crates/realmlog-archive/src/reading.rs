@@ -128,23 +128,31 @@ impl Session {
         Err(ArchiveError::Catalog(format!("no volume has commit {number} of realm {realm}")))
     }
 
-    /// Returns the first commit after the unreadable commit `number` that another block can hold.
-    pub async fn find_damage_end(&self, realm: &RealmId, number: u64) -> u64 {
-        if let Ok(extent) = self.find_extent(realm, number).await
-            && let Some(block) = extent.find_block(number)
+    /// Lists the ends of the block with the unreadable commit `number` and of the adjacent later blocks in its extent.
+    /// Without the extent, it lists the first commit that another block can hold. See [`Self::retry_read`] for `timeout`.
+    pub async fn list_block_ends(
+        &self,
+        realm: &RealmId,
+        number: u64,
+        timeout: Duration,
+    ) -> Result<Vec<u64>> {
+        let find_extent = async || self.find_extent(realm, number).await.map(Some);
+        let damage = FirstDamage::default();
+        if let Some(extent) =
+            damage.tolerate(self.retry_read("extent", timeout, find_extent).await)?
         {
-            return block.numbers.end;
+            // A supplement's blocks can have gaps between them.
+            let find_end = |number: &u64| Some(extent.find_block(*number)?.numbers.end);
+            return Ok(std::iter::successors(find_end(&number), find_end).collect());
         }
         let (group, offset) = (number / GROUP_COMMITS, number % GROUP_COMMITS);
-        let pointers = self
-            .list_pointers(realm, group, self.catalog.volume_count, &FirstDamage::default())
-            .await;
-        let bounds = pointers
-            .iter()
-            .flatten()
-            .flat_map(|pointer| [pointer.first_offset, pointer.last_offset + 1]);
-        group * GROUP_COMMITS
-            + bounds.filter(|bound| *bound > offset).min().unwrap_or(GROUP_COMMITS)
+        let list =
+            async || self.list_pointers(realm, group, self.catalog.volume_count, &damage).await;
+        let pointers = damage.tolerate(self.retry_read("index", timeout, list).await)?;
+        let bounds =
+            pointers.iter().flat_map(|pointer| [pointer.first_offset, pointer.last_offset + 1]);
+        let end_offset = bounds.filter(|bound| *bound > offset).min().unwrap_or(GROUP_COMMITS);
+        Ok(vec![group * GROUP_COMMITS + end_offset])
     }
 
     /// Points to each extent in the first `volume_count` volumes that may have one of the commits

@@ -9,36 +9,35 @@ use std::time::Duration;
 use realmlog_ledger::{BodyStatus, MissingBody, RemoteCommit};
 use realmlog_protocol::{Body, Cursor, RealmId};
 
-use crate::archive::Archive;
+use crate::archive::{Archive, Session};
 use crate::block::{is_body_missing, select_body_part};
 use crate::catalog::CatalogUpdate;
-use crate::error::Result;
+use crate::error::{ArchiveError, Result};
+use crate::skipping::DamageSkip;
 use crate::volume::Part;
 use crate::writing::{Round, VolumeBuilder};
 
 impl Archive {
     /// Lists the bodies that are neither archived, redacted nor expired, from the archived commit `first_number`
     /// to the end of its block. Also returns the number of the commit after that block.
-    /// With `skips_damage`, it lists no body of a damaged block.
+    /// With `skip`, it passes damaged blocks and lists none of their bodies.
     pub async fn list_missing_bodies(
         self: &Arc<Self>,
         realm: RealmId,
         first_number: u64,
-        skips_damage: bool,
+        skip: Option<DamageSkip>,
     ) -> Result<(Vec<MissingBody>, u64)> {
         self.run_job(async move |session| {
             let (mut missing, mut next_number) = (Vec::new(), first_number);
             let expiry_time = session.compute_expiry_time()?;
-let name = format!("with commit {first_number} of realm {realm}");
-let read = async || session.read_commits(realm, first_number).await;
-let commits = match session.retry_read(&name, Duration::ZERO, read).await {
-Err(error) if skips_damage && !error.is_transient() => {
-tracing::error!(%realm, %error, "the recovery skips the bodies of damaged commits");
-return Ok((missing, session.find_damage_end(&realm, first_number).await));
-}
-result => result?,
-};
-for commit in commits {
+            let timeout = skip.as_ref().map_or(Duration::ZERO, |skip| skip.read_timeout);
+            let result = session.retry_block_read(realm, first_number, timeout).await;
+            if let (Err(error @ ArchiveError::Damaged { .. }), Some(skip)) = (&result, skip) {
+                let end = session.find_damage_end(realm, first_number, timeout).await?;
+                skip.errors.record_error(error);
+                return Ok((missing, end));
+            }
+            for commit in result? {
                 next_number = commit.number + 1;
                 for (entry_index, entry) in (0..).zip(&commit.entries) {
                     let event = &entry.0.event;
@@ -100,5 +99,31 @@ for commit in commits {
             builder.write_volume().await
         })
         .await
+    }
+}
+
+impl Session {
+    async fn retry_block_read(
+        &self,
+        realm: RealmId,
+        number: u64,
+        timeout: Duration,
+    ) -> Result<Vec<RemoteCommit>> {
+        let name = format!("with commit {number} of realm {realm}");
+        self.retry_read(&name, timeout, async || self.read_commits(realm, number).await).await
+    }
+
+    /// Returns the first commit after the unreadable commit `number` that may be readable. The later
+    /// blocks of its extent are in the objects that have failed for `timeout`, so they are read once.
+    async fn find_damage_end(&self, realm: RealmId, number: u64, timeout: Duration) -> Result<u64> {
+        let mut ends = self.list_block_ends(&realm, number, timeout).await?;
+        let last_end = ends.pop().expect("a block ends after commit `number`");
+        for end in ends {
+            if self.read_commits(realm, end).await.is_ok() {
+                return Ok(end);
+            }
+            self.archive.objects.require_volumes().await?;
+        }
+        Ok(last_end)
     }
 }

@@ -268,7 +268,7 @@ async fn message_that_expired_after_the_last_volume_is_not_listed_as_missing() {
         fixture.write_round().await;
         fixture.ledger.set_retention_clock(Box::new(move || Some(min_time..=u64::MAX)));
 
-        let result = fixture.archive.list_missing_bodies(fixture.realm.id, 1, false).await;
+        let result = fixture.archive.list_missing_bodies(fixture.realm.id, 1, None).await;
 
         assert_eq!(result.unwrap().0.len(), expected_count, "min_age_ms = {min_age_ms}");
     }

@@ -43,6 +43,9 @@ pub struct StationStatus {
     /// The realms that take no commits, because a member has dropped commits that the station lost.
     #[serde(default)]
     pub realms_awaiting_commits: Vec<RealmId>,
+    /// What this node, as the leader, has given up of the archive in the current key epoch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skipped_archive_errors: Vec<String>,
 }
 
 /// The progress of a recovery.
@@ -85,6 +88,7 @@ impl Node {
         let is_upgrade_complete =
             self.has_machine_version(StationState::LATEST_VERSION) == Ok(true);
         let realms_awaiting_commits = self.list_realms_awaiting_commits();
+        let skipped_archive_errors = self.get_skipped_errors().list_errors();
         let state = self.read_state();
         StationStatus {
             is_leader: health.is_leader(),
@@ -105,6 +109,7 @@ impl Node {
             is_halted: state.is_halted,
             recovery,
             realms_awaiting_commits,
+            skipped_archive_errors,
         }
     }
 }

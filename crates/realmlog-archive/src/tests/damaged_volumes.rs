@@ -247,10 +247,12 @@ async fn verification_and_body_search_continue_after_a_read_error() {
     let (archive, realm) = (&fixture.archive, fixture.realm.id);
 
     for (first_number, expected_end) in [(0, 4), (4, 7), (7, 10)] {
-        let (_, end) = archive.list_missing_bodies(realm, first_number, true).await.unwrap();
+        let skip =
+            crate::DamageSkip { read_timeout: Default::default(), errors: Default::default() };
+        let (_, end) = archive.list_missing_bodies(realm, first_number, Some(skip)).await.unwrap();
         assert_eq!(end, expected_end);
     }
-    let result = archive.list_missing_bodies(realm, 0, false).await;
+    let result = archive.list_missing_bodies(realm, 0, None).await;
     assert!(matches!(result, Err(crate::ArchiveError::Damaged { .. })));
     let report = archive.verify_volumes(KEY_EPOCH, false, [].into()).await.unwrap();
     assert_eq!((report.damaged_volume_count, report.event_count), (2, 3));

@@ -2,17 +2,18 @@
 //!
 //! The archive comes before the peers, because they may hold only the commits that follow it.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use realmlog_archive::{ArchiveError, Catalog, LaterVolume, Recoverer};
+use realmlog_archive::{ArchiveError, Catalog, DamageSkip, LaterVolume, Recoverer, SkippedErrors};
 use realmlog_consensus::Priority;
 use realmlog_protocol::{
-    AuthorityCheckpoint, ErrorCode, EvidenceId, EvidenceObject, GrantId, RealmId, Rejection,
-    decode, encode, require,
+    AuthorityCheckpoint, ErrorCode, EvidenceId, EvidenceObject, GrantId, KeyEpoch, RealmId,
+    Rejection, decode, encode, require,
 };
 
 use super::import_room::ImportPacer;
@@ -30,17 +31,27 @@ const STORE_SKIPPED: &[u8] = &[1];
 const DEFAULT_READ_TIMEOUT_SECONDS: u32 = 60;
 
 /// What the operator of a recovery has given up.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ArchiveSkip {
-    None,
-    Damage,
-    /// Also the intact objects, while the store is unreachable.
-    Store,
+#[derive(Default)]
+pub(super) struct ArchiveSkip {
+    pub damage: Option<DamageSkip>,
+    /// Whether that includes the intact objects, while the store is unreachable.
+    pub includes_store: bool,
 }
 
-/// What the leader knows of its last attempt.
+/// What this node knows of its attempts as the leader.
 #[derive(Default)]
-pub(crate) struct AdoptionProgress(Mutex<(u64, Option<Failure>)>);
+pub(crate) struct AdoptionProgress(Mutex<Progress>);
+
+#[derive(Default)]
+struct Progress {
+    remaining_volume_count: u64,
+    /// Of the last attempt.
+    failure: Option<Failure>,
+    /// When the consecutive failures of the whole store began.
+    outage_start_time: Option<Instant>,
+    /// Those of the recovery under this key epoch.
+    skipped_errors: (Option<KeyEpoch>, Arc<SkippedErrors>),
+}
 
 #[derive(Clone)]
 enum Failure {
@@ -107,14 +118,29 @@ impl Node {
 
     /// Reads the operator's decision in the current or else the last recovery.
     pub(super) fn read_archive_skip(&self) -> Result<ArchiveSkip, Rejection> {
-        let value = self.get_step_key(ArchiveStep::Finished)?.read_value(&self.ledgers.governed);
-        Ok(if value.map_err(convert_ledger_error)?.as_deref() == Some(STORE_SKIPPED) {
-            ArchiveSkip::Store
-        } else if self.has_record(self.get_step_key(ArchiveStep::DamageSkipped)?)? {
-            ArchiveSkip::Damage
-        } else {
-            ArchiveSkip::None
-        })
+        let read_step = |step| {
+            self.get_step_key(step)?
+                .read_value(&self.ledgers.governed)
+                .map_err(convert_ledger_error)
+        };
+        let includes_store = read_step(ArchiveStep::Finished)?.as_deref() == Some(STORE_SKIPPED);
+        let value = read_step(ArchiveStep::DamageSkipped)?.or(includes_store.then(Bytes::new));
+        let damage = value.map(|value| {
+            let seconds = decode(&value).unwrap_or(DEFAULT_READ_TIMEOUT_SECONDS);
+            let read_timeout = Duration::from_secs(seconds.into());
+            DamageSkip { read_timeout, errors: self.get_skipped_errors() }
+        });
+        Ok(ArchiveSkip { damage, includes_store })
+    }
+
+    /// Returns the errors that this node has skipped in the current key epoch.
+    pub fn get_skipped_errors(&self) -> Arc<SkippedErrors> {
+        let key_epoch = self.read_state().get_key_epoch();
+        let skipped_errors = &mut self.maintenance.adoption.0.lock().skipped_errors;
+        if skipped_errors.0 != key_epoch {
+            *skipped_errors = (key_epoch, Arc::default());
+        }
+        skipped_errors.1.clone()
     }
 
     fn has_record(&self, key: RecordKey) -> Result<bool, Rejection> {
@@ -148,11 +174,13 @@ impl Node {
 
     pub fn get_adoption_status(&self) -> Option<AdoptionStatus> {
         self.require_adopted_archive().err()?;
-        let progress = self.maintenance.adoption.0.lock().clone();
-        let (remaining_volume_count, failure) = if self.is_leader() { progress } else { (0, None) };
+        if !self.is_leader() {
+            return Some(AdoptionStatus::default());
+        }
+        let progress = self.maintenance.adoption.0.lock();
         Some(AdoptionStatus {
-            remaining_volume_count,
-            error: failure.map(|failure| failure.into_rejection().message),
+            remaining_volume_count: progress.remaining_volume_count,
+            error: progress.failure.clone().map(|failure| failure.into_rejection().message),
         })
     }
 
@@ -160,17 +188,14 @@ impl Node {
         &self,
         read_timeout_seconds: Option<u32>,
     ) -> Result<(), Rejection> {
-        let failure = self.maintenance.adoption.0.lock().1.clone();
-        let (step, value) = match failure {
-            Some(failure) if failure.is_store_unreachable() => {
-                (ArchiveStep::Finished, STORE_SKIPPED.to_vec())
-            }
-            _ => (
-                ArchiveStep::DamageSkipped,
-                read_timeout_seconds.as_ref().map(encode).unwrap_or_default(),
-            ),
-        };
-        self.put_record(self.get_step_key(step)?, &value).await?;
+        let timeout = Duration::from_secs(read_timeout_seconds.unwrap_or(0).into());
+        let outage_start_time = self.maintenance.adoption.0.lock().outage_start_time;
+        let value = read_timeout_seconds.as_ref().map(encode).unwrap_or_default();
+        self.put_record(self.get_step_key(ArchiveStep::DamageSkipped)?, &value).await?;
+        // The operator may have waited for another failure than this outage.
+        if outage_start_time.is_some_and(|time| time.elapsed() >= timeout) {
+            self.put_record(self.get_step_key(ArchiveStep::Finished)?, STORE_SKIPPED).await?;
+        }
         self.maintenance.request_work();
         Ok(())
     }
@@ -180,7 +205,11 @@ impl Node {
             return Ok(());
         }
         let failure = self.import_later_volumes().await.err();
-        self.maintenance.adoption.0.lock().1.clone_from(&failure);
+        let mut progress = self.maintenance.adoption.0.lock();
+        let start_time = progress.outage_start_time.unwrap_or_else(Instant::now);
+        progress.outage_start_time =
+            failure.as_ref().is_some_and(Failure::is_store_unreachable).then_some(start_time);
+        progress.failure.clone_from(&failure);
         failure.map_or(Ok(()), |failure| Err(failure.into_rejection()))
     }
 
@@ -192,40 +221,37 @@ impl Node {
         let identity = self.read_state().control.get_identity().cloned();
         let identity = identity.expect("a key's commit starts a recovery");
         let key_epoch = identity.certificate.key_epoch;
-        let skip_value = RecordKey::ArchiveRecovery(key_epoch, ArchiveStep::DamageSkipped)
-            .read_value(&self.ledgers.governed)
-            .map_err(convert_ledger_error)?;
-        let skips_damage = skip_value.is_some();
-        // Without a skip, a failed read discards nothing, so it is reported at once.
-        let read_timeout_seconds =
-            skip_value.map_or(0, |value| decode(&value).unwrap_or(DEFAULT_READ_TIMEOUT_SECONDS));
+        let skip = self.read_archive_skip()?.damage;
         let recoverer = Recoverer {
             identity,
             min_key_epoch: self.read_halt_key_epoch()?,
             secret: self.read_archive_secret()?,
-            skips_damage,
-            read_timeout: Duration::from_secs(read_timeout_seconds.into()),
+            skip: skip.clone(),
         };
         // Skipped damage must not count toward the duration of a later failure.
-        self.maintenance.adoption.0.lock().1.take_if(|failure| {
-            skips_damage && matches!(failure, Failure::Archive(ArchiveError::Damaged { .. }))
+        self.maintenance.adoption.0.lock().failure.take_if(|failure| {
+            skip.is_some() && matches!(failure, Failure::Archive(ArchiveError::Damaged { .. }))
         });
         let mut adoption = archive.begin_adoption(recoverer).await?;
         // The store answers, so a skip must no longer give up the whole archive.
-        self.maintenance.adoption.0.lock().1.take_if(|failure| failure.is_store_unreachable());
+        {
+            let mut progress = self.maintenance.adoption.0.lock();
+            progress.failure.take_if(|failure| failure.is_store_unreachable());
+            progress.outage_start_time = None;
+        }
         let (volume_count, mut listed_count) = (adoption.count_remaining_volumes(), 0);
         let mut pacer = ImportPacer::default();
         while let Some(volume) = adoption.read_next_volume().await? {
-            self.import_volume(volume, skips_damage, &mut pacer).await?;
+            self.import_volume(volume, skip.as_ref(), &mut pacer).await?;
             if let Some(update) = adoption.prepare_listing().await? {
                 self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
                     .await?;
                 listed_count += 1;
             }
-            let (remaining_count, failure) = &mut *self.maintenance.adoption.0.lock();
-            *remaining_count = adoption.count_remaining_volumes();
+            let mut progress = self.maintenance.adoption.0.lock();
+            progress.remaining_volume_count = adoption.count_remaining_volumes();
             // A retry reads the unlisted volumes again, which is no progress.
-            failure.take_if(|_| listed_count > 0);
+            progress.failure.take_if(|_| listed_count > 0);
         }
         tracing::info!(volume_count, listed_count, "the station has recovered from its archive");
         Ok(self
@@ -236,17 +262,17 @@ impl Node {
     async fn import_volume(
         &self,
         volume: LaterVolume,
-        skips_damage: bool,
+        skip: Option<&DamageSkip>,
         pacer: &mut ImportPacer,
     ) -> Result<(), Rejection> {
         let LaterVolume { checkpoint, evidence, grants, mut generations, mut runs, late_bodies } =
             volume;
-        let tolerate = |result: Result<(), Rejection>| match result {
-            Err(rejection) if skips_damage && is_gap(&rejection) => {
-                tracing::error!(%rejection, "the recovery skips a part of the archive");
+        let tolerate = |result: Result<(), Rejection>| match (result, skip) {
+            (Err(rejection), Some(skip)) if is_gap(&rejection) => {
+                skip.errors.record_error(rejection.message);
                 Ok(())
             }
-            result => result,
+            (result, _) => result,
         };
         let revoked_grants = list_revoked_grants(&checkpoint, &evidence);
         for evidence in split_by_size(self.select_importable_evidence(evidence)?) {

@@ -15,7 +15,7 @@ use realmlog_transport::Link;
 use tokio::sync::Mutex;
 
 use super::archive_adoption::ArchiveSkip;
-use crate::errors::convert_archive_error;
+use crate::errors::{convert_archive_error, convert_ledger_error};
 use crate::machine::Command;
 use crate::node::Node;
 
@@ -55,16 +55,17 @@ impl ArchiveGaps {
         archive: &Arc<Archive>,
         realm: RealmId,
         first_number: u64,
-        skip: ArchiveSkip,
+        skip: &ArchiveSkip,
     ) -> Result<(Vec<MissingBody>, u64), Rejection> {
-        let result =
-            match archive.list_missing_bodies(realm, first_number, skip != ArchiveSkip::None).await
-            {
-                Err(ArchiveError::Unreachable(_)) if skip == ArchiveSkip::Store => {
-                    Ok((Vec::new(), u64::MAX))
-                }
-                result => result,
-            };
+        let mut result = archive.list_missing_bodies(realm, first_number, None).await;
+        if let (Err(error @ ArchiveError::Damaged { .. }), Some(skip)) = (&result, &skip.damage) {
+            // The status names the object while its reads are retried.
+            self.errors.lock().insert(realm, error.to_string());
+            result = archive.list_missing_bodies(realm, first_number, Some(skip.clone())).await;
+        }
+        if skip.includes_store && matches!(result, Err(ArchiveError::Unreachable(_))) {
+            result = Ok((Vec::new(), u64::MAX));
+        }
         match &result {
             Ok(_) => self.errors.lock().remove(&realm),
             Err(error) => self.errors.lock().insert(realm, error.to_string()),
@@ -77,7 +78,7 @@ impl ArchiveGaps {
         archive: &Arc<Archive>,
         realm: RealmId,
         numbers: Range<u64>,
-        skip: ArchiveSkip,
+        skip: &ArchiveSkip,
     ) -> Result<Vec<u64>, Rejection> {
         let mut realms = self.searches.lock().await;
         let Search { searched, block_starts } = realms.entry(realm).or_default();
@@ -117,8 +118,13 @@ impl Node {
         realm: RealmId,
         numbers: Range<u64>,
     ) -> Result<(), Rejection> {
-        self.supplement_readable_blocks(Link::Organization(peer), realm, numbers, ArchiveSkip::None)
-            .await
+        self.supplement_readable_blocks(
+            Link::Organization(peer),
+            realm,
+            numbers,
+            ArchiveSkip::default(),
+        )
+        .await
     }
 
     /// Like [`Self::supplement_archive`], without the blocks that `skip` gives up.
@@ -136,8 +142,8 @@ impl Node {
         };
         let (mut bodies, mut byte_count) = (BTreeMap::new(), 0);
         let gaps = &self.maintenance.archive_gaps;
-        for block_start in gaps.list_blocks(archive, realm, numbers, skip).await? {
-            let (missing, _) = gaps.search_block(archive, realm, block_start, skip).await?;
+        for block_start in gaps.list_blocks(archive, realm, numbers, &skip).await? {
+            let (missing, _) = gaps.search_block(archive, realm, block_start, &skip).await?;
             let mut missing = &missing[..];
             while !missing.is_empty() {
                 let (found, answered_count) = self
@@ -169,10 +175,14 @@ impl Node {
     ) -> Result<(Vec<(Cursor, Body)>, usize), Rejection> {
         let (mut bodies, answered_count) = self.fetch_bodies(source, realm, missing).await?;
         for MissingBody { position, .. } in &missing[..answered_count] {
-            if bodies.iter().all(|(other, _)| other != position)
-                && let Ok(Some(entry)) = self.ledgers.governed.read_entry(&realm, *position)
-                && let BodyStatus::Present(body) = entry.body
-            {
+            if bodies.iter().any(|(other, _)| other == position) {
+                continue;
+            }
+            let entry = match self.ledgers.governed.read_entry(&realm, *position) {
+                Err(error) if error.is_remote_failure() => None,
+                result => result.map_err(convert_ledger_error)?,
+            };
+            if let Some(BodyStatus::Present(body)) = entry.map(|entry| entry.body) {
                 bodies.push((*position, body));
             }
         }

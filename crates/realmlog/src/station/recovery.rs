@@ -1,5 +1,6 @@
 //! `realmlog station recover`. Running it again with the same key continues where it stopped.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -80,12 +81,13 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
     let skip_path =
         format!("/operator/station/archive-skip?read_timeout_seconds={}", arguments.wait);
     let skip_archive = async || node.post::<()>(&skip_path, &()).await;
-    while let Some(error) = wait_for_archive(&nodes, timeout).await? {
+    let mut printer = SkipPrinter::default();
+    while let Some(error) = wait_for_archive(&nodes, timeout, &mut printer).await? {
         ensure!(
             arguments.skip_archive,
             "the station signs nothing until it has read its archive: {error}; it keeps trying, or add --skip-archive"
         );
-        eprintln!("skipping: {}", escape_text(&error));
+        printer.print_new_errors(&[error]);
         skip_archive().await?;
     }
     // The reports of the peers also read volumes that the backup lists.
@@ -94,7 +96,9 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
     }
     let mut text = format!("the station signs again in key epoch {key_epoch}");
     let mut lost_revocation_count = 0;
-    while let Some(recovery) = wait_for_reports(&nodes, timeout).await? {
+    while let Some(recovery) =
+        wait_for_reports(&nodes, timeout, arguments.skip_archive, &mut printer).await?
+    {
         lost_revocation_count = recovery.lost_revocation_count;
         if !recovery.unreported_organizations.is_empty() {
             let mut names = format_unreported(node, &recovery).await?;
@@ -156,18 +160,34 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
     output.print(&result, text)
 }
 
+/// Prints each part of the archive that the recovery gives up, once.
+#[derive(Default)]
+struct SkipPrinter(BTreeSet<String>);
+
+impl SkipPrinter {
+    fn print_new_errors(&mut self, errors: &[String]) {
+        for error in errors.iter().filter(|error| self.0.insert(error.to_string())) {
+            eprintln!("skipping: {}", escape_text(error));
+        }
+    }
+}
+
 /// Waits for as long as the station imports volumes. Returns an error that has lasted for `timeout`.
-async fn wait_for_archive(nodes: &StationNodes, timeout: Duration) -> Result<Option<String>> {
-    let (mut progress_time, mut print_time) = (Instant::now(), Instant::now());
-    while let Some(status) =
-        nodes.get_leader_status().await?.recovery.and_then(|recovery| recovery.archive)
-    {
-        match status.error {
-            Some(error) if progress_time.elapsed() >= timeout.max(MIN_ARCHIVE_TIMEOUT) => {
-                return Ok(Some(error));
-            }
-            Some(_) => {}
-            None => progress_time = Instant::now(),
+async fn wait_for_archive(
+    nodes: &StationNodes,
+    timeout: Duration,
+    printer: &mut SkipPrinter,
+) -> Result<Option<String>> {
+    let (mut failure_time, mut print_time) = (None, Instant::now());
+    loop {
+        let status = nodes.get_leader_status().await?;
+        printer.print_new_errors(&status.skipped_archive_errors);
+        let Some(status) = status.recovery.and_then(|recovery| recovery.archive) else {
+            return Ok(None);
+        };
+        failure_time = status.error.as_ref().map(|_| failure_time.unwrap_or_else(Instant::now));
+        if failure_time.is_some_and(|time| time.elapsed() >= timeout.max(MIN_ARCHIVE_TIMEOUT)) {
+            return Ok(status.error);
         }
         if print_time.elapsed() >= PROGRESS_INTERVAL && status.remaining_volume_count > 0 {
             eprintln!(
@@ -178,22 +198,28 @@ async fn wait_for_archive(nodes: &StationNodes, timeout: Duration) -> Result<Opt
         }
         sleep(POLL_INTERVAL).await;
     }
-    Ok(None)
 }
 
 /// Returns the state of a recovery that needs the operator's decision, or `None` once it has ended.
 async fn wait_for_reports(
     nodes: &StationNodes,
     timeout: Duration,
+    skips_archive: bool,
+    printer: &mut SkipPrinter,
 ) -> Result<Option<RecoveryStatus>> {
-    let deadline = Instant::now() + timeout;
+    // The station retries an inaccessible block, its descriptor and its index for `timeout` each.
+    let mut search_timeout = skips_archive.then_some(3 * timeout.max(MIN_ARCHIVE_TIMEOUT));
+    let mut deadline = Instant::now() + timeout;
     loop {
         let status = nodes.get_leader_status().await?;
         ensure!(
             !status.is_halted,
             "the station halted after this key committed; repeat the recovery with a new key"
         );
+        printer.print_new_errors(&status.skipped_archive_errors);
         let Some(recovery) = status.recovery else { return Ok(None) };
+        deadline +=
+            search_timeout.take_if(|_| recovery.body_search_error.is_some()).unwrap_or_default();
         let is_blocked = match recovery.unreported_organizations.is_empty() {
             true => recovery.lost_revocation_count > 0 && status.signing_blocked_reason.is_some(),
             false => Instant::now() >= deadline,
