@@ -1,9 +1,16 @@
-# A 0.2.0 client's hold ends at once after a corrected clock jump (open)
+# A 0.2.0 client's hold ended at once after a corrected clock jump
 
-**Found by** a model that tested 0e7520f, which introduced it. After the correction and 20 idle seconds, two claims of one record succeed.
+**Found by** a model that tested 0e7520f. The model that fixed it found the second cause.
 
-**Cause.** Station time that is ahead of the clocks now advances at half the rate. The older client derives a hold's end from its clock and the realm's last commit, which are both behind station time.
+**How it showed.** After the correction and 20 idle seconds, two claims of one record succeeded.
 
-**Status.** No fix has been tried. 0e7520f replaced a stall for all clients with this wrong answer for older ones, and weakened the guarantee of station time, so undoing that part is the fallback.
+**Cause.** The older client derives a hold's end from its clock and the realm's last commit. Both were behind station time:
 
-**Test.** `known/slewed_time_defeats_older_hold`, expected to fail.
+1. Since 0e7520f, station time that was ahead of the clocks advanced at half the rate.
+2. Also in 0.2.0, a realm could have no commit from the time of the jump.
+
+**Fix.** Station time stands still again, which restores its guarantee. The leader refuses a hold that ends after the clocks' time and before station time, with `invalid_request`.
+
+**Cost.** [Holds do not end](bug-clock-jump-freezes-holds.md) while station time is ahead. In that time, the older client's short claims fail until it has seen a new commit of the realm.
+
+**Tests.** `known/slewed_time_defeats_older_hold` and `known/idle_realm_defeats_older_hold`.

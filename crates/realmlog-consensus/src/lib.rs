@@ -8,7 +8,6 @@ mod apply_queue;
 mod barrier;
 mod clock;
 mod clock_jumps;
-mod clock_slew;
 mod commands;
 mod compaction;
 mod config;
@@ -41,7 +40,6 @@ mod wal;
 
 pub use barrier::{PayloadFilter, ReadBarrier};
 pub use clock::Clock;
-pub use clock_slew::MAX_UNSLEWED_LEAD_MS;
 pub use config::ConsensusConfig;
 pub use error::ConsensusError;
 pub use handle::{Consensus, PendingProposal, Proposer};

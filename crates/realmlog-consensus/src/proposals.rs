@@ -10,8 +10,6 @@ use parking_lot::Mutex;
 use realmlog_store::disk::WriteClass;
 use tokio::sync::{Notify, oneshot};
 
-use crate::clock_jumps::get_uptime_ms;
-use crate::clock_slew::ClockSlew;
 use crate::machine_host::AnyValue;
 use crate::raft::{Raft, WriteCallback};
 use crate::records::{Ballot, Proposal, get_node_index};
@@ -54,7 +52,6 @@ struct State {
     unsubmitted: Vec<(Ballot, Proposal)>,
     /// The abandoned proposals that Raft has received and has neither applied nor refused.
     undecided: BTreeMap<u64, Ballot>,
-    clock_slew: ClockSlew,
 }
 
 impl State {
@@ -193,13 +190,10 @@ pub(crate) fn enqueue_proposal(
             proposed_at: Instant::now(),
         },
     );
-    let station_time_ms = replica.node.machine.applied.borrow().time_ms;
-    let time_ms = state.clock_slew.adjust_time(
-        replica.compute_proposal_time(),
-        station_time_ms,
-        get_uptime_ms(),
-    );
-    state.unsubmitted.push((ballot, Proposal { proposal_id, time_ms, payload }));
+    state.unsubmitted.push((
+        ballot,
+        Proposal { proposal_id, time_ms: replica.compute_proposal_time(), payload },
+    ));
     drop(state);
     replica.proposals.submitter_wakeup.notify_one();
     Ok(result_receiver)

@@ -59,8 +59,7 @@ pub type CheckpointJob = Box<dyn FnOnce() -> Result<(), StateMachineError> + Sen
 pub struct CommittedProposal<Context> {
     /// The Raft log index. It increases, with gaps.
     pub log_index: u64,
-    /// Station time: equal on every replica, non-decreasing, and reached by a majority of clocks
-    /// unless they were set back.
+    /// Station time: equal on every replica, non-decreasing, and reached by a majority of clocks.
     pub time_ms: u64,
     /// The proposed bytes.
     pub payload: Bytes,

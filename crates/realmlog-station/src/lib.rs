@@ -33,7 +33,6 @@ mod scheduling;
 mod station;
 mod status;
 mod submission;
-mod time_advance;
 mod workers;
 
 pub use config::StationConfig;

@@ -118,7 +118,6 @@ impl Station {
         tasks.spawn(run_dispatcher(node.clone()));
         tasks.spawn(run_notice_sender(node.clone()));
         start_maintenance(&node, &mut tasks);
-        tasks.spawn(crate::time_advance::advance_station_time(node.clone()));
         start_generations(&node, &mut tasks);
         start_read_gate(&node, gate_files, &mut tasks);
         Ok(Self { node, tasks: Arc::new(Mutex::new(tasks)) })

@@ -1,9 +1,9 @@
-//! The refusals that depend on the leader's directory or settings, which replicas do not share.
+//! The refusals that depend on the leader's directory, settings or clocks, which replicas do not share.
 
 use foldhash::HashMap;
 use realmlog_core::VerifiedEntry;
 use realmlog_protocol::{
-    Action, ErrorCode, EvidenceId, KeyStanding, OrganizationId, Rejection, reject,
+    Action, ErrorCode, EvidenceId, KeyStanding, OrganizationId, Rejection, reject, require,
 };
 
 use super::{Cycle, Lookup};
@@ -49,6 +49,22 @@ pub(super) fn refuse_withdrawn_signers(node: &Node, cycle: &mut Cycle) {
     };
     let refused_jobs = cycle.verified_entries.extract_if(.., is_refused);
     cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
+}
+
+/// Refuses a hold that would have ended when it commits, only because station time is ahead of the
+/// clocks. Version 0.2.0 of the clients measures holds from the realm's last commit.
+pub(super) fn check_hold(node: &Node, action: &Action) -> Result<(), Rejection> {
+    if let Action::RecordPut { hold_until: Some(hold_until), .. } = action
+        && let Some(skipped_times) = node.find_skipped_times()
+    {
+        require!(
+            !skipped_times.contains(hold_until),
+            InvalidRequest,
+            "hold_until {hold_until} is before station time {}, which is ahead of the station's clocks",
+            skipped_times.end
+        );
+    }
+    Ok(())
 }
 
 /// Refuses the new realms of other organizations beyond the operator's quota. Cycles that overlap

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::Lookup;
 use super::batch_order::{UndecidedGuard, refuse_overtaken_events};
+use super::local_rules::check_hold;
 use super::receipts::{EventKey, WaitingEvents, answer_without_proposal};
 use super::redaction_rules::{ProposedMessages, RedactionRules};
 use crate::errors::convert_consensus_error;
@@ -109,6 +110,7 @@ pub(super) fn continue_sequence(
                     node.acceptance_answers.is_confirmed(event),
                 )
             })
+            .and_then(|()| check_hold(node, &entry.get_event().action))
             .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {
             if matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable) {

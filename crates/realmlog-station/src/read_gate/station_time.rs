@@ -1,5 +1,6 @@
 //! The call with which a node asks another station for the time by which it judges holds.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,26 @@ use crate::node::Node;
 const TIME_CHANNEL: Channel = Channel::new(40, Priority::Normal);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The estimates of the siblings' clocks vary, so a smaller lead of station time is ignored.
+const CLOCK_TOLERANCE_MS: u64 = 1000;
+
+impl Node {
+    /// Returns station time if a majority's clocks are behind it.
+    fn find_time_ahead_of_clocks(&self) -> Option<Timestamp> {
+        let (clock_time, max_time) = self.consensus.compute_time_bounds()?.into_inner();
+        let is_ahead = |time: &Timestamp| *time > clock_time + CLOCK_TOLERANCE_MS;
+        // `max_time` is not below station time, and is cheaper to read.
+        is_ahead(&max_time).then(|| self.consensus.get_status().time_ms).filter(is_ahead)
+    }
+
+    /// Returns the times that station time has passed and a majority's clocks have not reached.
+    /// One slow clock does not cause such a range.
+    pub fn find_skipped_times(&self) -> Option<Range<Timestamp>> {
+        let station_time = self.find_time_ahead_of_clocks()?;
+        let (clock_time, max_time) = self.consensus.compute_time_bounds()?.into_inner();
+        (max_time <= station_time).then_some(clock_time..station_time)
+    }
+}
 
 pub(super) fn register_time_handler(node: &Arc<Node>) {
     let handler = create_call_handler(node, |node, _, (), responder| {
