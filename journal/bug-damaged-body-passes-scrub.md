@@ -1,11 +1,16 @@
-# Open: a damaged body passes the scrub
+# A damaged body passed the scrub
 
 **Found by** a model, by reading.
 
-**How it shows.** With a stored body's first byte set to `0x48` and one bit of its content flipped, the scrub reports no error and the body reads `gone`.
+**How it showed.** With a stored body's first byte set to `0x48` and one bit of its content flipped, the scrub reported no error and the body read `gone`.
 
-**Cause.** That byte is the erasure marker, and a marked body with an invalid checksum looks like an interrupted erasure.
+**Cause.** That byte is the erasure marker, and any marked body with an invalid checksum counted as an interrupted erasure.
 
-**Not fixed.** No fix was attempted. The scrub would have to compare each marked body with the ledger's redactions.
+**Fix.** A disk writes whole sectors, so an interrupted erasure leaves all of the body's bytes in some sector zero. Without such a sector, reads and the scrub report damage.
 
-**Test.** `known/damaged_body_passes_scrub`, expected to fail.
+**Limit.** A marked body that does have such a sector, by damage or as its content, still reads `gone`. The ledger's redactions cannot decide it:
+Raft replays a redaction only after the start, and a recovery can lose one whose erasure has happened.
+
+**Cost.** None.
+
+**Tests.** `known/damaged_body_passes_scrub`, and `marked_body_with_an_invalid_checksum_is_erased_only_if_a_sector_is_zero`.

@@ -13,6 +13,8 @@ use crate::store::{BodyLog, LOG_EXTENSIONS, Store};
 
 /// The coarsest resolution of body ages.
 const MAX_AGE_RESOLUTION_MS: u64 = 3_600_000;
+/// The unit that a disk writes atomically.
+const SECTOR_BYTES: usize = 512;
 
 impl Store {
     /// Zeroes `bodies` in place, so that they read as erased, and frees the file blocks that they
@@ -61,6 +63,23 @@ impl Store {
             self.modify_ranges(bodies[0].log, contents, DiskFile::zero_range)?;
         }
         Ok(postponed_bodies)
+    }
+
+    /// Returns whether an interrupted erasure can have left `bytes`, which follow the marker of
+    /// `body`: all of them that lie in one sector of the file are then zero.
+    pub(crate) fn is_partly_erased(&self, body: &BodyLocation, bytes: &[u8]) -> Result<bool> {
+        let has_zeroed_sector = |file_offset: usize| {
+            let first_length = SECTOR_BYTES - file_offset % SECTOR_BYTES;
+            let (first, rest) = bytes.split_at(first_length.min(bytes.len()));
+            let mut sectors = std::iter::once(first).chain(rest.chunks(SECTOR_BYTES));
+            sectors.any(|sector| sector.iter().all(|byte| *byte == 0))
+        };
+        let slice = self.state.lock().logs[body.log as usize].locate(body.location + 1, 1)?;
+        Ok(match slice {
+            LogSlice::Written { offset, .. } => has_zeroed_sector(offset as usize),
+            // A pack may have copied the bytes from any offset.
+            _ => (0..SECTOR_BYTES).any(has_zeroed_sector),
+        })
     }
 
     /// Durably zeroes `bodies` that the last checkpoint holds and no longer refers to. No marker

@@ -219,9 +219,9 @@ impl<'a> StoreReader<'a> {
         let content = bytes.slice(BODY_HEADER_BYTES..);
         let is_intact = || bytes[1..5] == compute_checksum(location, &content).to_le_bytes();
         match bytes[0] {
-            ERASED_BODY_MARKER if bytes[1..5] == [0; 4] || !is_intact() => Ok(None),
-            ERASED_BODY_MARKER => Ok(Some(content)),
-            PRESENT_BODY_MARKER if is_intact() => Ok(Some(content)),
+            ERASED_BODY_MARKER if bytes[1..5] == [0; 4] => Ok(None),
+            ERASED_BODY_MARKER | PRESENT_BODY_MARKER if is_intact() => Ok(Some(content)),
+            ERASED_BODY_MARKER if self.store.is_partly_erased(body, &bytes[1..])? => Ok(None),
             _ => Err(self.build_error(log, location, "fails its checksum")),
         }
     }

@@ -105,6 +105,36 @@ fn erasure_and_discarding_do_not_damage_a_partly_copied_export() {
 }
 
 #[test]
+fn marked_body_with_an_invalid_checksum_is_erased_only_if_a_sector_is_zero() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), Disk::new(), DEFAULT_SEGMENT_BYTES).unwrap();
+    // The second body occupies the offsets 100..1300.
+    let [_, body] = [95, 1195]
+        .map(|length| store.lock_writer().append_body(BodyLog::Messages, &[&vec![b'x'; length]]));
+    store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
+    let mut names = store.export_checkpoint().unwrap().into_iter().map(|file| file.name);
+    let path = directory.path().join(names.find(|name| name.ends_with(".messages")).unwrap());
+    let intact_bytes = fs::read(&path).unwrap();
+
+    for (zeroed_offsets, is_erased) in [
+        (101..512, true),
+        (512..1024, true),
+        (1024..1300, true),
+        (200..201, false),
+        (600..1200, false),
+        (1299..1300, false),
+    ] {
+        let mut bytes = intact_bytes.clone();
+        bytes[100] = !bytes[100];
+        bytes[zeroed_offsets.clone()].fill(0);
+        fs::write(&path, bytes).unwrap();
+
+        let result = store.create_reader().read_body(&body).map_err(|error| error.is_corruption());
+        assert_eq!(result, if is_erased { Ok(None) } else { Err(true) }, "{zeroed_offsets:?}");
+    }
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn segments_stay_open_until_a_checkpoint_has_synced_them() {
     const SEGMENT_COUNT: usize = 40;
