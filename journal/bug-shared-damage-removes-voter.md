@@ -13,4 +13,4 @@ Admitting the node anyway and preserving its ledger was rejected: every further 
 
 **Test.** The case, and `read_damage_retires_a_node_only_once_a_sibling_is_intact`.
 
-**What remains.** A node that recovers for another reason while every ledger is damaged keeps its files and waits, until an operator moves them away.
+A node that recovers for another reason while every ledger is damaged had [a bug of its own](bug-shared-damage-blocks-rejoin.md).

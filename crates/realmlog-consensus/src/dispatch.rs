@@ -33,6 +33,12 @@ pub(crate) fn dispatch_message(node: &Arc<Node>, sender: NodeIndex, bytes: &[u8]
         Body::Response(response @ Response::Command(_)) => {
             node.responses.deliver_response(message.request_id, response)
         }
+        Body::PreservationRequest(offered_id) => {
+            recovery::handle_preservation_request(node, sender, offered_id)
+        }
+        Body::PreservationPromise(offered_id) => {
+            recovery::handle_preservation_promise(node, offered_id)
+        }
         _ => {
             if let Some(running) =
                 accepting_replica.filter(|running| running.replica.is_confirmed())
@@ -62,6 +68,9 @@ fn dispatch_to_replica(running: &RunningReplica, Message { header, request_id, b
         Body::StateVerdict { is_intact } => {
             recovery::handle_state_verdict(replica, header.sender, is_intact)
         }
-        Body::Report { .. } | Body::Command(_) => {}
+        Body::Report { .. }
+        | Body::Command(_)
+        | Body::PreservationRequest(_)
+        | Body::PreservationPromise(_) => {}
     }
 }

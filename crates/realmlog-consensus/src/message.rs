@@ -65,6 +65,11 @@ pub(crate) enum Body {
     StateVerdict {
         is_intact: bool,
     },
+    /// Tells the recovering node that offers this id that no leader has an intact state. An earlier
+    /// build drops it.
+    PreservationRequest(RaftId),
+    /// The sender's state is damaged too, and it will preserve that state if it joins under this id.
+    PreservationPromise(RaftId),
 }
 
 /// An operator's request, forwarded to the node that can execute it.

@@ -14,7 +14,7 @@ use crate::machine_host::MachineHost;
 use crate::message::{Body, Header, Message, NO_RESPONSE};
 use crate::peers::CONTACT_TIMEOUT;
 use crate::records::RaftId;
-use crate::recovery::{Doubt, Report, SeedPlan};
+use crate::recovery::{Doubt, PreservationState, Report, SeedPlan};
 use crate::replica::RunningReplica;
 use crate::responses::ResponseRouter;
 use crate::{ConsensusConfig, Health, Network, NodeIndex, RecoveryReason};
@@ -55,6 +55,7 @@ pub(crate) struct Node {
     pub recovery_reason: Mutex<Option<RecoveryReason>>,
     pub needs_forced_recovery: AtomicBool,
     pub jump_filter: Mutex<JumpFilter>,
+    pub preservation: Mutex<PreservationState>,
     is_disk_full: AtomicBool,
     is_reserve_low: AtomicBool,
     phase: RwLock<Phase>,
@@ -75,6 +76,7 @@ impl Node {
             recovery_reason: Mutex::default(),
             needs_forced_recovery: AtomicBool::new(false),
             jump_filter: Mutex::default(),
+            preservation: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
             is_reserve_low: AtomicBool::new(false),
             phase: RwLock::default(),

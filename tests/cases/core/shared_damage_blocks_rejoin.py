@@ -34,6 +34,8 @@ def run_scenario():
     follower.start_server()
     is_ready = wait_until(follower.is_ready, 30)
     assert follower.is_running(), follower.read_log()
+    if is_ready and not IS_CONTROL:
+        assert list_files_containing(follower.data_directory / "preserved", stored_content), "the ledger was deleted"
     return is_ready, f"ready: {is_ready}; recovery_reason: {follower.get_replica_status().get('recovery_reason')}"
 
 

@@ -4,7 +4,8 @@
 //! new id and exchanges [`Report`]s with its siblings until one of two things happens:
 //!
 //! - A quorum commits a membership with the new id, after the leader has verified its own state.
-//!   The node then discards its data and joins.
+//!   The node then discards its data and joins. If its state and the leaders' are all damaged, it
+//!   preserves its state instead.
 //! - No quorum can exist. One node, the seed, then starts a new lineage from its own log.
 
 mod damage_check;
@@ -28,10 +29,13 @@ pub(crate) use self::directory::{
 pub(crate) use self::inspection::{Inspection, inspect_disk};
 pub(crate) use self::planning::{Decision, SeedPlan, StationView};
 pub use self::preservation::get_preserved_directory;
+pub(crate) use self::preservation::{PreservationState, handle_preservation_request};
 pub(crate) use self::rebuild::{create_empty_log, create_seed_log};
 pub use self::relocation::{begin_move, check_unsealed, finish_move};
 pub(crate) use self::report::Report;
 pub(crate) use self::rollback::{
     LOST_COMMIT_MESSAGE, find_conflicting_entry, find_later_membership,
 };
-pub(crate) use self::verification::{StateVerification, request_verification};
+pub(crate) use self::verification::{
+    StateVerification, handle_preservation_promise, request_verification,
+};

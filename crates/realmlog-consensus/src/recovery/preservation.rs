@@ -2,10 +2,59 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use super::{Inspection, get_log_directory};
-use crate::StateMachineError;
-use crate::node::Node;
+use crate::message::{Body, Header, Message, NO_RESPONSE};
+use crate::node::{Node, Phase};
+use crate::records::RaftId;
+use crate::{NodeIndex, StateMachineError};
+
+/// A recovering node's answer to leaders with a damaged state. It need not be durable, because the
+/// node offers a new id after a restart.
+#[derive(Default)]
+pub(crate) struct PreservationState {
+    /// The offered id for which the verification of this node's state has begun.
+    verified_id: Option<RaftId>,
+    /// The offered id for which that verification has found damage.
+    damaged_id: Option<RaftId>,
+    /// If the node joins under this id, it must preserve its state.
+    pub promised_id: Option<RaftId>,
+}
+
+/// Promises to preserve a damaged state. An intact one stays in place, since the station can be
+/// recovered from it. So does any state while earlier files are preserved, so that damage that
+/// retires the node repeatedly cannot fill its disk.
+pub(crate) fn handle_preservation_request(node: &Arc<Node>, leader: NodeIndex, offered_id: RaftId) {
+    if !matches!(node.get_phase(), Phase::Recovering(report) if report.raft_id == offered_id) {
+        return;
+    }
+    let has_preserved_files = || {
+        std::fs::read_dir(get_preserved_directory(&node.config.directory))
+            .is_ok_and(|mut entries| entries.next().is_some())
+    };
+    let mut state = node.preservation.lock();
+    if state.verified_id.replace(offered_id) != Some(offered_id) {
+        drop(state);
+        let node = Arc::clone(node);
+        tokio::task::spawn_blocking(move || match node.machine.verify_checkpoint() {
+            // A state that could not be opened has no checkpoint to verify.
+            Ok(()) if node.machine.get_checkpoint().last.is_some() => {
+                tracing::error!("this node's state is intact, and its leader's is damaged")
+            }
+            Ok(()) | Err(StateMachineError::Corrupt(_)) => {
+                node.preservation.lock().damaged_id = Some(offered_id)
+            }
+            // The next request repeats the verification.
+            Err(_) => node.preservation.lock().verified_id = None,
+        });
+    } else if state.damaged_id == Some(offered_id) && !has_preserved_files() {
+        state.promised_id = Some(offered_id);
+        drop(state);
+        let (header, body) = (Header::default(), Body::PreservationPromise(offered_id));
+        node.send_message(leader, &Message { header, request_id: NO_RESPONSE, body });
+    }
+}
 
 /// Returns the directory beside `consensus_directory` that has one subdirectory for each recovery
 /// that has preserved files. Only an operator removes them.
@@ -23,7 +72,7 @@ pub(super) fn preserve_unusable_files(
     preserve_files(node, !is_log_usable, !inspection.is_state_usable)
 }
 
-/// Like [`preserve_unusable_files`], for a history that the station does not have.
+/// Like [`preserve_unusable_files`], for a history that the station does not have intact.
 pub(super) fn preserve_all_files(node: &Node) -> Result<(), StateMachineError> {
     preserve_files(node, true, true)
 }
@@ -52,8 +101,12 @@ fn preserve_files(
 
 /// Uses hard links, so that the log stays in place until its replacement is durable.
 fn link_segments(node: &Node, output_directory: &Path) -> io::Result<()> {
+    let log_directory = get_log_directory(&node.config.directory);
+    if !log_directory.try_exists()? {
+        return Ok(());
+    }
     node.config.disk.create_directory(output_directory)?;
-    for entry in std::fs::read_dir(get_log_directory(&node.config.directory))? {
+    for entry in std::fs::read_dir(log_directory)? {
         let entry = entry?;
         if entry.path().extension().is_some_and(|extension| extension == "wal") {
             std::fs::hard_link(entry.path(), output_directory.join(entry.file_name()))?;

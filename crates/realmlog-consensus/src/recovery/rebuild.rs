@@ -20,8 +20,10 @@ pub(crate) fn create_empty_log(
     raft_id: RaftId,
     lineage: Lineage,
 ) -> Result<(), StateMachineError> {
-    // Within a lineage, a quorum holds every commit and the leader has verified its state.
-    if inspection.doubts.contains(&Doubt::LostCommit) {
+    let is_promised = node.preservation.lock().promised_id == Some(raft_id);
+    // Within a lineage, a quorum holds every commit. The leader has verified its state unless it
+    // has that promise.
+    if inspection.doubts.contains(&Doubt::LostCommit) || is_promised {
         preserve_all_files(node)?;
     } else if lineage != inspection.log.state.lineage {
         preserve_unusable_files(node, inspection)?;

@@ -1,5 +1,5 @@
 //! The leader's proof that it has an intact copy of the state, before it admits a recovering node,
-//! which then deletes its own.
+//! which then deletes its own. Without that proof, the node must promise to preserve its copy.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use crate::StateMachineError;
 use crate::membership::hand_over_term;
-use crate::node::run_blocking;
+use crate::message::{Body, NO_RESPONSE};
+use crate::node::{Node, run_blocking};
 use crate::records::RaftId;
 use crate::replica::Replica;
 use crate::snapshot::MAX_HANDOVERS_PER_TARGET;
@@ -17,11 +18,14 @@ const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct StateVerification {
-    /// The ids that were on offer when the last successful verification began.
+    /// The ids that were on offer when the last successful verification began, and those
+    /// whose nodes have promised to preserve their states.
     admissible_ids: BTreeSet<RaftId>,
     is_running: bool,
     /// The verifications that have failed since the last successful one.
     failure_count: u32,
+    /// The last verification found damage, and the attempt to hand over has ended.
+    needs_preservation: bool,
 }
 
 /// Returns whether the state has been verified since `offered_id` was offered. If not, it starts a
@@ -30,9 +34,19 @@ pub(crate) fn request_verification(replica: &Arc<Replica>, offered_id: RaftId) -
     let mut verification = replica.state_verification.lock();
     let is_verified = verification.admissible_ids.contains(&offered_id);
     if !is_verified && !std::mem::replace(&mut verification.is_running, true) {
+        verification.needs_preservation = false;
         tokio::spawn(verify_state(Arc::clone(replica)));
+    } else if !is_verified && verification.needs_preservation {
+        drop(verification);
+        replica.send_message(offered_id, NO_RESPONSE, Body::PreservationRequest(offered_id));
     }
     is_verified
+}
+
+pub(crate) fn handle_preservation_promise(node: &Node, offered_id: RaftId) {
+    if let Some(running) = node.get_running() {
+        running.replica.state_verification.lock().admissible_ids.insert(offered_id);
+    }
 }
 
 async fn verify_state(replica: Arc<Replica>) {
@@ -51,6 +65,7 @@ async fn verify_state(replica: Arc<Replica>) {
             {
                 tracing::info!(%error, "cannot hand leadership to another voter");
             }
+            verification.lock().needs_preservation = is_damaged;
             // The delay must not keep the replica's files open.
             let weak_replica = Arc::downgrade(&replica);
             drop(replica);

@@ -73,6 +73,21 @@ async fn recovering_node_keeps_its_state_until_a_leader_has_an_intact_one() {
 }
 
 #[tokio::test]
+async fn recovering_node_preserves_its_state_and_joins_if_every_state_is_damaged() {
+    let station = start_compacted_station(3).await;
+    let [_, _, restored] = station.wait_for_roles().await;
+    let get_marker_path = |index| station.get_directory(index).join(DAMAGE_MARKER_NAME);
+    (0..3).for_each(|index| fs::write(get_marker_path(index), "").unwrap());
+    station.kill_node(restored).await;
+
+    station.start_node_with(restored, |config| config.is_restored = true).await;
+
+    station.wait_until_converged().await;
+    let preserved_directory = station.get_directory(restored).join("preserved");
+    assert_eq!(fs::read_dir(preserved_directory).unwrap().count(), 1);
+}
+
+#[tokio::test]
 async fn follower_without_room_for_a_snapshot_rejoins_beside_an_empty_node() {
     let station = start_compacted_station(3).await;
     let full = outdate_follower(&station, 2).await;
