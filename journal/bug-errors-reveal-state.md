@@ -20,6 +20,5 @@ Which entries are valid, and the verdict on a certified commit, have not changed
 | A mirror that cannot reach the station's head shows its own to an outsider | A commit that it lacks can have added that person, so it cannot refuse them |
 | `head.timestamp` of other routes is the last commit's time | Every member may see the head, and can time it by polling |
 | A write-only agent can test a version by the code | That is what a conditional write reports |
-| A redaction that names a known event id gets `invalid_request` unless its circle and author are right | By reading. The leader checks that before rule V8. No fix was tried |
 | The duration of a first filtered search grows with all events, hidden ones too | The index is shared by all readers. No fix was tried |
 | A 0.1 client's `invite` opens the circles above a nested one | Its requests equal deliberate additions; see [client-defaults.md](client-defaults.md) |

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_core::VerifiedEntry;
+use realmlog_core::{CheckError, VerifiedEntry, WindowHistory};
 use realmlog_ledger::{LedgerError, is_redaction_target};
 use realmlog_protocol::{
     Action, CircleId, EventId, Identity, MessageReference, RealmId, Rejection, reject, require,
@@ -69,9 +69,9 @@ impl RedactionRules {
     pub fn check_entry(&self, node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {
         let event = entry.get_event();
         match &event.action {
-            Action::MessageRedact(message) => {
-                self.check_redaction(node, event.realm, event.circle, message)
-            }
+            Action::MessageRedact(message) => self
+                .check_redaction(node, event.realm, event.circle, message)
+                .or_else(|rejection| judge_outsider(node, entry).unwrap_or(Err(rejection))),
             action if is_redaction_target(action) => {
                 let (author, post) = (entry.get_bundle().get_identity(), entry.get_event_id());
                 self.check_target(
@@ -157,6 +157,29 @@ impl RedactionRules {
         );
         Ok(())
     }
+}
+
+/// Returns `None` if the signer may act in the event's circle. Otherwise the verdict must not
+/// depend on the redaction's target, so it leaves the refusal to the realm's rules.
+fn judge_outsider(node: &Node, entry: &VerifiedEntry) -> Option<Result<(), Rejection>> {
+    let (event, bundle) = (entry.get_event(), entry.get_bundle());
+    node.ledgers.select_ledger(&event.realm)?.read_state(&event.realm, |state| {
+        state
+            .find_membership(&event.circle, &bundle.get_identity())
+            .and_then(|_| state.check_scope(bundle, &event.circle, event.action.get_permission()))
+            .err()?;
+        // Rule V8 accepts no role that is newer than the basis, so the entry cannot commit.
+        if event.basis.commit_number <= state.get_head()?.header.number {
+            return Some(Ok(()));
+        }
+        // Rule V6 fails here before it reads any history.
+        match state.check_event(event, bundle, 0, &WindowHistory::default()) {
+            Err(CheckError::Invalid(rejection)) => {
+                Some(Err(state.restrict_refusal(event, bundle, rejection)))
+            }
+            _ => None,
+        }
+    })?
 }
 
 fn convert_read_error(error: LedgerError) -> Rejection {
