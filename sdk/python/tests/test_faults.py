@@ -48,7 +48,7 @@ async def test_expired_event_is_replaced(proxy, circle):
         ("stale_basis", "any", "unknown_outcome"),
         ("version_conflict", "absent", "unknown_outcome"),
         ("version_conflict", 1, "version_conflict"),
-        ("role_newer_than_basis", "any", "role_newer_than_basis"),
+        ("insufficient_role", "any", "insufficient_role"),
     ],
 )
 async def test_refusal_after_unknown_is_never_replaced(
@@ -61,6 +61,16 @@ async def test_refusal_after_unknown_is_never_replaced(
     with expect_error(expected_code):
         await proxy.circle.put_record("key", "value", expected=expected_version)
     assert len(set(proxy.batches)) == 1
+
+
+async def test_outdated_basis_after_unknown_is_replaced(proxy, circle):
+    proxy.handlers["batch"] = [
+        create_rejection("unknown", "timeout"),
+        create_rejection("refused", "role_newer_than_basis"),
+    ]
+    await proxy.circle.post_message("once")
+    assert proxy.batches[0] == proxy.batches[1] != proxy.batches[2]
+    assert len(await read_log(circle, "message.post")) == 1
 
 
 async def test_event_with_an_outdated_grant_or_basis_is_replaced(proxy, alice, circle):

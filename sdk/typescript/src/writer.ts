@@ -29,12 +29,12 @@ interface Write {
   queueTime: number;
 }
 
-/** After an unknown outcome, only `expired` permits a second signature. */
+/** After an unknown outcome, a copy with an outdated grant may still commit. */
 function needsReplacement(submission: Submission, outcome: Outcome, wasRenewed: boolean): boolean {
   if (outcome.type !== "refused") return outcome.type === "expired";
   const { error } = outcome;
-  const isOutdated = error.code === "role_newer_than_basis" || (wasRenewed && isGrantError(error));
-  return isOutdated && !submission.wasUnknown;
+  if (error.code === "role_newer_than_basis") return true;
+  return wasRenewed && isGrantError(error) && !submission.wasUnknown;
 }
 
 function getQueueTime(batch: Write[]): number {

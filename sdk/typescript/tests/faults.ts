@@ -42,7 +42,7 @@ for (const [refusal, expected, code] of [
   ["stale_basis", "any", "unknown_outcome"],
   ["version_conflict", "absent", "unknown_outcome"],
   ["version_conflict", 1, "version_conflict"],
-  ["role_newer_than_basis", "any", "role_newer_than_basis"],
+  ["insufficient_role", "any", "insufficient_role"],
 ] as const) {
   test(`${refusal} after unknown gives ${code} and no replacement`, async (context) => {
     const { proxied, handlers, batches } = await startProxy(context);
@@ -51,6 +51,17 @@ for (const [refusal, expected, code] of [
     assert.equal(new Set(batches).size, 1);
   });
 }
+
+test("an outdated basis after unknown is replaced", async (context) => {
+  const { circle, proxied, handlers, batches } = await startProxy(context);
+  handlers.batch = [
+    createRejection("unknown", "timeout"),
+    createRejection("refused", "role_newer_than_basis"),
+  ];
+  await proxied.postMessage("once");
+  assert(batches[0] === batches[1] && batches[1] !== batches[2]);
+  assert.equal((await readLog(circle, "message.post")).length, 1);
+});
 
 test("an event with an outdated grant or basis is replaced", async (context) => {
   const { alice, circle, client, proxied, handlers } = await startProxy(context);

@@ -139,11 +139,11 @@ class Writer:
 
 
 def needs_replacement(submission: Submission, outcome: Fields | Failure, was_renewed: bool) -> bool:
-    """After an unknown outcome, only `expired` permits a second signature."""
+    """After an unknown outcome, a copy with an outdated grant may still commit."""
     if not isinstance(outcome, Failure):
         return False
     if outcome.status == "expired":
         return True
     code = outcome.error.code
-    is_outdated = code == "role_newer_than_basis" or (code in GRANT_ERROR_CODES and was_renewed)
-    return is_outdated and not submission.was_unknown
+    is_grant_outdated = code in GRANT_ERROR_CODES and was_renewed
+    return code == "role_newer_than_basis" or (is_grant_outdated and not submission.was_unknown)
