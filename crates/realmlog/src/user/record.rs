@@ -171,7 +171,13 @@ async fn list_records(
     session: &Session,
 ) -> Result<()> {
     let limit = query.limit.unwrap_or(usize::MAX);
-    let page = access.client.collect_records(access.realm, access.circle, query, limit).await?;
+    let read_page = || access.client.collect_records(access.realm, access.circle, query, limit);
+    let mut page = read_page().await?;
+    let versions =
+        page.records.iter().filter_map(|view| Some((view.key.as_deref()?, Some(view.version))));
+    if access.wait_for_claims(versions).await? {
+        page = read_page().await?;
+    }
     access.observe_records(&page.records)?;
     let rows = page.records.iter().map(|view| {
         let hold_end = view.hold.map(|hold| format_expiry(Some(hold.until))).unwrap_or_default();

@@ -10,12 +10,12 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use realmlog_client::{BodyStatus, Client, Committed, Content, EventView, RecordView, RecordWrite};
 use realmlog_protocol::{
-    Action, CircleId, Domain, ErrorCode, ExpectedVersion, Hash, RealmId, reject, require,
+    Action, CircleId, Cursor, Domain, ErrorCode, ExpectedVersion, Hash, RealmId, reject, require,
 };
 
 use super::seen_version::{Observation, SeenVersion};
 use super::seen_versions::{SeenVersions, register_cancellation};
-use super::version_files::{ReadState, truncate_hash};
+use super::version_files::{ReadState, load_claims, truncate_hash};
 
 const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
 
@@ -44,10 +44,38 @@ pub struct ClaimOptions {
 
 impl RecordAccess<'_> {
     pub async fn get_record(&self, key: &str) -> Result<Option<RecordView>> {
-        let view = self.client.get_record(self.realm, self.circle, key).await?;
+        let mut view = self.client.get_record(self.realm, self.circle, key).await?;
+        if self.wait_for_claims([(key, view.as_ref().map(|view| view.version))]).await? {
+            view = self.client.get_record(self.realm, self.circle, key).await?;
+        }
         let record = view.as_ref().map(|view| (view.version, &view.value));
         self.store_reads(vec![(self.compute_id(key), describe_read(record))])?;
         Ok(view)
+    }
+
+    /// Takes the keys and versions that a read has returned. If one precedes the worker's claim,
+    /// waits until the node has that claim and returns true: the caller must then read again,
+    /// because the next write expects the claim's version.
+    pub async fn wait_for_claims<'k>(
+        &self,
+        versions: impl IntoIterator<Item = (&'k str, Option<u64>)>,
+    ) -> Result<bool> {
+        // The client's `min_commit` covers the claims of this process.
+        let Some(worker_name) = self.seen_versions.get_worker_name() else { return Ok(false) };
+        let versions: BTreeMap<_, _> =
+            versions.into_iter().map(|(key, version)| (self.compute_id(key), version)).collect();
+        let claims = load_claims(versions.keys().copied(), worker_name);
+        let missing_versions = claims.into_iter().filter_map(|(id, claim)| match claim {
+            ExpectedVersion::Exact(version) if Some(version) > versions[&id] => Some(version),
+            _ => None,
+        });
+        let Some(version) = missing_versions.max() else { return Ok(false) };
+        let commit_number = Cursor::from_record_version(version).commit_number;
+        match self.client.wait_for_commit(self.realm, commit_number).await {
+            // With that code a recovery has lost the claim, and a write that expects it fails.
+            Err(error) if error.code() != ErrorCode::InvalidCursor => Err(error.into()),
+            _ => Ok(true),
+        }
     }
 
     /// Counts `views` as read.
@@ -114,6 +142,7 @@ impl RecordAccess<'_> {
                     version: value.as_ref().map_or(ExpectedVersion::Absent, |_| version),
                     fingerprint: value.map(|value| compute_fingerprint(&Some(Content(value)))),
                     is_claim: write.hold.is_some(),
+                    is_conditional: write.expected != ExpectedVersion::Any,
                 };
                 self.store_outcome(key, observation);
             }

@@ -33,13 +33,20 @@ pub enum Observation {
         version: ExpectedVersion,
         fingerprint: Option<u64>,
         is_claim: bool,
+        /// Whether the write expected a version or the record's absence.
+        is_conditional: bool,
     },
     WriteConflict,
     ClaimConflict,
 }
 
 impl Observation {
-    /// Returns the worker's new entry. A record that was never read or claimed has none.
+    /// Returns whether the record counts as read or claimed from now on.
+    pub fn is_read_or_claim(self) -> bool {
+        !matches!(self, Self::Write { is_claim: false, .. } | Self::WriteConflict)
+    }
+
+    /// Returns the worker's new entry. A record that it has only overwritten has none.
     pub fn update_entry(self, old: Option<SeenVersion>) -> Option<SeenVersion> {
         let claim = old.filter(|old| old.is_claim);
         match self {
@@ -54,8 +61,10 @@ impl Observation {
             }
             // A new claim returns the value again, so it needs no read.
             Self::CancelledClaim => Some(SeenVersion::UNKNOWN),
-            Self::Write { version, fingerprint, is_claim } => (is_claim || old.is_some())
-                .then_some(SeenVersion { version, fingerprint, is_claim }),
+            Self::Write { version, fingerprint, is_claim, is_conditional } => {
+                let entry = SeenVersion { version, fingerprint, is_claim };
+                (is_claim || is_conditional || old.is_some()).then_some(entry)
+            }
             // The outdated version stays, so that a repeated write fails too.
             Self::WriteConflict => old.map(|old| SeenVersion { is_claim: false, ..old }),
             Self::ClaimConflict => Some(SeenVersion {

@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use realmlog_protocol::Hash;
 
@@ -18,7 +18,11 @@ const MAX_OWN_ENTRIES: usize = 262_144;
 
 tokio::task_local! {
     static CANCELLATIONS: RefCell<Cancellations>;
+    static SNAPSHOT: Arc<Snapshot>;
 }
+
+/// For each record that was read or written since a server's call arrived, its state before that.
+type Snapshot = Mutex<HashMap<Hash, ReadState>>;
 
 /// The observations to store, by record id, if the host cancels a server's call.
 pub type Cancellations = Vec<(Hash, Observation)>;
@@ -29,13 +33,54 @@ pub struct SeenVersions {
     own_entries: Option<Mutex<HashMap<Hash, SeenVersion>>>,
     /// Selects entries in the files that no other worker uses.
     worker_name: Option<String>,
+    /// Those of the running calls that write.
+    snapshots: Mutex<Vec<Weak<Snapshot>>>,
 }
 
 impl SeenVersions {
     /// `is_server` says that this process is a worker itself, not one command of a worker.
     pub fn for_worker(worker_name: Option<String>, is_server: bool) -> Self {
         let worker_name = worker_name.filter(|name| !name.is_empty());
-        Self { own_entries: is_server.then(Mutex::default), worker_name }
+        Self {
+            own_entries: is_server.then(Mutex::default),
+            worker_name,
+            snapshots: Mutex::default(),
+        }
+    }
+
+    pub fn get_worker_name(&self) -> Option<&str> {
+        self.worker_name.as_deref()
+    }
+
+    /// Runs `call` with the read states as they are now. Its arguments cannot depend on a result
+    /// that a concurrent call delivers later.
+    pub async fn run_with_snapshot<T>(&self, call: impl Future<Output = T>) -> T {
+        let snapshot = Arc::default();
+        self.lock_snapshots().push(Arc::downgrade(&snapshot));
+        SNAPSHOT.scope(snapshot, call).await
+    }
+
+    fn lock_snapshots(&self) -> MutexGuard<'_, Vec<Weak<Snapshot>>> {
+        let mut snapshots = self.snapshots.lock().unwrap();
+        snapshots.retain(|snapshot| snapshot.strong_count() > 0);
+        snapshots
+    }
+
+    /// Adds the states that `observations` will replace. A cancellation or conflict applies at once.
+    fn extend_snapshots(&self, observations: &[(Hash, Observation)]) {
+        let mut snapshots = Vec::from_iter(self.lock_snapshots().iter().filter_map(Weak::upgrade));
+        let _ = SNAPSHOT.try_with(|own| snapshots.retain(|other| !Arc::ptr_eq(own, other)));
+        if snapshots.is_empty() {
+            return;
+        }
+        for &(id, observation) in observations {
+            if matches!(observation, Observation::Read { .. } | Observation::Write { .. }) {
+                let state = self.find_current_state(id).unwrap_or(ReadState::Unknown);
+                for snapshot in &snapshots {
+                    snapshot.lock().unwrap().entry(id).or_insert(state);
+                }
+            }
+        }
     }
 
     pub fn is_server(&self) -> bool {
@@ -48,6 +93,13 @@ impl SeenVersions {
     }
 
     pub fn find_read_state(&self, id: Hash) -> io::Result<ReadState> {
+        match SNAPSHOT.try_with(|snapshot| snapshot.lock().unwrap().get(&id).copied()) {
+            Ok(Some(state)) => Ok(state),
+            _ => self.find_current_state(id),
+        }
+    }
+
+    fn find_current_state(&self, id: Hash) -> io::Result<ReadState> {
         let find_own = |entries: &Mutex<HashMap<_, _>>| entries.lock().unwrap().get(&id).copied();
         match self.own_entries.as_ref().and_then(find_own) {
             Some(entry) => Ok(ReadState::Seen(entry)),
@@ -57,6 +109,7 @@ impl SeenVersions {
 
     /// On an error, the caller must not deliver the reads among `observations`.
     pub fn store_observations(&self, observations: &[(Hash, Observation)]) -> io::Result<()> {
+        self.extend_snapshots(observations);
         let result = save_observations(observations, self.worker_name.as_deref());
         let Some(own_entries) = &self.own_entries else { return result };
         let mut own_entries = own_entries.lock().unwrap();

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_client::get_home_directory;
-use realmlog_protocol::{Domain, Hash};
+use realmlog_protocol::{Domain, ExpectedVersion, Hash};
 
 use super::seen_version::{Observation, SeenVersion};
 
@@ -32,6 +32,8 @@ struct WorkerEntry {
     record: u64,
     worker: u64,
     seen: SeenVersion,
+    /// False if the worker has only written the record.
+    is_read_or_claimed: bool,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -58,7 +60,8 @@ impl VersionFile {
 
     fn get_read_state(&self, record: u64, worker: Option<u64>) -> ReadState {
         let mut entries = self.entries.iter().filter(|entry| entry.record == record);
-        match entries.find(|entry| worker.is_none_or(|worker| entry.worker == worker)) {
+        match entries.find(|entry| worker.map_or(entry.is_read_or_claimed, |id| entry.worker == id))
+        {
             Some(entry) if worker.is_some() => ReadState::Seen(entry.seen),
             None if !self.is_incomplete && !self.unattributed_records.contains(&record) => {
                 ReadState::Unread
@@ -69,18 +72,20 @@ impl VersionFile {
 
     fn apply_observation(&mut self, record: u64, worker: Option<u64>, observation: Observation) {
         let Some(worker) = worker else {
-            self.unattributed_records.extend(observation.update_entry(None).map(|_| record));
+            self.unattributed_records.extend(observation.is_read_or_claim().then_some(record));
             return;
         };
         let entries = &mut self.entries;
         let index = entries.iter().position(|old| (old.record, old.worker) == (record, worker));
-        let old = index.map(|index| entries.remove(index).seen);
-        let Some(seen) = observation.update_entry(old) else { return };
+        let old = index.map(|index| entries.remove(index));
+        let is_read_or_claimed = observation.is_read_or_claim()
+            || old.as_ref().is_some_and(|old| old.is_read_or_claimed);
+        let Some(seen) = observation.update_entry(old.map(|old| old.seen)) else { return };
         if entries.len() >= MAX_FILE_ENTRIES {
             let index = entries.iter().position(|entry| !entry.seen.is_claim).unwrap_or(0);
             self.unattributed_records.insert(entries.remove(index).record);
         }
-        entries.push(WorkerEntry { record, worker, seen });
+        entries.push(WorkerEntry { record, worker, seen, is_read_or_claimed });
     }
 }
 
@@ -95,6 +100,26 @@ pub fn load_read_state(id: Hash, worker_name: Option<&str>) -> io::Result<ReadSt
         && (fs::exists(directory.join(get_marker_name(id)))?
             || is_in_format_1(&directory, id, worker_name)?);
     Ok(if is_unlisted_read { ReadState::Unknown } else { state })
+}
+
+/// Returns the version of each claim that `worker_name` has among the records `ids`.
+pub fn load_claims(
+    ids: impl Iterator<Item = Hash>,
+    worker_name: &str,
+) -> BTreeMap<Hash, ExpectedVersion> {
+    let (mut claims, worker) = (BTreeMap::new(), compute_worker_id(worker_name));
+    let Ok(home) = get_home_directory() else { return claims };
+    let ids = BTreeMap::from_iter(ids.map(|id| (truncate_hash(id), id)));
+    for name in BTreeSet::from_iter(ids.values().copied().map(get_file_name)) {
+        // `load_read_state` fails for an unreadable file, so no write uses its claims.
+        let file = VersionFile::load(&home.join(DIRECTORY_NAME).join(name)).unwrap_or_default();
+        for entry in file.entries {
+            if entry.worker == worker && entry.seen.is_claim {
+                claims.extend(ids.get(&entry.record).map(|id| (*id, entry.seen.version)));
+            }
+        }
+    }
+    claims
 }
 
 /// Fails if a later [`load_read_state`] could succeed and miss one of `observations`.
@@ -134,8 +159,11 @@ fn update_files(observations: &[(Hash, Observation)], worker: Option<u64>) -> io
         });
         if result.is_err() {
             // An empty file needs no data block, so a full file system still takes it.
-            for (id, _) in observations.iter().filter(|(_, item)| item.update_entry(None).is_some())
-            {
+            let needs_marker = |item: Observation| match worker {
+                Some(_) => item.update_entry(None).is_some(),
+                None => item.is_read_or_claim(),
+            };
+            for (id, _) in observations.iter().filter(|(_, item)| needs_marker(*item)) {
                 File::create(directory.join(get_marker_name(*id)))?;
             }
         }
@@ -180,8 +208,6 @@ fn lock_directory() -> io::Result<(PathBuf, File)> {
 
 #[cfg(test)]
 mod tests {
-    use realmlog_protocol::ExpectedVersion;
-
     use super::*;
 
     #[test]

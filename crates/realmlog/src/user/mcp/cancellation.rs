@@ -30,12 +30,16 @@ impl AgentTools {
         let annotations = router.get(&request.name).and_then(|tool| tool.annotations.as_ref());
         let is_read_only = annotations.is_some_and(|hints| hints.read_only_hint == Some(true));
         let call = async {
+            let call = router.call(ToolCallContext::new(self, request, context));
+            if !is_read_only {
+                return self.seen_versions.run_with_snapshot(call).await;
+            }
             tokio::select! {
                 biased;
-                () = token.cancelled(), if is_read_only => {
+                () = token.cancelled() => {
                     Err(ErrorData::invalid_request("the call was cancelled", None))
                 }
-                result = router.call(ToolCallContext::new(self, request, context)) => result,
+                result = call => result,
             }
         };
         let (result, cancellations) = track_reads(call).await;

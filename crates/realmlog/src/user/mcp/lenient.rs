@@ -31,7 +31,8 @@ impl<'de, T: JsonSchema + DeserializeOwned> Deserialize<'de> for Lenient<T> {
             let is_required = schema["required"]
                 .as_array()
                 .is_some_and(|names| names.contains(&name.as_str().into()));
-            let is_absent = value.is_null() || (!is_required && value == "");
+            // The empty string is a valid record key.
+            let is_absent = value.is_null() || (!is_required && value == "" && name != "key");
             let types = &schema["properties"][&name]["type"];
             (!is_absent)
                 .then(|| Ok((name, convert_value(unwrap_value(value, types, is_required)?, types))))

@@ -105,6 +105,26 @@ async fn start_server(project: &Project) -> (RunningService<RoleClient, ()>, Cli
     )
 }
 
+#[tokio::test]
+async fn record_with_the_empty_key_is_readable() {
+    let project = Project::start(1).await;
+    let (service, _cli) = start_server(&project).await;
+    call_tool(&service, "put", json!({ "key": "", "value": "text" })).await;
+    let result = call_tool(&service, "get", json!({ "key": "", "event_id": "" })).await;
+    assert_eq!(result["record"]["value"]["text"], "text", "{result}");
+}
+
+#[tokio::test]
+async fn put_expects_the_version_of_the_servers_conditional_put() {
+    let project = Project::start(1).await;
+    let Project { alice, realm, tasks, .. } = &project;
+    let (service, _cli) = start_server(&project).await;
+    call_tool(&service, "put", json!({ "key": "plan", "value": "1", "expected_version": 0 })).await;
+    alice.put_record(*realm, *tasks, "plan", "2", ExpectedVersion::Any).await.unwrap();
+    let result = call_tool(&service, "put", json!({ "key": "plan", "value": "3" })).await;
+    assert_eq!(result["error"]["code"], "version_conflict", "{result}");
+}
+
 /// Follows `truncated` to the end of `content`.
 async fn read_whole_content(
     service: &RunningService<RoleClient, ()>,

@@ -80,6 +80,20 @@ async fn write_after_a_read_of_an_unknown_worker_needs_a_version() {
 }
 
 #[tokio::test]
+async fn worker_remembers_a_conditional_write_of_an_unread_record() {
+    let create_record = "run_record delete shared $KEY; as_worker a put_record 1 --expect absent";
+    assert_outputs(&[
+        (
+            &format!("{create_record}; as_worker b put_record 2; as_worker a put_record 3"),
+            "0 0 0 5 2",
+        ),
+        (&format!("{create_record}; as_worker a put_record 2; put_record 3"), "0 0 0 0 3"),
+        ("as_worker a put_record 1; as_worker b put_record 2; as_worker a put_record 3", "0 0 0 3"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn read_that_the_files_could_not_store_is_not_forgotten() {
     // Each temporary file leads to a full device.
     let script = r#"
