@@ -111,3 +111,13 @@ fn export_certified_by_a_key_that_its_log_retires_is_refused() {
 
     assert!(error.to_string().contains("which is a retired key epoch"), "{error}");
 }
+
+/// A client accepts 256 MiB, which about 1.9 million revocations exceed.
+#[test]
+#[should_panic = "known issue: a page holds the whole revocation log"]
+fn page_size_does_not_grow_with_a_revocation_log() {
+    let page = read_new_page(&mut Fixture::new(21_000));
+
+    let byte_count = borsh::object_length(&page).unwrap();
+    assert!(byte_count < 2 << 20, "known issue: a page holds the whole revocation log");
+}
