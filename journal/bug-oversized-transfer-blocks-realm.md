@@ -8,9 +8,9 @@
 
 **Fix.** `accept-transfer` fails with `limit_exceeded` if the realm exceeds what the governed realms leave of the leader's budget.
 
-**Cost.** The size is extrapolated from 32 commits, so it can be wrong for a realm of very uneven commits. A first version counted erased and expired bodies, and refused small realms (`known/erased_bodies_block_transfer`).
+**Cost.** The size of a long log is extrapolated, so it can be wrong for a realm of very uneven commits. A first version counted erased and expired bodies, and refused small realms (`known/erased_bodies_block_transfer`).
 
 **Tests.** The case, and `transfer::node_settings::station_without_an_archive_accepts_no_realm_whose_bodies_exceed_its_budget`.
 
-**What remains.** The estimate lacks growth after the acceptance, foreign circles' bodies, and all bodies if this station has `message_retention`.
+**What remains.** The estimate lacks growth after the acceptance (`known/growth_after_acceptance_blocks_realm`, expected to fail).
 Such an import still waits for a larger budget or an archive.

@@ -8,7 +8,7 @@ use realmlog_core::EvidenceCache;
 use realmlog_ledger::{AppliedBatch, Ledgers, RepairScope, ThreadPriority};
 use realmlog_protocol::{
     Body, CommitCertificate, Cursor, Entry, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
-    RealmId, Rejection, Resume, Signed,
+    RealmId, Rejection, Resume, Signed, Timestamp,
 };
 use realmlog_transport::{Link, NodeId, Transport};
 
@@ -17,7 +17,7 @@ use crate::error::{FederationError, Result};
 use crate::evidence::Urgency;
 use crate::intake::IntakeQueue;
 use crate::key_epochs::KeyEpochs;
-use crate::wire::{EvidenceRequest, MisbehaviourProof};
+use crate::wire::{CommitReference, EvidenceRequest, MisbehaviourProof};
 use crate::workers::WorkerPool;
 use crate::{FederationConfig, FederationCounters, FederationStatus, RealmCondition};
 
@@ -99,6 +99,7 @@ impl Federation {
         context.enforce_byte_quota();
         context.register_handlers();
         context.register_erasure_handler();
+        context.register_stored_bodies_handler();
         context.enable_dropping()?;
         register_listeners(&context);
         context.refresh_topology();
@@ -240,6 +241,29 @@ impl Federation {
         cursors: &[Cursor],
     ) -> Result<Vec<Option<Body>>> {
         self.0.request_bodies(source, realm, cursors).await
+    }
+
+    /// Like [`Self::request_bodies`], for what `node` stores of a realm that commit `transfer_number` has
+    /// transferred to this station.
+    pub async fn request_stored_bodies(
+        &self,
+        node: NodeId,
+        realm: RealmId,
+        transfer_number: u64,
+        cursors: &[Cursor],
+    ) -> Result<Vec<Option<Body>>> {
+        self.0
+            .request_stored_bodies(
+                node,
+                CommitReference { realm, number: transfer_number },
+                cursors,
+            )
+            .await
+    }
+
+    /// Returns the commit time before which the stations of the mirrored `realm` have expired its messages.
+    pub fn find_expiry_cutoff(&self, realm: &RealmId) -> Timestamp {
+        self.0.find_expiry_cutoff(realm)
     }
 
     /// Verifies `resume`, stores it and passes it to the siblings and the realm's members.

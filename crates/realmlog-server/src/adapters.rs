@@ -9,7 +9,7 @@ use realmlog_federation::{Federation, RealmCondition, StationLink, probe_commit_
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
     Body, CommitCertificate, Cursor, Entry, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId,
-    RealmId, Rejection,
+    RealmId, Rejection, Timestamp,
 };
 use realmlog_station::{PeerServices, Station};
 use realmlog_transport::{Link, NodeId, Transport};
@@ -97,6 +97,21 @@ impl PeerServices for FederationAdapter {
     ) -> BoxFuture<'static, Option<Vec<Option<Body>>>> {
         let federation = self.0.clone();
         async move { federation.request_bodies(source, realm, &cursors).await.ok() }.boxed()
+    }
+
+    fn request_stored_bodies(
+        &self,
+        node: NodeId,
+        transfer: RealmHead,
+        cursors: Vec<Cursor>,
+    ) -> BoxFuture<'static, Option<Vec<Option<Body>>>> {
+        let (federation, RealmHead { realm, number, .. }) = (self.0.clone(), transfer);
+        async move { federation.request_stored_bodies(node, realm, number, &cursors).await.ok() }
+            .boxed()
+    }
+
+    fn find_expiry_cutoff(&self, realm: &RealmId) -> Timestamp {
+        self.0.find_expiry_cutoff(realm)
     }
 
     fn probe_commit_count<'a>(

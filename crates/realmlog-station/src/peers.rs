@@ -3,7 +3,7 @@
 use futures::future::BoxFuture;
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
-    Body, Cursor, Entry, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection,
+    Body, Cursor, Entry, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp,
 };
 use realmlog_transport::{Link, NodeId, Transport};
 
@@ -54,6 +54,18 @@ pub trait PeerServices: Send + Sync + 'static {
         realm: RealmId,
         cursors: Vec<Cursor>,
     ) -> BoxFuture<'static, Option<Vec<Option<Body>>>>;
+
+    /// Like [`Self::request_bodies`], for a realm whose head is `transfer` to this station. The answer
+    /// ends before a body that `node` stores and cannot send yet.
+    fn request_stored_bodies(
+        &self,
+        node: NodeId,
+        transfer: RealmHead,
+        cursors: Vec<Cursor>,
+    ) -> BoxFuture<'static, Option<Vec<Option<Body>>>>;
+
+    /// Returns the commit time before which the stations of the mirrored `realm` have expired its messages.
+    fn find_expiry_cutoff(&self, realm: &RealmId) -> Timestamp;
 
     /// Returns how many commits the station of `head` serves of that realm, for a build that cannot
     /// list its heads on request. Any node may call it.

@@ -50,6 +50,8 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         39 => (SMALL_PAYLOAD_BYTES, Immediate),
         // Generations, federation requests and display names.
         27 | 33 | 59 => (512 << 10, HandlerQuota),
+        // Requests for stored bodies.
+        44 => (16 << 10, HandlerQuota),
         // Federation streams.
         32 => (MAX_FRAME_BYTES, HandlerQuota),
         // Erasure summaries, and requests for redactions.

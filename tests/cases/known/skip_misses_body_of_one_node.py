@@ -52,6 +52,7 @@ def run_scenario():
     post = run_cli("post", realm, "after the transfer", "-c", "delta", "--retry-timeout", "25s", check=False)
     if IS_HOLDER_STOPPED and not IS_CONTROL:
         holder.start_server()
+        post = run_cli("post", realm, "after its return", "-c", "delta", "--retry-timeout", "25s", check=False)
     has_body = wait_until(lambda: find_files_with(target.directory, "CONFIRMED-MARKER"), 20, interval_seconds=2)
     options = ["--realm", realm, "--bodies", "-o", "beta.audit", "--config", target.directory]
     absent_count = run_json("audit", "export", *options)["omitted_body_count"]

@@ -4,6 +4,7 @@ mod denials;
 mod early;
 mod repair;
 mod sources;
+mod stored;
 
 pub(crate) use denials::find_removed_organization;
 pub(crate) use early::EarlyBodies;
@@ -36,26 +37,33 @@ pub(crate) fn list_entries(
         .map(move |(entry_index, entry)| (Cursor { commit_number, entry_index }, entry))
 }
 
+/// Returns one item for each of the first `cursors`, up to the page size. The list ends at an error
+/// of `read_body`, because the receiver takes `None` to mean that the body is gone.
+fn collect_body_page(
+    cursors: &[Cursor],
+    read_body: impl Fn(Cursor) -> Result<Option<Body>>,
+) -> Vec<Option<Body>> {
+    let mut bodies = Vec::new();
+    let mut byte_count = 0;
+    for cursor in cursors.iter().take(MAX_REQUEST_ITEMS) {
+        let Ok(body) = read_body(*cursor) else { break };
+        byte_count += body.as_ref().map_or(0, |body| body.content.len());
+        bodies.push(body);
+        if byte_count >= MAX_PAGE_BYTES as usize {
+            break;
+        }
+    }
+    bodies
+}
+
 impl Context {
-    /// Returns one item for each of the first `cursors`, up to the page size. The list ends at a
-    /// read error, because the caller takes a station's `None` to mean that the body is gone.
     pub fn serve_bodies(
         &self,
         caller: &OrganizationId,
         realm: &RealmId,
         cursors: &[Cursor],
     ) -> Vec<Option<Body>> {
-        let mut bodies = Vec::new();
-        let mut byte_count = 0;
-        for cursor in cursors.iter().take(MAX_REQUEST_ITEMS) {
-            let Ok(body) = self.read_entitled_body(caller, realm, *cursor) else { break };
-            byte_count += body.as_ref().map_or(0, |body| body.content.len());
-            bodies.push(body);
-            if byte_count >= MAX_PAGE_BYTES as usize {
-                break;
-            }
-        }
-        bodies
+        collect_body_page(cursors, |cursor| self.read_entitled_body(caller, realm, cursor))
     }
 
     fn read_entitled_body(

@@ -54,6 +54,13 @@ struct BodyBatch {
 
 pub(crate) type BodyRepairs = Mutex<HashMap<RealmId, BodyRepair>>;
 
+pub(super) fn extract_bodies(response: Response, cursor_count: usize) -> Result<Vec<Option<Body>>> {
+    match response {
+        Response::Bodies(bodies) if (1..=cursor_count).contains(&bodies.len()) => Ok(bodies),
+        _ => Err(FederationError::InvalidResponse(format!("expected 1 to {cursor_count} bodies"))),
+    }
+}
+
 impl Context {
     /// The mirror's listener. A change of membership may entitle the node to earlier bodies.
     pub fn schedule_body_repairs(self: &Arc<Self>, batch: &AppliedBatch) {
@@ -459,12 +466,7 @@ impl Context {
     ) -> Result<Vec<Option<Body>>> {
         let cursor_count = cursors.len().min(MAX_REQUEST_ITEMS);
         let request = Request::Bodies { realm, cursors: cursors[..cursor_count].to_vec() };
-        match self.call_peer(source, &request, REQUEST_TIMEOUT).await? {
-            Response::Bodies(bodies) if (1..=cursor_count).contains(&bodies.len()) => Ok(bodies),
-            _ => Err(FederationError::InvalidResponse(format!(
-                "expected 1 to {cursor_count} bodies"
-            ))),
-        }
+        extract_bodies(self.call_peer(source, &request, REQUEST_TIMEOUT).await?, cursor_count)
     }
 
     /// Stores the bodies in `answers`, and returns the cursors that are neither stored nor redacted.

@@ -64,6 +64,24 @@ impl Context {
         ExpiryFilter { cutoffs }
     }
 
+    /// Returns the commit time before which the stations of the mirrored `realm` have expired its
+    /// messages, each until the end of its tenure.
+    pub fn find_expiry_cutoff(&self, realm: &RealmId) -> Timestamp {
+        let mirror = &self.ledgers.mirror;
+        let tenures = mirror.read_membership(realm, |state| state.list_tenures().to_vec());
+        let tenures = tenures.unwrap_or_default();
+        let cutoffs = tenures.iter().enumerate().map(|(index, (_, station))| {
+            let end_time = tenures.get(index + 1).map_or(Timestamp::MAX, |(next_start, _)| {
+                let transfer = mirror.read_commit_header(realm, next_start - 1).ok().flatten();
+                transfer.map_or(0, |header| header.timestamp)
+            });
+            let expiry = self.read_station_expiry(station);
+            let max_cutoff = end_time.saturating_sub(expiry.retention_ms.unwrap_or(0));
+            expiry.get_cutoff().min(max_cutoff)
+        });
+        cutoffs.max().unwrap_or(0)
+    }
+
     pub(super) fn get_own_retention(&self) -> Option<u64> {
         let retention = self.ledgers.governed.get_message_retention()?;
         Some(u64::try_from(retention.as_millis()).unwrap_or(u64::MAX))

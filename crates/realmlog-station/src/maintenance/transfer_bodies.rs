@@ -6,11 +6,15 @@ use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
     Body, CommitRun, Cursor, Domain, Event, Hash, RealmId, Rejection, Signed, reject, require,
 };
+use realmlog_transport::NodeId;
 
 use crate::Station;
 use crate::errors::convert_ledger_error;
 use crate::machine::RecordKey;
 use crate::node::Node;
+
+/// An entry of an imported page, and the slot for its body.
+type AbsentBody<'a> = (Cursor, &'a Signed<Event>, &'a mut Option<Body>);
 
 /// Returns the annotation key of the operator's skip for the transfer in commit `mirror_head`.
 fn compute_skip_key(mirror_head: &RealmHead) -> Hash {
@@ -52,12 +56,14 @@ impl Node {
 
     /// Asks the former station for each unredacted body of `run` that `bodies` lacks. The mirror
     /// does not fetch again what its own retention has expired. After the operator's skip of the transfer
-    /// at `mirror_head`, every other member must answer instead.
+    /// at `mirror_head`, the members' nodes must answer instead. `lost_nodes` collects the former
+    /// station's nodes that have not answered, so that one import waits for each only once.
     pub(super) async fn fetch_absent_bodies(
         &self,
         mirror_head: &RealmHead,
         run: &CommitRun,
         bodies: &mut [Option<Body>],
+        lost_nodes: &mut Vec<NodeId>,
     ) -> Result<(), Rejection> {
         let realm = run.realm;
         let entries = (run.first_number..).zip(&run.commits).flat_map(|(commit_number, commit)| {
@@ -74,7 +80,7 @@ impl Node {
             }
         }
         if self.has_body_skip(mirror_head)? {
-            return self.fetch_from_members(mirror_head, absent).await;
+            return self.fetch_from_members(mirror_head, absent, lost_nodes).await;
         }
         while !absent.is_empty() {
             let peers = self.peers.get().expect("an import starts once peer services are set");
@@ -98,40 +104,56 @@ impl Node {
         Ok(())
     }
 
-    /// Fills `absent` from the members other than the former station. Fails if one does not answer.
+    /// Fills `absent` from the nodes of the members and of the former station: any one of them can
+    /// alone hold a body. Fails if a body remains that a member's node may hold.
     async fn fetch_from_members(
         &self,
         mirror_head: &RealmHead,
-        mut absent: Vec<(Cursor, &Signed<Event>, &mut Option<Body>)>,
+        mut absent: Vec<AbsentBody<'_>>,
+        lost_nodes: &mut Vec<NodeId>,
     ) -> Result<(), Rejection> {
-        let (realm, directory) = (mirror_head.realm, self.transport.directory());
-        let peers = self.peers.get().expect("an import starts once peer services are set");
-        let excluded_ids = [Some(self.organization), self.find_certifying_station(mirror_head)];
-        let mut members = self.ledgers.mirror.list_current_organizations(&realm);
-        members.retain(|id| {
-            !excluded_ids.contains(&Some(*id))
-                && directory.get_organization(id).is_some()
-                && !directory.is_peer_withdrawn(id)
-        });
-        for member in members {
-            let mut index = 0;
-            while index < absent.len() {
-                let cursors = absent[index..].iter().map(|(cursor, ..)| *cursor).collect();
-                let answers = peers
-                    .request_bodies(realmlog_transport::Link::Organization(member), realm, cursors)
-                    .await
-                    .ok_or_else(|| {
-                        reject!(
-                            StationUnavailable,
-                            "organization {member} has not answered for the bodies of realm {realm}"
-                        )
-                    })?;
-                for ((_, event, body), answer) in absent[index..].iter_mut().zip(answers) {
-                    **body = answer.filter(|answer| event.check_body(Some(answer)).is_ok());
-                    index += 1;
-                }
+        let directory = self.transport.directory();
+        let former_station = self.find_certifying_station(mirror_head);
+        let mut sources = self.ledgers.mirror.list_current_organizations(&mirror_head.realm);
+        sources.retain(|id| Some(*id) != former_station);
+        sources.extend(former_station);
+        sources.retain(|id| !directory.is_peer_withdrawn(id));
+        let mut result = Ok(());
+        for node in sources.iter().flat_map(|id| directory.list_nodes(id)) {
+            if node == self.transport.local_node() || lost_nodes.contains(&node) {
+                continue;
+            }
+            match self.fetch_from_node(node, mirror_head, &mut absent).await {
+                Err(_) if Some(node.organization) == former_station => lost_nodes.push(node),
+                node_result => result = result.and(node_result),
             }
             absent.retain(|(.., body)| body.is_none());
+        }
+        if absent.is_empty() { Ok(()) } else { result }
+    }
+
+    /// Fills `absent` with the bodies that `node` holds. Fails if it may hold further ones.
+    async fn fetch_from_node(
+        &self,
+        node: NodeId,
+        mirror_head: &RealmHead,
+        absent: &mut [AbsentBody<'_>],
+    ) -> Result<(), Rejection> {
+        let realm = mirror_head.realm;
+        let peers = self.peers.get().expect("an import starts once peer services are set");
+        let mut index = 0;
+        while index < absent.len() {
+            let cursors = absent[index..].iter().map(|(cursor, ..)| *cursor).collect();
+            let answers = peers.request_stored_bodies(node, *mirror_head, cursors).await.ok_or_else(|| {
+                reject!(
+                    StationUnavailable,
+                    "{node} may hold bodies of realm {realm}, and is unreachable or has not applied its transfer"
+                )
+            })?;
+            for ((_, event, body), answer) in absent[index..].iter_mut().zip(answers) {
+                **body = answer.filter(|answer| event.check_body(Some(answer)).is_ok());
+                index += 1;
+            }
         }
         Ok(())
     }

@@ -244,6 +244,7 @@ impl Node {
     ) -> Result<(), Rejection> {
         let RealmHead { realm, number: last_number, .. } = mirror_head;
         let (mut pacer, mut is_first) = (ImportPacer::default(), true);
+        let mut lost_nodes = Vec::new();
         // Also in a recovery, to which the former station may have reported before the transfer.
         let requires_bodies = self.is_incoming_transfer(&mirror_head);
         loop {
@@ -275,7 +276,7 @@ impl Node {
                 ));
             };
             if requires_bodies {
-                self.fetch_absent_bodies(&mirror_head, &run, &mut bodies).await?;
+                self.fetch_absent_bodies(&mirror_head, &run, &mut bodies, &mut lost_nodes).await?;
             }
             let is_last = last_header.number == last_number;
             // An import of one page is no more than content.

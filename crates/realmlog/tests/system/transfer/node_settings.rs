@@ -60,15 +60,33 @@ async fn station_accepts_no_realm_that_its_mirror_refuses() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn station_without_an_archive_accepts_no_realm_whose_private_bodies_exceed_its_budget() {
+    assert_size_refusal("", Some("private"), 60).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn station_without_an_archive_accepts_no_realm_whose_bodies_exceed_its_budget() {
+    assert_size_refusal("min_local_history = \"2s\"\n", None, 80).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unexpired_messages_count_against_the_budget_of_a_station_with_retention() {
+    assert_size_refusal("message_retention = \"90d\"\n", Some("private"), 60).await;
+}
+
+/// Posts `post_count` bodies of 500 kB to a new circle `circle_name`, or else to the root circle.
+async fn assert_size_refusal(storage_settings: &str, circle_name: Option<&str>, post_count: u32) {
     let partners = Partners::start(1).await;
     let (owner, realm) = (&partners.persons[0], partners.realm);
-    add_table(&partners, "[storage]\ndisk_budget = \"32 MiB\"\nmin_local_history = \"2s\"\n").await;
-    let circle = realm.get_root_circle();
+    add_table(&partners, &format!("[storage]\ndisk_budget = \"32 MiB\"\n{storage_settings}")).await;
+    let circle = match circle_name {
+        Some(name) => owner.create_circle(realm, realm.get_root_circle(), name).await.unwrap(),
+        None => realm.get_root_circle(),
+    };
     let arguments = format!("accept-transfer {realm} --output acceptance.json");
     partners.run_station_command(1, &arguments).await;
 
-    for _ in 0..80 {
+    for _ in 0..post_count {
         owner.post_message(realm, circle, "x".repeat(500_000)).await.unwrap();
     }
     partners.wait_for_equal_heads().await;
