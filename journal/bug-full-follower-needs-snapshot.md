@@ -1,9 +1,21 @@
-# A follower at the end of its budget loses its state without any fault (open)
+# A follower at the end of its budget lost its state without any fault
 
 **Found by** a model that reran `archive/former_station_cannot_refill_mirror`. In 5 of 13 runs its setup failed: the station had no quorum, or stayed full, after one node was stopped.
 
-**Cause.** The case writes about 8 MiB/s into 32 MiB. A follower reaches 90% first and gets no entries. The leader, above 80%, keeps only 2 MiB of log, and so does its successor.
-The follower then needs a snapshot that does not fit, discards its state and joins again. A node that stops within those seconds is a second fault. No data is lost.
+**Cause.** The case writes about 8 MiB/s into 32 MiB. A leader above 80% kept only 2 MiB of log, and so did its successor. A follower at 90% got no entries, and so not the archive's updates that let it release history.
+It then needed a snapshot that did not fit, and discarded its state. No data was lost.
 
-**Tried, and not kept.** Sending entries to a follower that has been full for less than 8 s; delaying a full leader's handover by up to 2 s while a follower lags; keeping a quarter of the budget as log.
-With the first, a node discarded its state in 6 of 6 runs without a fault, and with all three still in 3 of 7. Refusing writes until the slowest follower has room would end it, but would let one node's disk stop the station.
+**Fix.** Three measures, each for at most 8 s:
+
+- A leader that is short of space keeps the entries that a reachable member lacks.
+- A full leader does not hand over while such a member may need entries that a successor has purged.
+- Under a budget, a follower that has just become full still gets entries.
+
+An earlier attempt had the last two, with a delay of 2 s, and kept a fixed quarter of the budget as log. A node still discarded its state in 3 of 7 runs.
+
+**Cost.** The kept entries count against the leader's budget. If they fill it, content is refused retryably for the rest of the 8 s. A follower whose file system is short uses its reserve for that time.
+
+**Tests.** `archive/full_follower_discards_state` failed in 6 of 6 runs before and in none of 15 after. `follower_that_has_just_filled_its_budget_still_gets_entries` checks the third measure quickly.
+
+**Open.** A follower that was stopped, or lags for longer, still needs a snapshot. Without room for it, and with the third node down, the station waits: `archive/snapshot_without_room_blocks_majority`.
+The follower would have to discard its state and keep its vote and log position. That was not attempted.

@@ -14,4 +14,4 @@
 **Cost.** These operations wait for the collection, whose cycle takes at least 10 s by default. A node above 85% whose mirror can drop nothing cannot read dropped history whose bundles it has released.
 
 **Open.** `known/expired_grants_fill_budget`: a station never releases its control log or its own bundles. Releasing them needs an archive format for control commits, and lookups of grants in it. No fix was attempted.
-Nor was one for the three documented ways past the budget, each of which writes what frees space or ends an authority, or for the refusal of erasures in the space that is reserved for revocations.
+The documented ways past the budget, and the refusal of erasures, are [open too](bug-budget-limits-erasures.md).

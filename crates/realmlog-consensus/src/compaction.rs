@@ -9,6 +9,7 @@ use realmlog_store::disk::BudgetLevel;
 use tokio::time::timeout;
 
 use crate::machine_host::MachineHost;
+use crate::peers::RELEASE_TIMEOUT;
 use crate::raft::{Raft, get_matched_index};
 use crate::records::{RaftId, get_next_index};
 use crate::replica::Replica;
@@ -26,6 +27,7 @@ const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) async fn run_compaction(replica: Arc<Replica>, raft: Raft) {
     let (config, machine) = (&replica.node.config, &replica.node.machine);
     let mut checkpoint_current_at = Instant::now();
+    let mut shortage_start = None;
     loop {
         let (check_interval, urgent_interval) = match config.disk.get_budget().is_room_awaited() {
             true => (AWAITED_ROOM_INTERVAL, AWAITED_ROOM_INTERVAL),
@@ -43,7 +45,7 @@ pub(crate) async fn run_compaction(replica: Arc<Replica>, raft: Raft) {
         {
             checkpoint_current_at = now;
         }
-        let expired_end = find_expired_end(&replica, &raft);
+        let expired_end = find_expired_end(&replica, &raft, &mut shortage_start);
         // A postponed purge must not delay the next checkpoint.
         let purge = timeout(MAX_CHECK_INTERVAL, purge_below(&replica, &raft, expired_end));
         if let Ok(Err(error)) = purge.await {
@@ -54,7 +56,8 @@ pub(crate) async fn run_compaction(replica: Arc<Replica>, raft: Raft) {
 
 /// Entries outlive their checkpoint, so that a briefly absent sibling needs no snapshot. A leader
 /// keeps more for a sibling that is catching up, which would otherwise need snapshot after snapshot.
-fn find_expired_end(replica: &Replica, raft: &Raft) -> u64 {
+/// While it is short of space, it does so only for [`RELEASE_TIMEOUT`] from `shortage_start`.
+fn find_expired_end(replica: &Replica, raft: &Raft, shortage_start: &mut Option<Instant>) -> u64 {
     let config = &replica.node.config;
     let find_end = |factor| {
         replica.wal.find_expired_end(
@@ -67,18 +70,49 @@ fn find_expired_end(replica: &Replica, raft: &Raft) -> u64 {
         replica.peers.was_writable_recently(*id)
             && get_matched_index(raft, *id) < end_index.checked_sub(1)
     };
-    let may_keep_more = replica.node.get_health().is_leader()
-        && !replica.node.is_disk_full()
-        && config.disk.get_budget().get_level() < BudgetLevel::Warning;
-    if !may_keep_more {
+    if !replica.node.get_health().is_leader() {
+        *shortage_start = None;
         return end_index;
     }
     let pinned_index = replica.log_pins.advance_pins(end_index, |id| get_matched_index(raft, id));
     let keeps_more = replica.get_membership().members.iter().any(is_catching_up);
-    let end_index = if keeps_more { find_end(CATCH_UP_RETENTION_FACTOR) } else { end_index };
-    let Some(pinned_index) = pinned_index else { return end_index };
-    let max_bytes = config.checkpoint_log_bytes.saturating_mul(CATCH_UP_RETENTION_FACTOR);
-    end_index.min(pinned_index).max(replica.wal.find_expired_end(Duration::MAX, max_bytes))
+    let mut needed_index = if keeps_more { find_end(CATCH_UP_RETENTION_FACTOR) } else { end_index };
+    if let Some(pinned_index) = pinned_index {
+        let max_bytes = config.checkpoint_log_bytes.saturating_mul(CATCH_UP_RETENTION_FACTOR);
+        let min_index = replica.wal.find_expired_end(Duration::MAX, max_bytes);
+        needed_index = needed_index.min(pinned_index).max(min_index);
+    }
+    if !replica.node.is_disk_full() && config.disk.get_budget().get_level() < BudgetLevel::Warning {
+        *shortage_start = None;
+        return needed_index;
+    }
+    // A sibling that is as short of space as this leader has no room for a snapshot.
+    let missing_index = find_missing_index(replica, raft).filter(|index| *index < end_index);
+    *shortage_start = missing_index.map(|_| shortage_start.unwrap_or_else(Instant::now));
+    match missing_index.zip(*shortage_start) {
+        Some((index, start)) if start.elapsed() < RELEASE_TIMEOUT => index.max(needed_index),
+        _ => end_index,
+    }
+}
+
+/// Returns the first index in this leader's log that a member lacks, among the members that have
+/// room or may still be releasing history.
+fn find_missing_index(replica: &Replica, raft: &Raft) -> Option<u64> {
+    let first_index = replica.wal.read_state(|state| get_next_index(state.purged));
+    let membership = replica.get_membership();
+    let members = membership.members.iter().filter(|id| replica.peers.was_writable_recently(**id));
+    let next_indexes = members.filter_map(|id| Some(get_matched_index(raft, *id)? + 1));
+    next_indexes.filter(|index| *index >= first_index).min()
+}
+
+/// Returns whether a member can catch up from this leader's log, but perhaps not from a successor's.
+/// A leader that has been full for [`RELEASE_TIMEOUT`] waits for nobody.
+pub(crate) fn is_own_log_needed(replica: &Replica, raft: &Raft) -> bool {
+    let byte_count = replica.node.config.checkpoint_log_bytes;
+    let end_index = replica.wal.find_expired_end(Duration::MAX, byte_count);
+    let writable_time = *replica.node.last_writable_time.lock();
+    writable_time.is_some_and(|time| time.elapsed() < RELEASE_TIMEOUT)
+        && find_missing_index(replica, raft).is_some_and(|index| index < end_index)
 }
 
 /// Writes a checkpoint and purges all that it covers.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use openraft::raft::Precondition;
 use openraft::{ChangeMembers, EmptyNode};
 
+use crate::compaction::is_own_log_needed;
 use crate::raft::get_matched_index;
 use crate::records::{Membership, RaftId, generate_raft_id, get_index_or_zero, get_node_index};
 use crate::recovery::request_verification;
@@ -57,7 +58,9 @@ pub(crate) async fn maintain_station(running: &RunningReplica) -> Result<(), Con
 }
 
 fn should_step_down(running: &RunningReplica) -> bool {
-    running.replica.node.is_disk_full() && running.replica.has_writable_quorum()
+    running.replica.node.is_disk_full()
+        && running.replica.has_writable_quorum()
+        && !is_own_log_needed(&running.replica, &running.raft)
 }
 
 fn plan_repair(running: &RunningReplica, membership: &Membership) -> Option<Edit> {

@@ -56,6 +56,8 @@ pub(crate) struct Node {
     pub needs_forced_recovery: AtomicBool,
     pub jump_filter: Mutex<JumpFilter>,
     pub preservation: Mutex<PreservationState>,
+    /// When a measurement last found free disk space.
+    pub last_writable_time: Mutex<Option<Instant>>,
     is_disk_full: AtomicBool,
     is_reserve_low: AtomicBool,
     phase: RwLock<Phase>,
@@ -77,6 +79,7 @@ impl Node {
             needs_forced_recovery: AtomicBool::new(false),
             jump_filter: Mutex::default(),
             preservation: Mutex::default(),
+            last_writable_time: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
             is_reserve_low: AtomicBool::new(false),
             phase: RwLock::default(),
@@ -160,6 +163,9 @@ impl Node {
         self.is_reserve_low.store(is_reserve_low, Ordering::Relaxed);
         let is_full =
             is_reserve_low || free_bytes < *reserved_disk_bytes || disk.get_budget().is_exhausted();
+        if !is_full {
+            *self.last_writable_time.lock() = Some(Instant::now());
+        }
         if self.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
             tracing::warn!(is_full, "free disk space crossed the reserve");
         }

@@ -145,10 +145,13 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
     }
 
     /// A silent follower gets no heartbeats, so that a leader that can send but not receive is
-    /// replaced. A follower with a full disk gets entries only if no quorum exists without it.
+    /// replaced. A follower with a full disk gets entries only if no quorum exists without it, or
+    /// for a short time under a budget: it releases history only once it has applied the archive's updates.
     fn may_send(&self, has_entries: bool) -> bool {
         let peers = &self.replica.peers;
         peers.is_writable(self.target)
+            || (peers.was_writable_recently(self.target)
+                && self.replica.node.config.disk.get_budget().is_strict())
             || (peers.is_reachable(self.target)
                 && !(has_entries && self.replica.has_writable_quorum()))
     }

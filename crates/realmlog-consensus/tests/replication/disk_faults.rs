@@ -63,6 +63,24 @@ async fn leader_with_a_full_disk_steps_down_and_catches_up_later() {
 }
 
 #[tokio::test]
+async fn follower_that_has_just_filled_its_budget_still_gets_entries() {
+    let station = start_stable_station().await;
+    let [_, follower, _] = station.wait_for_roles().await;
+    for node in station.list_nodes() {
+        node.disk.get_budget().update_usage(Some(100 << 20), || Ok((0, u64::MAX))).unwrap();
+        node.disk.get_budget().set_usage(85 << 20, 100 << 20);
+    }
+    station.get_node(follower).disk.get_budget().set_usage(91 << 20, 100 << 20);
+    // The barrier's request tells the leader that the follower is full.
+    let consensus = &station.get_node(follower).consensus;
+    station.wait_for("a barrier", async || consensus.wait_for_read_barrier().await.ok()).await;
+
+    station.commit_payload("archive update").await;
+
+    station.wait_until_converged().await;
+}
+
+#[tokio::test]
 async fn full_majority_commits_only_priority_proposals_and_resumes() {
     let station = start_stable_station().await;
     let [leader, second, third] = station.wait_for_roles().await;

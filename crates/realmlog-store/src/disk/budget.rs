@@ -152,7 +152,7 @@ impl DiskBudget {
 
     /// Returns whether the classes after [`WriteClass::Mirror`] have a limit. A file system enforces
     /// its own, and a node that has started above its budget must write in order to release.
-    fn is_strict(&self) -> bool {
+    pub fn is_strict(&self) -> bool {
         self.is_strict.load(Relaxed)
     }
 
