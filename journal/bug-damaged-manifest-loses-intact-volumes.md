@@ -9,8 +9,7 @@
 **Fix.** A manifest holds its volume's whole evidence if that has at most 64 KiB, and otherwise omits only what three earlier manifests hold.
 A recovery applies the revocations of an intact manifest also after a gap in the log, in archives of any version.
 
-**Still open.** Commits are given up if all copies of a part of their evidence are damaged: no member or auditor could verify them. Complete manifests at any size would repeat
-every partner's unbounded revocation log in each volume. `archive/evidence_gap_loses_later_commits` shows it with an archive of version 0.2.0.
+Complete manifests at any size would repeat every partner's unbounded revocation log in each volume. [bug-lost-evidence.md](bug-lost-evidence.md) covers damage in all copies.
 
 **Tests.** `archive/skipped_manifest_loses_intact_volumes`, `archive/evidence_gap_loses_later_revocations`, and `manifests_repeat_evidence` in the archive crate.
 

@@ -19,9 +19,10 @@ use realmlog_protocol::{
 };
 
 use crate::archive::{Archive, MAX_CONCURRENT_REQUESTS, Session};
-use crate::block::{BlockBytes, BlockDescriptor};
+use crate::block::{BlockBytes, BlockDescriptor, DESCRIPTOR_BYTES};
 use crate::catalog::{ArchivedCommits, CatalogUpdate};
-use crate::error::{ArchiveError, Result};
+use crate::error::{ArchiveError, FirstDamage, Result};
+use crate::evidence_search::EvidenceSearch;
 use crate::manifest::{ArchivedGrant, Manifest, hash_object};
 use crate::skipping::DamageSkip;
 use crate::unlisted::Attempts;
@@ -52,9 +53,10 @@ pub struct ArchivedRun {
 }
 
 /// What the station lacks of one verified volume.
+#[derive(Default)]
 pub struct LaterVolume {
-    /// The station's own checkpoint when it wrote the volume.
-    pub checkpoint: AuthorityCheckpoint,
+    /// The station's own checkpoint when it wrote the volume. `None` if the manifest is damaged.
+    pub checkpoint: Option<AuthorityCheckpoint>,
     /// Dependencies first.
     pub evidence: Vec<EvidenceObject>,
     /// Parents first.
@@ -101,6 +103,15 @@ impl Recoverer {
         }
     }
 
+    fn check_lineage(&self, manifest: Manifest) -> Result<Manifest> {
+        let mut rotations = manifest.identity.rotations.iter().zip(&self.identity.rotations);
+        if rotations.all(|(theirs, own)| theirs == own) {
+            return Ok(manifest);
+        }
+        let name = manifest.volume.get_name(Part::Manifest);
+        Err(ArchiveError::damaged(&name, "is signed under a conflicting root rotation"))
+    }
+
     /// Without a skip, a failed read discards nothing, so it is reported at once.
     fn get_read_timeout(&self) -> Duration {
         self.skip.as_ref().map_or(Duration::ZERO, |skip| skip.read_timeout)
@@ -128,6 +139,12 @@ impl Adoption {
     /// Returns the number of volumes that have not been read.
     pub fn count_remaining_volumes(&self) -> u64 {
         self.remaining_volumes.len() as u64
+    }
+
+    /// Returns a search in the manifests of the volumes that have not been read.
+    pub fn begin_evidence_search(&self) -> EvidenceSearch {
+        let volumes = self.remaining_volumes.iter().rev().copied().collect();
+        EvidenceSearch::new(self.archive.clone(), volumes, self.recoverer.get_read_timeout())
     }
 
     /// Returns the next volume. The caller imports it before the next call.
@@ -217,10 +234,8 @@ impl Session {
         let (mut attempts, mut has_manifest) = (Attempts::new(), false);
         let list_group = async |number| self.list_readable_attempts(number, recoverer).await;
         self.visit_groups_with(list_group, async |group| {
-            for (id, parts) in
-                group.into_iter().filter(|(_, parts)| parts.contains(&Part::Manifest))
-            {
-                has_manifest = true;
+            for (id, parts) in group {
+                has_manifest |= parts.contains(&Part::Manifest);
                 // The other attempts at a listed volume have failed.
                 let is_settled = id.number < self.catalog.volume_count
                     && self.read_volume(id.number)?.id.key_epoch == id.key_epoch;
@@ -239,6 +254,12 @@ impl Session {
         }
         let get_position = |id: &VolumeId| (id.key_epoch, id.number);
         let mut ids = Vec::from_iter(attempts.keys().rev().copied());
+        ids.retain(|id| attempts[id].contains(&Part::Manifest));
+        // Another attempt has either failed or, if it is alone at its number, may have lost its manifest.
+        let positions = BTreeSet::from_iter(ids.iter().map(get_position));
+        attempts.retain(|id, parts| {
+            parts.contains(&Part::Manifest) || !positions.contains(&get_position(id))
+        });
         attempts.retain(|id, _| Some(get_position(id)) > last_listed.as_ref().map(get_position));
         let chain = self.find_chain(&attempts, recoverer).await?;
         let chain_positions = BTreeSet::from_iter(chain.iter().map(get_position));
@@ -301,7 +322,9 @@ impl Session {
         recoverer: &Recoverer,
     ) -> Result<Option<VolumeId>> {
         let (mut ranked, mut position) = (Vec::new(), None);
-        for (id, parts) in attempts.iter().rev() {
+        for (id, parts) in
+            attempts.iter().rev().filter(|(_, parts)| parts.contains(&Part::Manifest))
+        {
             if position.is_some_and(|position| position != (id.key_epoch, id.number)) {
                 break;
             }
@@ -324,17 +347,28 @@ impl Session {
     }
 
     async fn read_own_manifest(&self, id: VolumeId, recoverer: &Recoverer) -> Result<Manifest> {
-        let name = id.get_name(Part::Manifest);
-        let manifest = self
-            .retry_read(&name, recoverer.get_read_timeout(), async || self.read_manifest(id).await)
-            .await?;
-        let mut rotations = manifest.identity.rotations.iter().zip(&recoverer.identity.rotations);
-        match rotations.all(|(theirs, own)| theirs == own) {
-            true => Ok(manifest),
-            false => {
-                Err(ArchiveError::damaged(&name, "is signed under a conflicting root rotation"))
-            }
+        recoverer.check_lineage(self.retry_manifest_read(id, recoverer).await?)
+    }
+
+    async fn retry_manifest_read(&self, id: VolumeId, recoverer: &Recoverer) -> Result<Manifest> {
+        let read = async || self.read_manifest(id).await;
+        self.retry_read(&id.get_name(Part::Manifest), recoverer.get_read_timeout(), read).await
+    }
+
+    /// Reads a volume without its manifest. The volume's key authenticates each descriptor and block.
+    async fn salvage_volume(&self, id: VolumeId, recoverer: &Recoverer) -> Result<LaterVolume> {
+        let mut volume = Volume { id, key: id.derive_key(&recoverer.secret), ..Volume::default() };
+        for part in Part::OF_BLOCKS {
+            let name = id.get_name(part);
+            let read = async || self.archive.objects.read_length(&name).await;
+            let length = self.retry_read(&name, recoverer.get_read_timeout(), read).await;
+            // An empty part has no object.
+            volume.lengths[part as usize] = FirstDamage::default().tolerate(length)?;
         }
+        volume.descriptor_offset = volume.lengths[Part::Commits as usize] % DESCRIPTOR_BYTES;
+        let mut later = LaterVolume::default();
+        self.read_later_blocks(&volume, None, recoverer, &mut later).await?;
+        Ok(later)
     }
 
     async fn read_later_volume(
@@ -342,6 +376,10 @@ impl Session {
         id: VolumeId,
         recoverer: &Recoverer,
     ) -> Result<(LaterVolume, Option<Listing>)> {
+        let Some(manifest) = recoverer.tolerate(self.retry_manifest_read(id, recoverer).await)?
+        else {
+            return Ok((self.salvage_volume(id, recoverer).await?, None));
+        };
         let Manifest {
             mut volume,
             key_check,
@@ -353,14 +391,15 @@ impl Session {
             checkpoint,
             grants,
             ..
-        } = self.read_own_manifest(id, recoverer).await?;
+        } = recoverer.check_lineage(manifest)?;
         (volume.key, volume.is_adopted) = (id.derive_key(&recoverer.secret), true);
         // A backup of an earlier version has no secret, and its station has made a new one.
         volume.is_key_unknown = volume.compute_key_check() != key_check;
-        let (runs, late_bodies) = Default::default();
+        let checkpoint = Some(checkpoint);
         let mut later =
-            LaterVolume { checkpoint, evidence, grants, generations, runs, late_bodies };
-        let blocks = self.read_later_blocks(&volume, commits_hash, recoverer, &mut later).await;
+            LaterVolume { checkpoint, evidence, grants, generations, ..LaterVolume::default() };
+        let blocks =
+            self.read_later_blocks(&volume, Some(commits_hash), recoverer, &mut later).await;
         let is_next =
             previous == self.read_last_volume()?.map(|last| last.id) && !volume.is_key_unknown;
         let Some(blocks) = recoverer.tolerate(blocks)?.flatten().filter(|_| is_next) else {
@@ -380,7 +419,7 @@ impl Session {
     async fn read_later_blocks(
         &self,
         volume: &Volume,
-        commits_hash: Hash,
+        commits_hash: Option<Hash>,
         recoverer: &Recoverer,
         later: &mut LaterVolume,
     ) -> Result<Option<Vec<(RealmId, Range<u64>, Timestamp)>>> {
@@ -394,7 +433,7 @@ impl Session {
             objects[part as usize] = object.flatten();
         }
         let commit_bytes = objects[Part::Commits as usize].as_deref().unwrap_or_default();
-        let descriptors = if hash_object(Part::Commits, commit_bytes) == commits_hash {
+        let descriptors = if Some(hash_object(Part::Commits, commit_bytes)) == commits_hash {
             BlockDescriptor::decode_all(volume, &objects)?
         } else {
             let name = volume.get_name(Part::Commits);
@@ -403,7 +442,9 @@ impl Session {
             if volume.is_key_unknown {
                 return Err(damage);
             }
-            recoverer.tolerate::<()>(Err(damage))?;
+            if commits_hash.is_some() {
+                recoverer.tolerate::<()>(Err(damage))?;
+            }
             is_whole = false;
             BlockDescriptor::salvage_all(volume, commit_bytes)
         };

@@ -96,7 +96,7 @@ impl Manifest {
     }
 
     /// Returns `None` unless a station key of the organization has signed `bytes` as the manifest of `id`.
-    fn verify(session: &Session, id: VolumeId, bytes: &[u8]) -> Option<Self> {
+    pub fn verify(session: &Session, id: VolumeId, bytes: &[u8]) -> Option<Self> {
         let (signature, content): (Signature, Vec<u8>) = decode(bytes).ok()?;
         let mut remainder = &content[..];
         let mut manifest = Self::deserialize(&mut remainder).ok()?;

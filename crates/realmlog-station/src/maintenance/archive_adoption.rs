@@ -16,6 +16,7 @@ use realmlog_protocol::{
     Rejection, decode, encode, require,
 };
 
+use super::evidence_salvage::EvidenceSalvage;
 use super::import_room::ImportPacer;
 use crate::errors::{convert_archive_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
@@ -54,7 +55,7 @@ struct Progress {
 }
 
 #[derive(Clone)]
-enum Failure {
+pub(super) enum Failure {
     Archive(ArchiveError),
     Station(Rejection),
 }
@@ -241,7 +242,11 @@ impl Node {
         }
         let (volume_count, mut listed_count) = (adoption.count_remaining_volumes(), 0);
         let mut pacer = ImportPacer::default();
-        while let Some(volume) = adoption.read_next_volume().await? {
+        let mut salvage = EvidenceSalvage::new(adoption.begin_evidence_search());
+        while let Some(mut volume) = adoption.read_next_volume().await? {
+            if skip.is_some() {
+                salvage.complete_volume(self, &mut volume).await?;
+            }
             self.import_volume(volume, skip.as_ref(), &mut pacer).await?;
             if let Some(update) = adoption.prepare_listing().await? {
                 self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
@@ -274,13 +279,16 @@ impl Node {
             }
             (result, _) => result,
         };
-        let revoked_grants = list_revoked_grants(&checkpoint, &evidence);
+        let revoked_grants =
+            checkpoint.map_or(Vec::new(), |it| list_revoked_grants(&it, &evidence));
         for evidence in split_by_size(self.select_importable_evidence(evidence)?) {
             self.replicate(Proposal::from_evidence(evidence), Vec::new(), Priority::Normal).await?;
         }
         // Before the revocations, which may include the administrator who has enrolled a person.
         self.recover_grants(grants).await?;
-        if let Err(rejection) = self.recover_checkpoint(&checkpoint).await {
+        if let Some(checkpoint) = checkpoint
+            && let Err(rejection) = self.recover_checkpoint(&checkpoint).await
+        {
             tolerate(Err(rejection))?;
             // The manifest's signature authenticates the entries after a gap in the revocation log.
             for grants in split_by_size(revoked_grants) {
