@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_ledger::{BodyStatus, Ledger, RemoteCommit};
 use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
 use realmlog_protocol::{
-    AuthorityCheckpoint, Body, Commit, CommitCertificate, CommitRun, Cursor, EvidenceObject,
+    AuthorityCheckpoint, Body, Commit, CommitCertificate, CommitRun, Cursor, Entry, EvidenceObject,
     Generation, Hash, KeyEpoch, RealmId, StationIdentity, Timestamp,
 };
 
@@ -65,6 +65,8 @@ pub struct LaterVolume {
     pub generations: Vec<(RealmId, Generation)>,
     /// In log order within each realm.
     pub runs: Vec<ArchivedRun>,
+    /// The redactions of closed realms, which are in no commit.
+    pub closed_redactions: Vec<Entry>,
     /// Bodies of commits that the station holds without them.
     pub late_bodies: BTreeMap<RealmId, Vec<(Cursor, Body)>>,
 }
@@ -390,14 +392,21 @@ impl Session {
             evidence,
             checkpoint,
             grants,
+            closed_redactions,
             ..
         } = recoverer.check_lineage(manifest)?;
         (volume.key, volume.is_adopted) = (id.derive_key(&recoverer.secret), true);
         // A backup of an earlier version has no secret, and its station has made a new one.
         volume.is_key_unknown = volume.compute_key_check() != key_check;
         let checkpoint = Some(checkpoint);
-        let mut later =
-            LaterVolume { checkpoint, evidence, grants, generations, ..LaterVolume::default() };
+        let mut later = LaterVolume {
+            checkpoint,
+            evidence,
+            grants,
+            generations,
+            closed_redactions,
+            ..LaterVolume::default()
+        };
         let blocks =
             self.read_later_blocks(&volume, Some(commits_hash), recoverer, &mut later).await;
         let is_next =

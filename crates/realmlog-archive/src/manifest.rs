@@ -9,8 +9,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::{EvidenceClosure, Ledger, SizedCache};
 use realmlog_protocol::{
-    AuthorityCheckpoint, Domain, EvidenceId, EvidenceObject, Generation, Grant, Hash, RealmId,
-    Signature, Signed, SigningKey, StationIdentity, decode, encode,
+    AuthorityCheckpoint, Domain, Entry, EvidenceId, EvidenceObject, Generation, Grant, Hash,
+    RealmId, Signature, Signed, SigningKey, StationIdentity, decode, encode,
 };
 
 use crate::archive::Session;
@@ -79,6 +79,9 @@ pub(crate) struct Manifest {
     /// Parents first. They follow the other fields if there are any, since version 0.2.0 wrote none.
     #[borsh(skip)]
     pub grants: Vec<ArchivedGrant>,
+    /// Of realms whose close is in this or an earlier volume. They follow `grants` if there are any.
+    #[borsh(skip)]
+    pub closed_redactions: Vec<Entry>,
 }
 
 pub(crate) fn hash_object(part: Part, bytes: &[u8]) -> Hash {
@@ -89,7 +92,9 @@ impl Manifest {
     /// Returns the object's bytes.
     pub fn sign(&self, key: &SigningKey) -> Vec<u8> {
         let mut content = encode(self);
-        if !self.grants.is_empty() {
+        if !self.closed_redactions.is_empty() {
+            content.extend(encode(&(&self.grants, &self.closed_redactions)));
+        } else if !self.grants.is_empty() {
             content.extend(encode(&self.grants));
         }
         encode(&(key.sign(&hash_object(Part::Manifest, &content)), content))
@@ -101,7 +106,10 @@ impl Manifest {
         let mut remainder = &content[..];
         let mut manifest = Self::deserialize(&mut remainder).ok()?;
         if !remainder.is_empty() {
-            manifest.grants = decode(remainder).ok()?;
+            manifest.grants = Vec::deserialize(&mut remainder).ok()?;
+        }
+        if !remainder.is_empty() {
+            manifest.closed_redactions = decode(remainder).ok()?;
         }
         let station = manifest.identity.verify().ok()?;
         let is_valid = (station.organization, station.key_epoch, manifest.volume.id)

@@ -1,6 +1,7 @@
 //! A round of archiving: the leader writes all commits up to a cutoff time, realm by realm.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -8,11 +9,11 @@ use futures::future::join_all;
 use rand::seq::SliceRandom;
 use realmlog_ledger::RemoteCommit;
 use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
-use realmlog_protocol::{EvidenceId, Hash, RealmId, Timestamp};
+use realmlog_protocol::{Entry, EvidenceId, Hash, RealmId, Timestamp};
 
 use crate::archive::{Archive, Session};
 use crate::block::{BlockDescriptor, BlockEncoder};
-use crate::catalog::{ArchivedCommits, CatalogUpdate};
+use crate::catalog::{ArchivedCommits, CatalogUpdate, count_finished_closed_redactions};
 use crate::erasure::{ErasureTask, Redaction};
 use crate::error::{ArchiveError, FirstDamage, Result};
 use crate::index::{IndexEntry, list_commit_entries, list_extent_entries};
@@ -25,6 +26,8 @@ const MAX_VOLUME_BYTES: u64 = 16 << 20;
 const BLOCK_BYTES: u64 = 256 << 10;
 /// Bounds the time that a round spends on erasures which wait for a repair.
 const MAX_FAILED_TASKS: usize = 16;
+/// Each needs about 600 bytes of a manifest.
+const MAX_CLOSED_REDACTIONS_PER_VOLUME: usize = 4096;
 
 /// The progress of one round.
 #[derive(Clone)]
@@ -43,6 +46,11 @@ pub struct Round {
     /// The failure that has ended the round's volumes. The round goes on with its erasures.
     write_error: Option<ArchiveError>,
     omits_damaged_runs: bool,
+    archives_closed_redactions: bool,
+    /// The indexes of the redactions that this round has yet to write, in each closed realm that it has met.
+    unwritten_redactions: BTreeMap<RealmId, Range<u64>>,
+    /// The closed realms in which this round has erased bodies whose redactions are in no volume yet.
+    unfinished_tasks: Vec<ErasureTask>,
 }
 
 impl Round {
@@ -60,6 +68,9 @@ impl Round {
             erasure_error: None,
             write_error: None,
             omits_damaged_runs: false,
+            archives_closed_redactions: false,
+            unwritten_redactions: BTreeMap::new(),
+            unfinished_tasks: Vec::new(),
         }
     }
 
@@ -81,6 +92,11 @@ impl Round {
     /// Lets an index leave out a run that cannot be repaired. Version 0.2.0 would not notice the omission.
     pub fn allow_run_omission(&mut self) {
         self.omits_damaged_runs = true;
+    }
+
+    /// Lets manifests hold the redactions of closed realms. Version 0.2.0 cannot read those.
+    pub fn allow_closed_redactions(&mut self) {
+        self.archives_closed_redactions = true;
     }
 
     /// Returns whether a volume could not be written. The round then fails at its end.
@@ -145,10 +161,20 @@ impl Session {
                 return builder.write_volume().await.map(Some);
             }
             if round.pass_end_time.is_none() {
+                let (cutoff_time, mut unwritten) =
+                    (builder.volume.cutoff_time, round.unwritten_redactions.clone());
+                if round.archives_closed_redactions {
+                    builder.append_closed_realms(&mut unwritten)?;
+                }
+                if !builder.commits.is_empty() || !builder.closed_redactions.is_empty() {
+                    let update = builder.write_volume().await?;
+                    round.unwritten_redactions = unwritten;
+                    return Ok(Some(update));
+                }
                 if self.needs_empty_volume(&builder.volume).await? {
                     return builder.write_volume().await.map(Some);
                 }
-                self.archive.archived_time.store(builder.volume.cutoff_time, Ordering::Relaxed);
+                self.archive.archived_time.store(cutoff_time, Ordering::Relaxed);
                 return Ok(None);
             }
             round.remaining_realms = None;
@@ -161,12 +187,26 @@ impl Session {
         damage: &FirstDamage,
     ) -> Result<Option<CatalogUpdate>> {
         let mut tasks = self.list_erasure_tasks();
-        tasks.retain(|task| !round.failed_tasks.contains(task));
+        tasks.retain(|task| {
+            !round.failed_tasks.contains(task) && !round.unfinished_tasks.contains(task)
+        });
         tasks.shuffle(&mut rand::rng());
         // The stable sort leaves the order random among the tasks that have failed in earlier rounds.
         tasks.sort_by_key(|task| matches!(task, ErasureTask::Deferred(_)));
         for task in tasks.into_iter().take(MAX_FAILED_TASKS - round.failed_tasks.len()) {
             match self.run_erasure_task(task, &round.signer).await {
+                // The next round writes the redactions after the finished ones.
+                Ok(CatalogUpdate::FinishClosedRedactions { realm, count })
+                    if round.archives_closed_redactions =>
+                {
+                    let written_count = round.unwritten_redactions.get(&realm).map_or_else(
+                        || count_finished_closed_redactions(&self.governed, &realm),
+                        |indexes| indexes.start,
+                    );
+                    round.unfinished_tasks.extend((written_count < count).then_some(task));
+                    let count = count.min(written_count);
+                    return Ok(Some(CatalogUpdate::FinishClosedRedactions { realm, count }));
+                }
                 Ok(update) => return Ok(Some(update)),
                 Err(error) => damage.record_error(self.isolate_failure(error).await?),
             }
@@ -245,6 +285,7 @@ pub(crate) struct VolumeBuilder<'a> {
     open_block: Option<BlockEncoder>,
     evidence_ids: BTreeSet<EvidenceId>,
     grants: Vec<ArchivedGrant>,
+    closed_redactions: Vec<Entry>,
     index_entries: Vec<IndexEntry>,
     commits: Vec<ArchivedCommits>,
     copied_realms: Vec<RealmId>,
@@ -276,6 +317,7 @@ impl<'a> VolumeBuilder<'a> {
             open_block: None,
             evidence_ids: BTreeSet::new(),
             grants: Vec::new(),
+            closed_redactions: Vec::new(),
             volume,
             index_seed,
             objects,
@@ -330,6 +372,34 @@ impl<'a> VolumeBuilder<'a> {
                 numbers: first_number..last.numbers.end,
                 oldest_basis,
             });
+        }
+        Ok(())
+    }
+
+    /// Appends the new redactions of closed realms, until the volume is full. A recovery can store them
+    /// only after the close, so the realm's remaining commits precede them, whatever their age.
+    fn append_closed_realms(
+        &mut self,
+        unwritten: &mut BTreeMap<RealmId, Range<u64>>,
+    ) -> Result<()> {
+        let Session { archive, governed, .. } = self.session;
+        self.volume.cutoff_time = Timestamp::MAX;
+        for list in governed.list_closed_redactions() {
+            let finished_count = count_finished_closed_redactions(governed, &list.realm);
+            if finished_count >= list.count || archive.is_unsettled(&list.realm) {
+                continue;
+            }
+            self.append_realm(list.realm)?;
+            let capacity = MAX_CLOSED_REDACTIONS_PER_VOLUME - self.closed_redactions.len();
+            if self.is_full() || capacity == 0 {
+                break;
+            }
+            let indexes = unwritten.entry(list.realm).or_insert(finished_count..list.count);
+            let max_count = capacity.min((indexes.end - indexes.start) as usize);
+            let entries = governed.read_closed_redactions(&list.realm, indexes.start, max_count)?;
+            indexes.start += entries.len() as u64;
+            self.evidence_ids.extend(entries.iter().flat_map(Entry::list_evidence_ids));
+            self.closed_redactions.extend(entries);
         }
         Ok(())
     }
@@ -461,6 +531,7 @@ impl<'a> VolumeBuilder<'a> {
             checkpoint: signer.checkpoint,
             identity: signer.identity,
             grants: self.grants,
+            closed_redactions: self.closed_redactions,
         };
         let bytes = manifest.sign(&signer.signing_key);
         volume.lengths[Part::Manifest as usize] = bytes.len() as u64;

@@ -192,6 +192,7 @@ impl Node {
         let mut round = Round::new(barrier.time_ms, signer);
         if self.has_machine_version(StationState::INTEGRITY_VERSION)? {
             round.allow_run_omission();
+            round.allow_closed_redactions();
         }
         Ok(round)
     }

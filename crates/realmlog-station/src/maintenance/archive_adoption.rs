@@ -11,16 +11,17 @@ use foldhash::HashSet;
 use parking_lot::Mutex;
 use realmlog_archive::{ArchiveError, Catalog, DamageSkip, LaterVolume, Recoverer, SkippedErrors};
 use realmlog_consensus::Priority;
+use realmlog_core::RealmState;
 use realmlog_protocol::{
-    AuthorityCheckpoint, ErrorCode, EvidenceId, EvidenceObject, GrantId, KeyEpoch, RealmId,
-    Rejection, decode, encode, require,
+    AuthorityCheckpoint, Entry, ErrorCode, EvidenceId, EvidenceObject, GrantId, KeyEpoch, RealmId,
+    Rejection, decode, encode, reject, require,
 };
 
 use super::evidence_salvage::EvidenceSalvage;
 use super::import_room::ImportPacer;
 use crate::errors::{convert_archive_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
-use crate::machine::{ArchiveStep, Command, Proposal, RecordKey, read_last_recovery};
+use crate::machine::{ArchiveStep, Command, Proposal, RecordKey, StationState, read_last_recovery};
 use crate::node::Node;
 use crate::{AdoptionStatus, Station};
 
@@ -270,8 +271,15 @@ impl Node {
         skip: Option<&DamageSkip>,
         pacer: &mut ImportPacer,
     ) -> Result<(), Rejection> {
-        let LaterVolume { checkpoint, evidence, grants, mut generations, mut runs, late_bodies } =
-            volume;
+        let LaterVolume {
+            checkpoint,
+            evidence,
+            grants,
+            mut generations,
+            mut runs,
+            closed_redactions,
+            late_bodies,
+        } = volume;
         let tolerate = |result: Result<(), Rejection>| match (result, skip) {
             (Err(rejection), Some(skip)) if is_gap(&rejection) => {
                 skip.errors.record_error(rejection.message);
@@ -326,7 +334,39 @@ impl Node {
             let command = Command::ImportArchivedRuns(runs);
             tolerate(self.replicate_command(command, Priority::Normal).await.map(drop))?;
         }
+        for entries in split_by_size(self.select_importable_redactions(closed_redactions, skip)?) {
+            require!(
+                self.has_machine_version(StationState::INTEGRITY_VERSION)?,
+                UpgradeRequired,
+                "the archived redactions return once every node of the station has reported this version"
+            );
+            self.replicate_command(Command::ImportClosedRedactions(entries), Priority::Normal)
+                .await?;
+        }
         Ok(())
+    }
+
+    /// Leaves out the redactions of released realms, and those whose close or evidence has been skipped.
+    fn select_importable_redactions(
+        &self,
+        mut entries: Vec<Entry>,
+        skip: Option<&DamageSkip>,
+    ) -> Result<Vec<Entry>, Rejection> {
+        let (governed, mut selected) = (&self.ledgers.governed, Vec::new());
+        entries.retain(|entry| governed.get_head(&entry.event.realm).is_some());
+        for entry in entries {
+            let (realm, ids) = (entry.event.realm, Vec::from_iter(entry.list_evidence_ids()));
+            if governed.read_membership(&realm, RealmState::is_closed) == Some(true)
+                && governed.list_missing_evidence(&ids).map_err(convert_ledger_error)?.is_empty()
+            {
+                selected.push(entry);
+                continue;
+            }
+            let message =
+                format!("a redaction of realm {realm} lacks its evidence or the realm's close");
+            skip.ok_or_else(|| reject!(Diverged, "{message}"))?.errors.record_error(message);
+        }
+        Ok(selected)
     }
 
     /// Leaves out what the ledger holds, and what depends on the evidence of a skipped volume.

@@ -6,7 +6,8 @@ use foldhash::{HashMap, HashSet};
 use futures::future::join_all;
 use realmlog_archive::{EvidenceSearch, LaterVolume};
 use realmlog_protocol::{
-    AuthorityCheckpoint, Commit, EvidenceId, EvidenceObject, GrantId, RevocationEntry, reject,
+    AuthorityCheckpoint, Commit, Entry, EvidenceId, EvidenceObject, GrantId, RevocationEntry,
+    reject,
 };
 use realmlog_transport::Link;
 
@@ -132,6 +133,7 @@ impl EvidenceSalvage {
 /// Lists the evidence that `volume` names, that of its checkpoint last.
 fn list_roots(volume: &LaterVolume) -> Vec<EvidenceId> {
     let mut ids = Vec::from_iter(volume.grants.iter().filter_map(|grant| grant.credential));
+    ids.extend(volume.closed_redactions.iter().flat_map(Entry::list_evidence_ids));
     for run in &volume.runs {
         ids.extend(run.run.commits.iter().flat_map(Commit::list_evidence_ids));
         ids.extend(run.certificate.iter().map(|certificate| certificate.station_certificate));
