@@ -321,6 +321,9 @@ def run_case(run_scenario, expected):
     try:
         has_passed, actual = run_scenario()
     except Exception:
+        for path in sorted(WORK_DIRECTORY.glob("*.log")):
+            log_progress(f"the end of {path.name}:\n{path.read_text(errors='replace')[-2000:]}")
+        log_progress(f"exit statuses: {[(process.args[-1], process.poll()) for process in processes]}")
         traceback.print_exc()
         has_passed, actual = None, "a harness error"
     finally:

@@ -4,13 +4,15 @@ The leader writes the retention tombstone below its own prefix without checking 
 there, and the catalog records the volume as expired. Correcting node.toml and copying the stray objects
 back as docs/archive.md describes (without overwriting) makes `doctor` and `archive verify` pass.
 
-Needs `minio` in PATH or in MINIO_BINARY. With --control all nodes have the right prefix.
+Needs `minio` in PATH or in MINIO_BINARY. With --control the prefix is always right.
 """
 
+import contextlib
 import os
 import shutil
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 
 from support import *
@@ -35,16 +37,21 @@ def start_minio():
         MINIO_UPDATE="off",
     )
     start_process([binary, "server", "minio", "--address", f"127.0.0.1:{port}"], "minio.log", env=environment)
-    time.sleep(4)
+
+    def is_ready():
+        with contextlib.suppress(OSError):
+            return urllib.request.urlopen(f"http://127.0.0.1:{port}/minio/health/cluster", timeout=5).status == 200
+
+    wait_until(is_ready, 60, "MinIO")
     return port
 
 
 def run_scenario():
     port = start_minio()
 
-    def format_settings(prefix):
+    def format_settings(prefix, retention="5s"):
         return (
-            f'[storage]\nmessage_retention = "30s"\nmin_local_history = "2s"\n'
+            f'[storage]\nmessage_retention = "{retention}"\nmin_local_history = "2s"\n'
             f'[archive]\nurl = "s3://bucket/{prefix}"\nendpoint = "http://127.0.0.1:{port}"\naccess_key_id = "test-user"\n'
             f'secret_access_key_file = "{WORK_DIRECTORY / "archive.secret"}"\ninterval = "2s"\n'
         )
@@ -52,23 +59,23 @@ def run_scenario():
     def count_plaintext_objects():
         return len(list_files_containing("minio/bucket/history", SECRET.encode()))
 
-    nodes = create_organization("alpha", 3, format_settings("history"))
+    # A single node cannot hand over leadership, and the message expires only after the restart.
+    nodes = create_organization("alpha", 1, format_settings("history", retention="1h"))
     realm = create_realm("project", "alpha")
     event_id = run_cli_json("post", realm, SECRET)["event_id"]
-    expiry_time = time.monotonic() + 36
-    wait_until(count_plaintext_objects, 20, "the post in the archive")
+    wait_until(count_plaintext_objects, 60, "the post in the archive")
+    # A later volume is written only once the catalog lists that of the post.
+    run_cli("post", realm, "in the next volume")
+    wait_until(lambda: list_files_containing("minio/bucket/history", b"in the next volume"), 60, "the next volume")
 
-    nodes[2].write_settings(format_settings("history" if IS_CONTROL else "histroy"))
-    nodes[2].restart_server()
-    while (leader := find_leader(nodes)) is not nodes[2]:
-        if time.monotonic() > expiry_time - 8:
-            raise RuntimeError("node 2 did not become the leader before the message expired")
-        leader.restart_server()
+    nodes[0].write_settings(format_settings("history" if IS_CONTROL else "histroy"))
+    nodes[0].restart_server()
     run_cli("post", realm, "a later message")
-    time.sleep(expiry_time + 6 - time.monotonic())
+    # The retention period and four intervals.
+    time.sleep(13)
 
-    nodes[2].write_settings(format_settings("history"))
-    nodes[2].restart_server()
+    nodes[0].write_settings(format_settings("history"))
+    nodes[0].restart_server()
     subprocess.run(["cp", "-a", "--no-clobber", "minio/bucket/histroy/.", "minio/bucket/history"], capture_output=True)
     wait_until(lambda: not count_plaintext_objects(), 30)
     object_count = count_plaintext_objects()
