@@ -12,5 +12,5 @@
 
 **Cost.** Such a realm's recovery waits 10 s, and the node logs once that its budget is used up.
 
-**Open.** `archive/recovery_needs_records_twice`: if the second copy of the values does not fit below 95%, the recovery stalls, and `station recover` names a member instead of the budget.
-A fix would have to verify the members' commits on top of the governed ledger, without the mirror. None was attempted.
+**Values that do not fit twice.** `archive/recovery_needs_records_twice` still stalled at 95%. The first timeout now lets the mirror drop the realm's current values in the commits that the governed ledger holds,
+and only the second raises the limit. The mirror marks such a copy like an abandoned one. So if the lost commits have transferred the realm away, it is replayed from the new station after the release.

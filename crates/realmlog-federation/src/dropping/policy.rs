@@ -36,6 +36,12 @@ impl Context {
         // A transfer or a recovery imports all that the governed ledger lacks.
         match self.ledgers.governed.get_head(realm) {
             _ if has_later_station => {}
+            Some(governed_head)
+                if [governed_head.station, head.station] == [self.organization; 2]
+                    && self.dropping.oversized_copies.lock().contains(realm) =>
+            {
+                return ReleasePolicy::ReleaseValuesBefore(governed_head.number);
+            }
             Some(governed_head) => return ReleasePolicy::ReleaseBefore(governed_head.number),
             None if head.station == self.organization => return ReleasePolicy::Keep,
             None => {}
@@ -157,9 +163,11 @@ impl Context {
         let mirror = &self.ledgers.mirror;
         let mut realms = mirror.list_abandoned_realms();
         realms.retain(|realm| {
-            mirror
-                .get_head(realm)
-                .is_some_and(|head| self.can_fetch_again(&head) && !self.is_ahead_of_station(&head))
+            // A recovery may have yet to import the mirror's commits.
+            self.ledgers.governed.get_head(realm).is_none()
+                && mirror.get_head(realm).is_some_and(|head| {
+                    self.can_fetch_again(&head) && !self.is_ahead_of_station(&head)
+                })
         });
         if realms.is_empty() {
             return Ok(());

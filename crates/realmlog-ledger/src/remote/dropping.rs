@@ -54,7 +54,7 @@ pub(super) struct SweepProgress {
 }
 
 impl Ledger {
-    /// Lists the realms that have been released with [`ReleasePolicy::ReleaseNow`].
+    /// Lists the realms whose current record values have been released.
     pub fn list_abandoned_realms(&self) -> Vec<RealmId> {
         self.list_realm_metadata(ABANDONED_METADATA_NAME).into_iter().map(|(id, _)| id).collect()
     }
@@ -384,7 +384,10 @@ impl SpanPlan<'_> {
             return Ok(is_circle_creation(action));
         }
         let RealmHead { realm: id, number, .. } = realm.view.head;
-        if entry.position.commit_number == number || !matches!(action, Action::RecordPut { .. }) {
+        if entry.position.commit_number == number
+            || realm.releases_values
+            || !matches!(action, Action::RecordPut { .. })
+        {
             return Ok(entry.position.commit_number == number);
         }
         match self.content.read_realm(&id, |_, state| is_current_value(state, entry)) {

@@ -83,6 +83,8 @@ pub enum ReleasePolicy {
     ReleaseWhenShort,
     /// The same for the commits before this number. A mirror keeps the others.
     ReleaseBefore(u64),
+    /// The same, with the current record values, which the governed ledger holds too.
+    ReleaseValuesBefore(u64),
     /// At once and with the current record values, because the organization has given up the realm.
     ReleaseNow,
 }

@@ -41,6 +41,8 @@ pub(crate) struct ReleaseProgress {
 pub(super) struct RealmPlan {
     pub view: RealmView,
     pub policy: ReleasePolicy,
+    /// Whether current record values go too.
+    pub releases_values: bool,
     /// The commits from this number on stay, whatever the policy is.
     first_kept_number: u64,
     /// A mirror's commits after this time stay for now.
@@ -251,9 +253,14 @@ impl Content {
         let plan_realm = |view: RealmView| {
             let policy = self.get_release_policy(&view.head.realm);
             let keeps_tail = self.kind == LedgerKind::Governed && policy == ReleasePolicy::Keep;
+            let releases_values =
+                matches!(policy, ReleasePolicy::ReleaseNow | ReleasePolicy::ReleaseValuesBefore(_));
             let (policy, first_kept_number) = match policy {
                 _ if keeps_tail => (ReleasePolicy::ReleaseWhenShort, u64::MAX),
-                ReleasePolicy::ReleaseBefore(number) => (ReleasePolicy::ReleaseWhenShort, number),
+                ReleasePolicy::ReleaseBefore(number)
+                | ReleasePolicy::ReleaseValuesBefore(number) => {
+                    (ReleasePolicy::ReleaseWhenShort, number)
+                }
                 _ => (policy, u64::MAX),
             };
             let (saved_commit_count, saved_first_ids) = saved
@@ -270,6 +277,7 @@ impl Content {
                     view,
                     policy,
                     first_kept_number,
+                    releases_values,
                     saved_commit_count,
                     saved_first_ids,
                     keeps_tail,
@@ -588,7 +596,7 @@ impl SpanPlan<'_> {
                 oldest_basis,
                 plan.first_local_ids,
             );
-            if plan.policy == ReleasePolicy::ReleaseNow {
+            if plan.releases_values {
                 let name = ABANDONED_METADATA_NAME.to_owned();
                 self.content.state.lock().set_metadata(id, name, Some(Default::default()));
             }
