@@ -150,6 +150,7 @@ impl CatalogUpdate {
             Self::ExpireMessages { numbers, byte_count } => {
                 catalog.expired_volume_count = numbers.end;
                 catalog.byte_count -= byte_count;
+                governed.forget_all_remote_commits();
             }
             Self::FinishClosedRedactions { realm, .. }
                 if governed.count_remote_commits(realm) == 0 =>

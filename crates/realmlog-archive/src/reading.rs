@@ -307,8 +307,14 @@ impl Session {
             None => None,
         };
         let bytes = match fetched {
-            // The fetch may have found another copy of the block.
-            Some((number, bytes)) if number == extent.volume.id.number => bytes,
+            // The fetch may have found another copy of the block, or messages that have expired since.
+            Some((number, bytes))
+                if number == extent.volume.id.number
+                    && (bytes[Part::Messages as usize].is_none()
+                        || !self.is_expired(&extent.volume, Part::Messages)) =>
+            {
+                bytes
+            }
             _ => self.read_block(&extent.volume, block).await?,
         };
         // A restored catalog does not know that the bodies of a transferred realm were erased here.

@@ -141,6 +141,11 @@ impl Ledger {
         self.shared.lock_content().get_archived_time(station)
     }
 
+    /// Removes the fetched commits of all realms from memory.
+    pub fn forget_all_remote_commits(&self) {
+        self.shared.lock_content().remote.forget_answers(|_| true);
+    }
+
     /// Removes the fetched commits of `realm` from memory.
     pub fn forget_remote_commits(&self, realm: &RealmId) {
         self.shared.lock_content().remote.forget_realm(realm);
