@@ -29,6 +29,7 @@ mod history_reads;
 mod keys;
 mod ledger;
 mod ledgers;
+mod legacy_redactions;
 mod maintenance;
 mod missing_bodies;
 mod prefetch;

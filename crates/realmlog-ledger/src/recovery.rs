@@ -33,6 +33,7 @@ impl Content {
         let content = Self::load_checkpoint(store, kind)?;
         content.load_remote_prefixes();
         content.load_early_redactions()?;
+        content.queue_legacy_redactions();
         content.load_missing_bodies()?;
         let ends = match kind {
             LedgerKind::Governed => content.store.get_checkpoint_ends(),

@@ -207,7 +207,7 @@ impl RealmReader<'_> {
         Ok(self.locate_redaction(Key::EarlyRedaction(&id), |post, _| post == id)?.is_some())
     }
 
-    fn is_post_covered(&mut self, id: EventId) -> Result<bool> {
+    pub fn is_post_covered(&mut self, id: EventId) -> Result<bool> {
         Ok(self.locate_redaction(Key::RedactedPost(&id), |post, _| post == id)?.is_some())
     }
 
@@ -244,7 +244,7 @@ impl RealmReader<'_> {
 
     /// Finds the post or the record write that `message` names. The reducer accepts a reference to
     /// any event, so it must be matched here.
-    fn find_post(
+    pub fn find_post(
         &mut self,
         circle: CircleId,
         message: &MessageReference,
@@ -412,7 +412,7 @@ impl Content {
 
     /// Covers `post`, whose event id is `id`, with the redaction at `location`: now, or once it is
     /// no longer a current value.
-    fn redact_post(
+    pub fn redact_post(
         &self,
         realm: &mut Realm,
         post: &LocatedEntry,
