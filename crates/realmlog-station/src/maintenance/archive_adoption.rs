@@ -2,6 +2,8 @@
 //!
 //! The archive comes before the peers, because they may hold only the commits that follow it.
 
+mod evidence_salvage;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +19,7 @@ use realmlog_protocol::{
     Rejection, decode, encode, reject, require,
 };
 
-use super::evidence_salvage::EvidenceSalvage;
+use self::evidence_salvage::EvidenceSalvage;
 use super::import_room::ImportPacer;
 use crate::errors::{convert_archive_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
@@ -56,7 +58,7 @@ struct Progress {
 }
 
 #[derive(Clone)]
-pub(super) enum Failure {
+enum Failure {
     Archive(ArchiveError),
     Station(Rejection),
 }

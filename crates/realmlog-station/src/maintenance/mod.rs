@@ -7,7 +7,6 @@ mod archived_grants;
 mod awaited_commits;
 mod blocked_realms;
 mod body_recovery;
-mod evidence_salvage;
 mod import_room;
 mod jobs;
 mod key_epochs;

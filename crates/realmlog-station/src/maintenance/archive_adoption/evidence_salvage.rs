@@ -11,7 +11,7 @@ use realmlog_protocol::{
 };
 use realmlog_transport::Link;
 
-use super::archive_adoption::Failure;
+use super::Failure;
 use crate::errors::convert_ledger_error;
 use crate::node::Node;
 
