@@ -1,12 +1,17 @@
-# Open: a recovery stalls at the disk budget after a skipped volume
+# A recovery stalled at the disk budget after a skipped volume
 
 **Found by** a model, by reading.
 
-**How it shows.** With a budget of 32 MiB, one damaged volume and 48 MiB of later volumes, `station recover --skip-archive --wait 10` had not returned after 150 s. The data directory peaks at 30 MiB.
-A backup that version 0.2.0 wrote, without damage, did not trigger it.
+**How it showed.** With a budget of 32 MiB, one damaged volume and 48 MiB of later volumes, `station recover --skip-archive` never returned.
 
-**Cause.** Volumes after a skipped one are replayed without being listed, so their commits cannot leave the disk until the adoption ends.
+**Cause.** Volumes after a skipped one are replayed without being listed, and no round runs before the adoption ends. So their commits could not leave the disk.
 
-**Not fixed.** No fix was attempted.
+**Fix.** From 60% of the budget, the adoption archives the imported commits itself. It runs no sweep and deletes no unlisted volume.
+A replicated record precedes the first such volume, so that an attempt after a restart ignores the volumes of its own key epoch.
 
-**Test.** `known/unlisted_volumes_exceed_budget`, expected to fail.
+**A loss with the same cause.** The adoption ignored a volume's bodies of commits that were already listed, since listing the volume makes them readable. After a skipped volume it is not listed,
+so a realm that had left and returned lost its private bodies. The adoption now writes a supplement with them.
+
+**Tests.** `known/unlisted_volumes_exceed_budget`, which also restarts the node during the adoption, and `known/unlisted_supplement_loses_bodies`.
+
+**Cost.** Such an adoption writes to the store, once every node runs 0.3.0. It waits while a supplement cannot be written.

@@ -37,6 +37,8 @@ pub struct Recoverer {
     pub min_key_epoch: KeyEpoch,
     /// See [`crate::VolumeSigner::secret`].
     pub secret: Hash,
+    /// Whether an earlier attempt of this adoption may have written volumes with the new key.
+    pub has_own_volumes: bool,
     /// Present if its operator has chosen to skip damage.
     pub skip: Option<DamageSkip>,
 }
@@ -69,6 +71,8 @@ pub struct LaterVolume {
     pub closed_redactions: Vec<Entry>,
     /// Bodies of commits that the station holds without them.
     pub late_bodies: BTreeMap<RealmId, Vec<(Cursor, Body)>>,
+    /// Bodies of commits that listed volumes hold, maybe without them.
+    pub copied_bodies: BTreeMap<RealmId, BTreeMap<Cursor, Body>>,
 }
 
 /// What is needed to list a volume.
@@ -226,7 +230,12 @@ impl Session {
     /// Also returns the number of those others.
     async fn find_later_volumes(&self, recoverer: &Recoverer) -> Result<(Vec<VolumeId>, usize)> {
         self.archive.objects.check_access().await?;
-        let last_listed = self.read_last_volume()?.map(|volume| volume.id);
+        let is_own = |id: &VolumeId| {
+            recoverer.has_own_volumes && id.key_epoch == recoverer.identity.certificate.key_epoch
+        };
+        let listed_ids = (0..self.catalog.volume_count)
+            .map(|number| self.read_volume(number).map(|volume| volume.id));
+        let last_listed = listed_ids.rev().find(|id| !id.as_ref().is_ok_and(is_own)).transpose()?;
         if let Some(id) = last_listed {
             // Another directory or bucket would look like an archive without later volumes.
             let name = id.get_name(Part::Index);
@@ -241,7 +250,7 @@ impl Session {
                 // The other attempts at a listed volume have failed.
                 let is_settled = id.number < self.catalog.volume_count
                     && self.read_volume(id.number)?.id.key_epoch == id.key_epoch;
-                if id.key_epoch >= recoverer.min_key_epoch && !is_settled {
+                if id.key_epoch >= recoverer.min_key_epoch && !is_settled && !is_own(&id) {
                     attempts.insert(id, parts);
                 }
             }
@@ -508,7 +517,7 @@ impl Session {
         for mut block in blocks {
             let new_commits =
                 block.split_off(block.partition_point(|commit| commit.number < commit_count));
-            for commit in block.into_iter().filter(|commit| commit.number >= archived_count) {
+            for commit in block {
                 for (entry_index, (_, status)) in (0..).zip(commit.entries) {
                     if let BodyStatus::Present(body) = status {
                         bodies.insert(Cursor { commit_number: commit.number, entry_index }, body);
@@ -517,6 +526,12 @@ impl Session {
             }
             let runs = new_commits.split_inclusive(|commit| commit.certificate.is_some());
             later.runs.extend(runs.map(|commits| ArchivedRun::new(realm, commits)));
+        }
+        let mut copied_bodies = bodies;
+        let mut bodies =
+            copied_bodies.split_off(&Cursor { commit_number: archived_count, entry_index: 0 });
+        if !copied_bodies.is_empty() {
+            later.copied_bodies.insert(realm, copied_bodies);
         }
         for cursor in
             self.governed.filter_missing_bodies(&realm, &Vec::from_iter(bodies.keys().copied()))?

@@ -122,6 +122,28 @@ impl Archive {
         Ok(update)
     }
 
+    /// Like [`Self::prepare_update`], but only writes commits. It deletes and sweeps nothing, so an
+    /// adoption can call it while unlisted volumes remain to be imported.
+    pub async fn prepare_volume(
+        self: &Arc<Self>,
+        mut round: Round,
+    ) -> Result<Option<CatalogUpdate>> {
+        self.run_job(async move |session| {
+            session.prepare_location().await?;
+            loop {
+                let builder = session.fill_volume(&mut round)?;
+                if !builder.commits.is_empty() {
+                    return builder.write_volume().await.map(Some);
+                }
+                if round.pass_end_time.is_none() {
+                    return Ok(None);
+                }
+                round.remaining_realms = None;
+            }
+        })
+        .await
+    }
+
     /// Makes the next round delete the volume of `update`, which the caller will never propose.
     pub fn discard_update(&self, update: &CatalogUpdate) {
         if let CatalogUpdate::AddVolume { volume, .. } = update {

@@ -172,6 +172,12 @@ impl Node {
 
     /// A recovering station writes volumes too, once it has adopted those of the lost history.
     pub async fn begin_round(&self) -> Result<Round, Rejection> {
+        let round = self.create_round().await?;
+        self.require_adopted_archive().map(|()| round)
+    }
+
+    /// Like [`Self::begin_round`], also during an adoption.
+    pub async fn create_round(&self) -> Result<Round, Rejection> {
         let secret = self.read_archive_secret()?;
         let barrier =
             self.consensus.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
@@ -187,7 +193,6 @@ impl Node {
                 state.control.get_checkpoint(),
             )
         };
-        self.require_adopted_archive()?;
         let signer = VolumeSigner { signing_key, identity, checkpoint, secret, read_generation };
         let mut round = Round::new(barrier.time_ms, signer);
         if self.has_machine_version(StationState::INTEGRITY_VERSION)? {
@@ -262,7 +267,7 @@ impl Node {
     }
 
     /// Lists, in id order, the realms whose log a transfer or a recovery can still extend.
-    fn list_unsettled_realms(&self) -> Vec<RealmId> {
+    pub fn list_unsettled_realms(&self) -> Vec<RealmId> {
         let ledger = &self.ledgers.governed;
         let mut heads = ledger.list_heads();
         heads.retain(|head| {

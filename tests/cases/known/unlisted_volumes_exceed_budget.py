@@ -32,10 +32,18 @@ def run_scenario():
         content[100] ^= 1
         manifest_path.with_suffix(".commits").write_bytes(content)
 
+    old_manifests = set(Path("archive").rglob("*.manifest"))
     restore_backup(node, "alpha.backup")
     sizes = sample_disk_usage(node)
     command = [BINARY, "station", "recover", certify_key(node, "alpha"), "--skip-archive", "--wait", 5]
     recovery = start_process([*command, "--config", node.directory], "recover.log")
+    # The next attempt must continue beside the volumes that this one has written with its new key.
+    if not IS_CONTROL and wait_until(lambda: len(set(Path("archive").rglob("*.manifest")) - old_manifests) > 2, 60):
+        node.kill_server()
+        recovery.kill()
+        node.start_server()
+        node.wait_until_ready()
+        recovery = start_process(recovery.args, "recover.log")
     wait_until(lambda: recovery.poll() is not None, 60)
     is_available = recovery.poll() == 0 and read_body_status(realm, event_id, "alpha") == "available"
     return is_available and max(sizes) <= BUDGET_MIB, (

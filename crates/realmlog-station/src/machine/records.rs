@@ -54,6 +54,8 @@ pub(crate) enum ArchiveStep {
     /// The operator has given up the volumes that are damaged.
     DamageSkipped,
     Finished,
+    /// The adoption writes volumes of its own. It needs `INTEGRITY_VERSION`.
+    RewriteStarted,
 }
 
 impl RecordKey {

@@ -3,6 +3,7 @@
 //! The archive comes before the peers, because they may hold only the commits that follow it.
 
 mod evidence_salvage;
+mod rewrite;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -230,6 +231,7 @@ impl Node {
             identity,
             min_key_epoch: self.read_halt_key_epoch()?,
             secret: self.read_archive_secret()?,
+            has_own_volumes: self.has_record(self.get_step_key(ArchiveStep::RewriteStarted)?)?,
             skip: skip.clone(),
         };
         // Skipped damage must not count toward the duration of a later failure.
@@ -250,11 +252,22 @@ impl Node {
             if skip.is_some() {
                 salvage.complete_volume(self, &mut volume).await?;
             }
+            let copied_bodies = std::mem::take(&mut volume.copied_bodies);
             self.import_volume(volume, skip.as_ref(), &mut pacer).await?;
             if let Some(update) = adoption.prepare_listing().await? {
                 self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
                     .await?;
                 listed_count += 1;
+            } else {
+                for (realm, bodies) in copied_bodies {
+                    self.rewrite_bodies(archive, realm, bodies, skip.as_ref()).await?;
+                }
+                // The remaining volumes may fit without it.
+                if self.ledgers.governed.is_disk_short()
+                    && let Err(rejection) = self.rewrite_commits(archive).await
+                {
+                    tracing::warn!(%rejection, "cannot archive the imported commits again");
+                }
             }
             let mut progress = self.maintenance.adoption.0.lock();
             progress.remaining_volume_count = adoption.count_remaining_volumes();
@@ -281,6 +294,7 @@ impl Node {
             mut runs,
             closed_redactions,
             late_bodies,
+            ..
         } = volume;
         let tolerate = |result: Result<(), Rejection>| match (result, skip) {
             (Err(rejection), Some(skip)) if is_gap(&rejection) => {
