@@ -25,8 +25,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Confirmations {
-    /// For each realm, the station through whose tenure its generation is known.
-    known_tenures: RwLock<HashMap<RealmId, OrganizationId>>,
+    /// For each realm, the first commit and the station of the tenure through which its generation is known.
+    known_tenures: RwLock<HashMap<RealmId, (u64, OrganizationId)>>,
     work: Mutex<Work>,
     work_added: Notify,
 }
@@ -83,20 +83,22 @@ pub(super) async fn run_confirmations(node: Arc<Node>) {
 /// Returns `station` once it has no open question.
 async fn ask_station(node: Arc<Node>, station: OrganizationId) -> OrganizationId {
     let (confirmations, mut retry_delay) = (&node.generations.confirmations, MIN_RETRY_DELAY);
-    let is_station =
-        |realm: &RealmId| node.ledgers.get_head(realm).is_some_and(|head| head.station == station);
+    let find_tenure = |realm: &RealmId| {
+        let tenure = node.find_last_tenure(realm).filter(|(_, holder)| *holder == station)?;
+        Some((*realm, tenure))
+    };
     loop {
         let questions = confirmations.work.lock().questions.get(&station).cloned();
         let questions = questions.unwrap_or_default();
-        let realms = Vec::from_iter(questions.keys().copied().filter(is_station));
+        // Read before the call, because the answer covers no tenure that begins meanwhile.
+        let tenures = Vec::from_iter(questions.keys().filter_map(find_tenure));
+        let realms = Vec::from_iter(tenures.iter().map(|(realm, _)| *realm));
         if node.exchange_generations(station, &realms, Recipients::AnyNode).await.is_err() {
             sleep(retry_delay).await;
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
             continue;
         }
-        // The answer was ignored for a realm that has moved to another station meanwhile.
-        let answered = Vec::from_iter(realms.into_iter().filter(is_station));
-        confirmations.known_tenures.write().extend(answered.iter().map(|realm| (*realm, station)));
+        confirmations.known_tenures.write().extend(tenures);
         confirmations.add_work(|work| {
             let remaining = work.questions.entry(station).or_default();
             let removed = questions.keys().filter(|realm| remaining.remove(realm) == Some(true));
@@ -115,10 +117,11 @@ impl Node {
     pub fn check_generation_known(&self, head: &RealmHead, floor: u64) -> Result<(), Rejection> {
         let (confirmations, RealmHead { realm, station, .. }) =
             (&self.generations.confirmations, *head);
-        if floor > head.number
-            || confirmations.known_tenures.read().get(&realm) == Some(&station)
-            || station == self.organization
-        {
+        if floor > head.number || station == self.organization {
+            return Ok(());
+        }
+        let known_tenure = confirmations.known_tenures.read().get(&realm).copied();
+        if known_tenure.is_some() && known_tenure == self.find_last_tenure(&realm) {
             return Ok(());
         }
         let list_tenures = |state: &RealmState| state.list_tenures().to_vec();
@@ -149,10 +152,15 @@ impl Node {
                 "station {station} has not yet confirmed the generation of realm {realm} to this node"
             ));
         }
-        if tenures.last().is_some_and(|(start, _)| *start <= head.number) {
-            confirmations.known_tenures.write().insert(realm, station);
+        if let Some(tenure) = tenures.last().filter(|(start, _)| *start <= head.number) {
+            confirmations.known_tenures.write().insert(realm, *tenure);
         }
         Ok(())
+    }
+
+    fn find_last_tenure(&self, realm: &RealmId) -> Option<(u64, OrganizationId)> {
+        let ledger = self.ledgers.select_ledger(realm)?;
+        ledger.read_membership(realm, |state| state.list_tenures().last().copied())?
     }
 
     /// Returns whether reads of the realm of `head` wait for its station's answer.
@@ -192,7 +200,9 @@ impl Node {
             || run.commits.iter().any(|applied| applied.commit.get_handoff().is_some())
             || (run.commits.is_empty()
                 && station != self.organization
-                && { known_tenures.read().get(&realm) != Some(&station) }
+                && {
+                    known_tenures.read().get(&realm).is_none_or(|(_, holder)| *holder != station)
+                }
                 && self.may_have_recovered(&station))
     }
 
