@@ -266,6 +266,14 @@ impl Node {
             false
         });
         let records = self.transport.directory().list_organizations();
+        // The gate opens during a recovery only after the operator has skipped these.
+        let skipped_stations = self.list_unreported_organizations().unwrap_or_default();
+        let is_closed_by_recovery = |realm: &RealmId| {
+            let governed = &self.ledgers.governed;
+            governed.get_head(realm).is_some_and(|head| head.station == self.organization)
+                && self.read_state().check_realm_complete(governed, realm).is_err()
+        };
+        let has_only_closed_realms = realms.iter().all(is_closed_by_recovery);
         let state = &mut *gate.state.write();
         for report in state.reports.reports.values_mut() {
             report.commit_counts.retain(|realm, _| state.floors.get_commit_count(realm).is_none());
@@ -283,11 +291,20 @@ impl Node {
             reports.reports.values().flat_map(|report| report.commit_counts.keys()).chain(&*realms);
         state.reports.has_all_known_realms =
             awaited_realms.all(|realm| self.is_refused_by_policy(realm));
-        if state.reports.has_all_reports
-            && state.reports.has_all_known_realms
+        let reports = &state.reports.reports;
+        let has_expected_reports = records.iter().all(|record| {
+            record.id == self.organization
+                || reports.contains_key(&record.id)
+                || skipped_stations.contains(&record.id)
+        });
+        let has_expected_realms = state.reports.has_all_known_realms
+            || (has_only_closed_realms
+                && reports.values().all(|report| report.commit_counts.is_empty()));
+        if has_expected_reports
+            && has_expected_realms
             && state.floors.list_floors().all(|floor| self.has_reached_floor(floor))
         {
-            // No further realm will arrive, so a list is served at once, as incomplete if one is refused.
+            // No further realm will arrive soon, so a list is served at once, as incomplete if need be.
             state.list_deadline = None;
         }
         let is_complete = state.reports.are_resolved()
