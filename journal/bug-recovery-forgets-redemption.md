@@ -1,11 +1,13 @@
-# Open: a recovery forgets that an enrolment code was redeemed
+# A recovery forgot that an enrolment code was redeemed
 
 **Found by** a model, by reading.
 
-**How it shows.** A code is redeemed and approved after the backup. After the recovery, `enrolment redeem` accepts it with another key, although the station has an archive. The case does not try to approve that key.
+**How it showed.** A code was redeemed and approved after the backup. After the recovery, `enrolment redeem` accepted it with another key.
 
-**Cause.** The archive holds no redemptions.
+**Cause.** Neither the peers nor the archive hold redemptions. Archiving them would still miss the latest ones, and stations without an archive.
 
-**Not fixed.** No fix was attempted.
+**Fix.** A recovery expires every earlier code that has no stored redemption. `enrolment import` then creates a new code for each person who has no grant.
 
-**Test.** `known/recovery_forgets_redemption`, expected to fail.
+**Cost.** Unused codes must be sent out again after a recovery.
+
+**Test.** `known/recovery_forgets_redemption`.

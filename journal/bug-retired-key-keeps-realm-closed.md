@@ -1,11 +1,14 @@
-# Open: a retired key keeps a recovered realm closed
+# A false claim of dropped commits kept a recovered realm closed
 
-**Found by** a model, by reading.
+**Found by** a model's review.
 
-**How it shows.** A non-member signs an invented commit 1,000 with a station key that was retired after the backup, and reports the commits as dropped. The realm stays closed, also after `--reopen`.
+**How it showed.** A non-member with a station key that was retired after the backup certified an invented commit, and claimed to have dropped those before it. The realm never opened again, and no option helped.
 
-**Cause.** The restored station does not know of the rotation, so it cannot tell that certificate from a genuine one.
+**Cause.** Nothing could lower the commit number that a realm awaits.
 
-**Not fixed.** Opening the realm would fork it if the certificate is genuine. An override for the operator was not attempted.
+**Fix.** The station cannot tell that claim from one by an organization that joined in the lost commits, so the realm still closes. `--reopen REALM_ID` now dismisses the claims of non-members, once every node of every member has answered without such a claim.
+A member that lies counts as a non-member once the consortium has withdrawn it.
 
-**Test.** `peers/retired_key_keeps_realm_closed`, expected to fail.
+**Cost.** One new command of the state machine. An honest organization whose claim is dismissed diverges.
+
+**Test.** `peers/retired_key_keeps_realm_closed`.

@@ -38,6 +38,8 @@ pub(crate) enum AnnotationKey {
     OrganizationNameChange(OrganizationId, u32),
     /// The change with this index of the person's display name in the realm.
     MemberNameChange(RealmId, Identity, u32),
+    /// The key epoch of the last recovery before the offer of an enrolment code, if there was one.
+    EnrolmentOfferEpoch(PublicKey),
 }
 
 impl AnnotationKey {

@@ -126,7 +126,7 @@ impl Exchange {
                 self.serve_segment(item).map_or(Response::NotFound, Response::Revocations)
             }
             Request::MirroredHeads => Response::MirroredHeads(Vec::new()),
-            Request::TenureEnd(_) => Response::NotFound,
+            Request::TenureEnd(_) | Request::RemovalStation(_) => Response::NotFound,
             Request::TransferCertificate { hash, .. } => {
                 ensure!(!self.is_earlier_build, "an earlier build cannot decode {request:?}");
                 let certificate = self.transfer_certificates.get(hash).cloned();

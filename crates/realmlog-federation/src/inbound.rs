@@ -302,7 +302,9 @@ impl Context {
             }
             Request::Evidence(requests) if is_large_request(requests) => MAX_PAGE_BYTES as usize,
             Request::Revocations(_) => MAX_PAGE_BYTES as usize,
-            Request::TenureEnd(_) | Request::TransferCertificate { .. } => RESERVED_BYTES_PER_BODY,
+            Request::TenureEnd(_)
+            | Request::TransferCertificate { .. }
+            | Request::RemovalStation(_) => RESERVED_BYTES_PER_BODY,
             // Live commits wait for evidence, so a small request is never queued behind history.
             Request::Evidence(_) | Request::MirroredHeads => 0,
         };
@@ -418,6 +420,7 @@ impl Context {
             Request::TransferCertificate { commit, hash } => {
                 encode(&self.serve_transfer_certificate(commit, hash))
             }
+            Request::RemovalStation(realm) => encode(&self.serve_removal_station(caller, &realm)),
             Request::Revocations(request) => encode(&self.serve_revocations(caller, &request)),
             Request::Evidence(requests) => self.serve_evidence(caller, &requests),
         }

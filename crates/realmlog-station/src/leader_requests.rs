@@ -116,6 +116,7 @@ impl Node {
                 encode(&self.skip_archive_failure(Some(read_timeout_seconds)).await?)
             }
             LeaderRequest::ReopenRealms(reopening) => {
+                self.dismiss_dropped_claims(&reopening.realms).await?;
                 encode(&self.reopen_realms(&reopening).await?)
             }
             LeaderRequest::AcceptTransfer(realm) => encode(&self.accept_transfer(realm).await?),

@@ -2,11 +2,12 @@
 
 Alpha transfers a realm of 40 MiB to beta, and gets it back. Alpha's leader is killed and restarted during the
 import. No disk is lost, yet the realm gets a generation, and the commit number of a receipt fails as `min_commit`
-with `invalid_cursor`. It depends on a race, so the case has up to 6 round trips. The control restarts the leader
-after the import. With `--stopped-member`, a third member organization is down, and the realm takes no commits
-instead.
+with `invalid_cursor`. It depends on a race, so the case has up to 6 round trips. The first one also deletes every node's
+mirror, so that the next leader certainly lacks the transfer. The control restarts the leader after the import.
+With `--stopped-member`, a third member organization is down, and the realm takes no commits instead.
 """
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from support import *
@@ -25,7 +26,21 @@ def count_governed_events(node):
     return sum(realm["event_count"] for realm in usage["realms"] if realm["is_governed"])
 
 
-def return_realm(realm, station, owner):
+def restart_without_mirrors(station, stopped_peer):
+    """`stopped_peer` starts last, so that no mirror is filled before the station has a leader."""
+    for node in [*station.nodes, stopped_peer]:
+        node.process.kill()
+    for node in [*station.nodes, stopped_peer]:
+        node.process.wait()
+    for node in station.nodes:
+        shutil.rmtree(node.directory / "data/mirror")
+        node.start_server()
+    station.find_leader().wait_until_ready()
+    stopped_peer.start_server()
+    stopped_peer.wait_until_ready()
+
+
+def return_realm(realm, station, owner, stopped_peer):
     leader = station.find_leader()
     wait_until(lambda: count_governed_events(leader) == 0, 60, "the release of the realm")
     for node in station.nodes:
@@ -39,7 +54,10 @@ def return_realm(realm, station, owner):
                 raise TimeoutError("timed out after 60 s waiting for the import")
         leader.process.kill()
         leader.process.wait()
-        leader.start_server()
+        if stopped_peer:
+            restart_without_mirrors(station, stopped_peer)
+        else:
+            leader.start_server()
         leader.wait_until_ready()
         transfer.result()
 
@@ -53,12 +71,12 @@ def run_scenario():
         gamma = Organization("gamma")
         alice.add_member(realm, realm.id, gamma.enrol_person("carol"))
         gamma.nodes[0].stop_server()
-    for post_count in (80, 4, 4, 4, 4, 4):
+    for round_index, post_count in enumerate((80, 4, 4, 4, 4, 4)):
         for _ in range(post_count):
             alice.commit_batch([alice.sign_post(realm, realm.id, b"x" * (512 << 10))])
         transfer_realm(realm, beta, alice)
         bob.commit_batch([bob.sign_post(realm, realm.id, b"at beta")])
-        return_realm(realm, alpha, alice)
+        return_realm(realm, alpha, alice, stopped_peer=beta.nodes[0] if round_index == 0 else None)
         try:
             (receipt,) = alice.commit_batch([alice.sign_post(realm, realm.id, b"at alpha")], timeout_seconds=60)
         except RuntimeError as error:

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use realmlog_client::{EnrolmentApproval, EnrolmentOffer, EnrolmentView, Redemption};
-use realmlog_protocol::{PublicKey, reject, require};
+use realmlog_protocol::{PublicKey, Timestamp, reject, require};
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -29,10 +29,14 @@ async fn offer_enrolments(
     JsonBody(offers): JsonBody<Vec<EnrolmentOffer>>,
 ) -> Result<Json<usize>> {
     check_batch_length(offers.len())?;
+    let recovery_epoch = state.station.read_last_recovery()?.map(|(key_epoch, _)| key_epoch);
     let annotate = |offer: &EnrolmentOffer| {
-        AnnotationKey::EnrolmentOffer(offer.id).with_value(&offer.expires_at)
+        [
+            AnnotationKey::EnrolmentOfferEpoch(offer.id).with_value(&recovery_epoch),
+            AnnotationKey::EnrolmentOffer(offer.id).with_value(&offer.expires_at),
+        ]
     };
-    state.write_annotations(offers.iter().map(annotate).collect()).await?;
+    state.write_annotations(offers.iter().flat_map(annotate).collect()).await?;
     Ok(Json(offers.len()))
 }
 
@@ -52,6 +56,11 @@ async fn redeem_enrolment(
     let time = state.station.read_authority().await?.get_time();
     let mut view = build_view(&state, id)?;
     if view.redemption.is_none() {
+        require!(
+            find_later_recovery_time(&state, id)?.is_none(),
+            Forbidden,
+            "the code expired when the station was recovered from a backup; ask your administrator for a new one"
+        );
         require!(
             time < view.expires_at,
             Forbidden,
@@ -104,14 +113,26 @@ async fn get_enrolment(state: State, Path(id): Path<PublicKey>) -> Result<Json<E
     build_view(&state, id).map(Json)
 }
 
+/// Returns the time of the last recovery, if it came after the offer of the code `id`.
+fn find_later_recovery_time(state: &ApiState, id: PublicKey) -> Result<Option<Timestamp>> {
+    let offer_epoch = state.read_annotation(AnnotationKey::EnrolmentOfferEpoch(id))?.flatten();
+    let recovery = state.station.read_last_recovery()?;
+    Ok(recovery.filter(|(key_epoch, _)| Some(*key_epoch) != offer_epoch).map(|(_, time)| time))
+}
+
 fn build_view(state: &ApiState, id: PublicKey) -> Result<EnrolmentView> {
-    let expires_at = state.read_annotation(AnnotationKey::EnrolmentOffer(id))?;
+    let mut expires_at: Timestamp = state
+        .read_annotation(AnnotationKey::EnrolmentOffer(id))?
+        .ok_or_else(|| reject!(NotFound, "this organization did not issue the enrolment code"))?;
     let evidence_id = state.read_annotation(AnnotationKey::EnrolmentApproval(id))?;
+    let redemption = state.read_annotation(AnnotationKey::EnrolmentRedemption(id))?;
+    // The lost data may have held a redemption.
+    if let (None, Some(recovery_time)) = (&redemption, find_later_recovery_time(state, id)?) {
+        expires_at = expires_at.min(recovery_time);
+    }
     Ok(EnrolmentView {
-        expires_at: expires_at.ok_or_else(|| {
-            reject!(NotFound, "this organization did not issue the enrolment code")
-        })?,
-        redemption: state.read_annotation(AnnotationKey::EnrolmentRedemption(id))?,
+        expires_at,
+        redemption,
         bundle: evidence_id.map(|id| state.station.load_credential(&id)).transpose()?,
     })
 }

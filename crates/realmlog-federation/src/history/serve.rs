@@ -30,6 +30,19 @@ impl Context {
         }
     }
 
+    /// Names the former station that can certify the last commit of `realm` that `caller` may receive.
+    pub fn serve_removal_station(&self, caller: &OrganizationId, realm: &RealmId) -> Response {
+        let find_station = || {
+            let number = self.get_last_visible_commit(realm, caller)?;
+            let ledger = self.ledgers.select_ledger(realm)?;
+            let station =
+                ledger.read_membership(realm, |state| state.find_station_at(number))??;
+            (station != self.organization && !ledger.has_current_organization(realm, caller))
+                .then_some(station)
+        };
+        find_station().map_or(Response::NotFound, Response::RemovalStation)
+    }
+
     /// Returns whether `caller` certified the mirror's head. It asks for such a log only after a loss.
     fn has_certified_head(&self, caller: &OrganizationId, realm: &RealmId) -> bool {
         let station = self

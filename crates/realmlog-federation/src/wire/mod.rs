@@ -189,6 +189,8 @@ pub enum Request {
         commit: CommitReference,
         hash: Hash,
     },
+    /// Asks which station ordered the caller's removal from a realm. Builds up to 0.2.0 do not answer.
+    RemovalStation(RealmId),
 }
 
 impl Request {
@@ -296,6 +298,7 @@ pub enum Response {
     TransferCertificate(CommitCertificate),
     /// The node has dropped the caller's own commits, and no other node has supplied them.
     Dropped,
+    RemovalStation(OrganizationId),
 }
 
 /// Encodes a history page compactly, with a dictionary of its own.

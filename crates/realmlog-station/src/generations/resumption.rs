@@ -153,7 +153,7 @@ impl Node {
                     && (partial_peers.contains(member)
                         || self.transport.directory().get_organization(member).is_none()))
         };
-        let awaiting_realms = self.list_realms_awaiting_commits();
+        let awaiting_realms = self.list_realms_awaiting_import();
         let mut heads = governed.list_heads();
         heads.retain(|head| {
             let realm = &head.realm;

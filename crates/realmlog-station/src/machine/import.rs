@@ -5,10 +5,17 @@ use realmlog_archive::{ArchivedRun, Catalog};
 use realmlog_core::{CommitError, VerifiedCommit, Verifier};
 use realmlog_ledger::{LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    Body, Commit, CommitCertificate, CommitRun, Cursor, RealmId, Rejection, reject,
+    Body, Commit, CommitCertificate, CommitRun, Cursor, Domain, RealmId, Rejection, reject,
 };
 
 use super::{Failure, Machine, RecordKey, StationState};
+
+impl RecordKey {
+    /// The record that an import of `realm` has begun after its release with `commit_count` commits.
+    pub fn for_released_realm(realm: RealmId, commit_count: u64) -> Self {
+        Self::Annotation(Domain::StateKey.hash(&("released realm", realm, commit_count)))
+    }
+}
 
 impl StationState {
     /// Closes `realm` until an import reaches at least commit `min_number`.
@@ -59,6 +66,7 @@ impl Machine {
         let _pin = self.ledger.get_evidence_cache().pin_evidence(ids.clone());
         self.load_required_evidence(&ids)?;
         let commits = self.restore_run(run)?;
+        self.record_release(batch, realm)?;
         let last_number = commits.last().map_or(0, |commit| commit.get_header().number);
         let outcome = batch.apply_commits(&realm, commits, bodies, certificate.clone())?;
         if outcome.applied_count > 0 {
@@ -89,6 +97,24 @@ impl Machine {
             self.shared.state.write().mark_complete(&realm, last_number);
         }
         Ok(())
+    }
+
+    /// Once a released realm has a head again, `incomplete_realms` alone no longer tells the commits
+    /// that the station has released from those that it has lost.
+    fn record_release(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: RealmId,
+    ) -> Result<(), LedgerError> {
+        let state = self.shared.state.read();
+        let commit_count = state.incomplete_realms.get(&realm).copied();
+        let is_enabled =
+            state.has_machine_version(&self.ledger, StationState::INTEGRITY_VERSION)?;
+        drop(state);
+        match commit_count.filter(|_| is_enabled && self.ledger.get_head(&realm).is_none()) {
+            Some(count) => RecordKey::for_released_realm(realm, count).write_value(batch, &[]),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn complete_import(&self, realm: &RealmId) {
@@ -127,6 +153,25 @@ impl Machine {
                 RecordKey::AwaitedCommit(realm).write_value(batch, &last_number.to_le_bytes())?
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn lower_awaited_commit(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: RealmId,
+        last_number: u64,
+    ) -> Result<(), LedgerError> {
+        // The realm may have been released since the proposal.
+        if self.ledger.get_head(&realm).is_none() {
+            return Ok(());
+        }
+        if let Some(min_number) = self.shared.state.write().incomplete_realms.get_mut(&realm) {
+            *min_number = last_number.min(*min_number);
+        }
+        if self.read_awaited_number(realm)? > Some(last_number) {
+            RecordKey::AwaitedCommit(realm).write_value(batch, &last_number.to_le_bytes())?;
         }
         Ok(())
     }

@@ -313,6 +313,9 @@ impl Machine {
             Command::AwaitCommits { realm, last_number } => {
                 self.await_commits(batch, realm, last_number)?
             }
+            Command::LowerAwaitedCommit { realm, last_number } => {
+                self.lower_awaited_commit(batch, realm, last_number)?
+            }
             Command::ReleaseRealm(realm) => self.release_realm(batch, realm)?,
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)

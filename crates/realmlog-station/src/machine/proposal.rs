@@ -108,6 +108,11 @@ pub(crate) enum Command {
     },
     /// Makes grants from the station's own archive live again. It needs `INTEGRITY_VERSION`.
     RecoverGrants(Vec<ArchivedGrant>),
+    /// Undoes each `AwaitCommits` beyond commit `last_number`. It needs `INTEGRITY_VERSION`.
+    LowerAwaitedCommit {
+        realm: RealmId,
+        last_number: u64,
+    },
 }
 
 impl From<Command> for Proposal {

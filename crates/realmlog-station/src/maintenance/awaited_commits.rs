@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, decode, require};
 use realmlog_transport::Link;
@@ -27,7 +27,8 @@ pub(super) async fn poll_awaited_commits(node: Arc<Node>) {
     loop {
         let is_due = mode.borrow_and_update().is_whole()
             && health.borrow_and_update().is_leader()
-            && !node.list_awaited_realms().is_empty();
+            && !(node.list_awaited_realms().is_empty()
+                && node.list_realms_awaiting_import().is_empty());
         if is_due && let Err(rejection) = node.recover_awaited_commits().await {
             tracing::warn!(%rejection, "cannot import awaited commits");
         }
@@ -40,6 +41,34 @@ pub(super) async fn poll_awaited_commits(node: Arc<Node>) {
 }
 
 impl Node {
+    /// Returns whether `realm` is closed only because it is being imported again after its release.
+    pub(super) fn is_importing_released_realm(&self, realm: &RealmId) -> bool {
+        let commit_count = self.read_state().incomplete_realms.get(realm).copied();
+        !MarkKind::Awaited.has_mark(&self.ledgers.governed, realm)
+            && commit_count.is_some_and(|count| {
+                self.is_recorded(RecordKey::for_released_realm(*realm, count)) == Ok(true)
+            })
+    }
+
+    /// Lists the realms that stay closed after a recovery, until an import has reached their known commits.
+    pub fn list_realms_awaiting_import(&self) -> Vec<RealmId> {
+        let (governed, incomplete_realms) =
+            (&self.ledgers.governed, self.read_state().incomplete_realms.clone());
+        let is_awaiting = |(realm, min_number): &(&RealmId, &u64)| {
+            governed.get_head(realm).is_some_and(|head| head.number < **min_number)
+        };
+        let mut realms = MarkKind::Awaited.list_realms(governed);
+        // A released realm has no head either, and awaits only commits after its release.
+        let exceeds_release = |realm: &RealmId| {
+            incomplete_realms.get(realm).is_none_or(|commit_count| {
+                !self.read_claimed_number(*realm).is_ok_and(|number| number < Some(*commit_count))
+            })
+        };
+        realms.retain(|realm| governed.get_head(realm).is_none() && exceeds_release(realm));
+        realms.extend(incomplete_realms.iter().filter(is_awaiting).map(|(realm, _)| *realm));
+        realms
+    }
+
     /// Closes `realm` until it has been imported through `last_number`, so that `peer` can count as
     /// reported and its other realms can go on.
     pub(super) async fn await_dropped_commits(
@@ -48,7 +77,9 @@ impl Node {
         realm: RealmId,
         last_number: u64,
     ) -> Result<(), Rejection> {
-        if self.ledgers.governed.get_commit_count(&realm) > last_number {
+        if self.ledgers.governed.get_commit_count(&realm) > last_number
+            || self.is_claim_dismissed(peer, realm)?
+        {
             return Ok(());
         }
         self.mark_awaited_realm(realm).await?;
@@ -67,25 +98,23 @@ impl Node {
 
     /// Returns the commit that an import of `realm` must reach.
     pub(super) fn find_awaited_number(&self, realm: RealmId) -> Result<Option<u64>, Rejection> {
+        let claimed_number = self.read_claimed_number(realm)?;
+        Ok(claimed_number.max(self.read_state().incomplete_realms.get(&realm).copied()))
+    }
+
+    /// Reads [`RecordKey::AwaitedCommit`].
+    fn read_claimed_number(&self, realm: RealmId) -> Result<Option<u64>, Rejection> {
         let value = RecordKey::AwaitedCommit(realm).read_value(&self.ledgers.governed);
-        let recorded =
-            value.map_err(convert_ledger_error)?.map(|value| decode(&value)).transpose()?;
-        Ok(recorded.max(self.read_state().incomplete_realms.get(&realm).copied()))
+        value.map_err(convert_ledger_error)?.map(|value| decode(&value)).transpose()
     }
 
     /// Lists the realms that wait for lost commits which a member has dropped.
     pub fn list_realms_awaiting_commits(&self) -> Vec<RealmId> {
-        let (governed, incomplete_realms) =
-            (&self.ledgers.governed, self.read_state().incomplete_realms.clone());
-        let is_awaiting = |(realm, min_number): &(&RealmId, &u64)| {
-            governed.get_head(realm).is_some_and(|head| head.number < **min_number)
-        };
-        let mut realms = MarkKind::Awaited.list_realms(governed);
-        // A released realm has no head either.
-        realms.retain(|realm| {
-            governed.get_head(realm).is_none() && !incomplete_realms.contains_key(realm)
-        });
-        realms.extend(incomplete_realms.iter().filter(is_awaiting).map(|(realm, _)| *realm));
+        let mut realms = self.list_realms_awaiting_import();
+        realms.retain(|realm| !self.is_importing_released_realm(realm));
+        // Read again, because the end of an import also makes that condition false.
+        let remaining_realms = BTreeSet::from_iter(self.list_realms_awaiting_import());
+        realms.retain(|realm| remaining_realms.contains(realm));
         realms
     }
 
@@ -93,20 +122,14 @@ impl Node {
     fn list_awaited_realms(&self) -> BTreeSet<RealmId> {
         let marked_realms = MarkKind::Awaited.list_realms(&self.ledgers.governed);
         let mut realms = self.list_realms_awaiting_commits();
-        // A realm that is returning also lacks this station's earlier commits until its import ends.
-        realms.retain(|realm| {
-            !self
-                .ledgers
-                .mirror
-                .get_head(realm)
-                .is_some_and(|head| self.is_incoming_transfer(&head))
-        });
+        // A transfer's job ends an import that a recovery has found, or an earlier build has begun.
+        realms.retain(|realm| !self.has_incoming_transfer(realm));
         marked_realms.into_iter().chain(realms).collect()
     }
 
     /// Returns the lowest key epoch that can have certified the awaited commits of `realm`. The mark
     /// keeps it, because a later recovery raises the epoch of the halt.
-    async fn mark_awaited_realm(&self, realm: RealmId) -> Result<KeyEpoch, Rejection> {
+    pub(super) async fn mark_awaited_realm(&self, realm: RealmId) -> Result<KeyEpoch, Rejection> {
         if let Some(RealmMark::Awaited(key_epoch)) =
             MarkKind::Awaited.read_mark(&self.ledgers.governed, &realm)
         {
@@ -121,6 +144,7 @@ impl Node {
 
     /// Asks every node of the members again, and opens the realms that are then whole.
     pub(super) async fn recover_awaited_commits(&self) -> Result<(), Rejection> {
+        self.refill_returning_mirrors().await;
         let mut realms_by_epoch = BTreeMap::<_, Vec<_>>::new();
         for realm in self.list_awaited_realms() {
             realms_by_epoch.entry(self.mark_awaited_realm(realm).await?).or_default().push(realm);
@@ -133,6 +157,30 @@ impl Node {
             }
         }
         result
+    }
+
+    /// Pulls each returning realm whose import another leader has begun, and whose transfer this
+    /// node's mirror lacks. Catch-up ignores a realm while its import ends in an own tenure.
+    async fn refill_returning_mirrors(&self) {
+        let key_epoch = self.read_state().get_key_epoch();
+        let Some((peers, key_epoch)) = self.peers.get().zip(key_epoch) else { return };
+        let mut realms = self.list_realms_awaiting_import();
+        realms.retain(|realm| {
+            self.is_importing_released_realm(realm) && !self.has_incoming_transfer(realm)
+        });
+        if realms.is_empty() {
+            return;
+        }
+        let directory = self.transport.directory();
+        let mut ids = Vec::from_iter(directory.list_organizations().iter().map(|peer| peer.id));
+        ids.retain(|id| *id != self.organization);
+        let nodes = Vec::from_iter(ids.iter().flat_map(|id| directory.list_nodes(id)));
+        let pull = |node| peers.recover_from_node(node, key_epoch, Some(realms.clone())).map(drop);
+        stream::iter(nodes).for_each_concurrent(MAX_CONCURRENT_PEERS, pull).await;
+    }
+
+    fn has_incoming_transfer(&self, realm: &RealmId) -> bool {
+        self.ledgers.mirror.get_head(realm).is_some_and(|head| self.is_incoming_transfer(&head))
     }
 
     /// Repeats while the mirror grows, because one node's commits can follow another's. Returns the
@@ -174,14 +222,17 @@ impl Node {
         }
     }
 
-    async fn import_awaited_commits(
+    pub(super) async fn import_awaited_commits(
         &self,
         realm: RealmId,
         reporters: &BTreeSet<OrganizationId>,
     ) -> Result<(), Rejection> {
         let governed = &self.ledgers.governed;
         let is_awaiting = || self.list_realms_awaiting_commits().contains(&realm);
-        if is_awaiting() {
+        let is_partly_imported = governed.get_head(&realm).is_some()
+            && self.read_state().incomplete_realms.contains_key(&realm);
+        // A member that answers late can hold commits beyond the awaited one.
+        if is_awaiting() || is_partly_imported {
             let is_realm = |head: &realmlog_ledger::RealmHead| head.realm == realm;
             for head in self.list_mirrors_ahead(is_realm).into_iter().filter(is_realm) {
                 self.recover_own_frontier(&realm).await?;

@@ -32,6 +32,15 @@ impl Station {
             });
             blocked.extend(result.err().map(|rejection| (realm, rejection)));
         }
+        for realm in node.list_realms_awaiting_commits() {
+            if blocked.iter().all(|(id, _)| *id != realm) {
+                let rejection = reject!(
+                    StationUnavailable,
+                    "this station awaits lost commits that its members have dropped"
+                );
+                blocked.push((realm, rejection));
+            }
+        }
         blocked
     }
 }

@@ -7,6 +7,7 @@ mod archived_grants;
 mod awaited_commits;
 mod blocked_realms;
 mod body_recovery;
+mod dropped_claims;
 mod import_room;
 mod jobs;
 mod key_epochs;

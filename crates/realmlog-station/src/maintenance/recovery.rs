@@ -197,15 +197,16 @@ impl Node {
             };
             self.ledgers.mirror.read_state(&head.realm, has_tenure) == Some(true)
         };
-        // A station that signs takes over a transferred realm only with its acceptance and all bodies.
-        let is_live_transfer = |head: &RealmHead| {
-            self.shared_state.mode.borrow().is_operational && self.is_incoming_transfer(head)
-        };
-        let mut heads = self.list_mirrors_ahead(has_unknown_tenure);
-        heads.retain(|head| !is_live_transfer(head));
         let mut transfer_result = Ok(());
-        for head in heads {
+        for head in self.list_mirrors_ahead(has_unknown_tenure) {
             self.recover_own_frontier(&head.realm).await?;
+            if self.is_incoming_transfer(&head) {
+                self.record_recovered_transfer(peer, head).await?;
+                // A station that signs has a job for each transfer, which checks its acceptance.
+                if self.shared_state.mode.borrow().is_operational {
+                    continue;
+                }
+            }
             let result = self.import_realm(head).await;
             // A transfer needs its former station, so its failure delays only that station's report.
             if !self.is_incoming_transfer(&head) {

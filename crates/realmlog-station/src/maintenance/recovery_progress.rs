@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId};
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp};
 use realmlog_transport::NodeId;
 
-use crate::RecoveryStatus;
+use crate::errors::convert_ledger_error;
+use crate::machine::read_last_recovery;
 use crate::node::Node;
+use crate::{RecoveryStatus, Station};
 
 /// What only the leader knows of the recovery under `key_epoch`.
 #[derive(Default)]
@@ -22,6 +24,13 @@ struct Observations {
 
 #[derive(Default)]
 pub(crate) struct RecoveryObservations(Mutex<Observations>);
+
+impl Station {
+    /// Returns the key epoch and the time at which a recovery last let the station sign again.
+    pub fn read_last_recovery(&self) -> Result<Option<(KeyEpoch, Timestamp)>, Rejection> {
+        read_last_recovery(&self.node.ledgers.governed).map_err(convert_ledger_error)
+    }
+}
 
 impl Node {
     fn lock_observations(&self) -> MappedMutexGuard<'_, Observations> {
@@ -73,7 +82,7 @@ impl Node {
         organizations.retain(|id| !directory.is_peer_withdrawn(id));
         // The restored directory can be older than the restored realms. A realm that awaits commits
         // stays closed after the recovery, until its own members have reported.
-        let awaiting_realms = self.list_realms_awaiting_commits();
+        let awaiting_realms = self.list_realms_awaiting_import();
         for realm in self.list_closed_realms().iter().filter(|id| !awaiting_realms.contains(id)) {
             organizations.extend(self.ledgers.governed.list_current_organizations(realm));
         }

@@ -1,18 +1,65 @@
-//! Starts a generation in a realm that the station may have taken over before it lost data. Its lost
-//! commits may have reached no member, so that the log still ends in the transfer.
+//! Handles a realm that the station may have taken over before it lost data. Its lost commits may have
+//! reached no member, so that the log still ends in the transfer.
 
 use std::collections::BTreeSet;
 
-use realmlog_ledger::Ledger;
-use realmlog_protocol::{RealmId, Rejection};
+use realmlog_consensus::Priority;
+use realmlog_ledger::{Ledger, RealmHead};
+use realmlog_protocol::{Domain, KeyStanding, OrganizationId, RealmId, Rejection, require};
 
+use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
-use crate::machine::read_last_recovery;
+use crate::machine::{Command, RecordKey, StationState, read_last_recovery};
 use crate::node::Node;
 
+/// Returns the key of the record that a recovery has found a log that ends in the transfer at `head`.
+fn compute_recovered_key(head: &RealmHead) -> RecordKey {
+    RecordKey::Annotation(Domain::StateKey.hash(&("recovered transfer", head.realm, head.number)))
+}
+
 impl Node {
-    /// Returns whether the log of `realm` in `ledger` ends in a transfer that this station had
-    /// accepted before its last recovery.
+    /// Replicates what the takeover at `mirror_head` needs, before `peer` counts as reported. The
+    /// import can then end under any leader, also after the recovery.
+    pub(super) async fn record_recovered_transfer(
+        &self,
+        peer: OrganizationId,
+        mirror_head: RealmHead,
+    ) -> Result<(), Rejection> {
+        let RealmHead { realm, number: last_number, .. } = mirror_head;
+        self.put_empty_record(compute_recovered_key(&mirror_head)).await?;
+        // A restored log that ends in an earlier own tenure must not continue.
+        let governed_head = self.ledgers.governed.get_head(&realm);
+        let has_ended_tenure = governed_head.is_some_and(|head| head.station == self.organization)
+            && !self.is_importing_released_realm(&realm);
+        if has_ended_tenure && self.find_awaited_number(realm)? < Some(last_number) {
+            require!(
+                self.has_machine_version(StationState::ARCHIVE_VERSION)?,
+                StationUnavailable,
+                "realm {realm} can return only once every node of the station runs this version"
+            );
+            let command = Command::AwaitCommits { realm, last_number };
+            self.replicate_command(command, Priority::High).await?;
+        }
+        // The restore may have lost the record of the acceptance. Once the station signs, the mirror
+        // also gets transfers that are part of no report.
+        let (leaf, action) = self.read_acceptance(realm, last_number)?;
+        let min_key_epoch = self.read_halt_key_epoch()?;
+        let is_reported = (has_ended_tenure
+            || self.find_certifying_station(&mirror_head) == Some(peer))
+            && self.judge_acceptance_key(&action)?.is_some_and(|(key_epoch, standing)| {
+                key_epoch >= min_key_epoch && standing != KeyStanding::Conflicting
+            });
+        let is_operational = self.shared_state.mode.borrow().is_operational;
+        if (is_reported || !is_operational)
+            && self.record_signature(SignedLeaf::Acceptance(leaf)).await?
+        {
+            self.maintenance.request_work();
+        }
+        Ok(())
+    }
+
+    /// Returns whether the log of `realm` in `ledger` ends in a transfer to this station that may have
+    /// committed before its last recovery.
     pub(super) fn may_have_lost_tenure(
         &self,
         ledger: &Ledger,
@@ -20,17 +67,32 @@ impl Node {
     ) -> Result<bool, Rejection> {
         let last_recovery =
             read_last_recovery(&self.ledgers.governed).map_err(convert_ledger_error)?;
-        let (Some((recovery_epoch, _)), Some(head)) = (last_recovery, ledger.get_head(realm))
+        let (Some((recovery_epoch, recovery_time)), Some(head)) =
+            (last_recovery, ledger.get_head(realm))
         else {
             return Ok(false);
         };
         let commit =
             ledger.read_commit_without_bodies(realm, head.number).map_err(convert_ledger_error)?;
-        let Some(entry) = commit.and_then(|mut commit| commit.entries.pop()) else {
+        let Some((commit_time, entry)) =
+            commit.and_then(|mut commit| Some((commit.header.timestamp, commit.entries.pop()?)))
+        else {
             return Ok(false);
         };
         let key = self.judge_acceptance_key(&entry.event.action)?;
-        Ok(key.is_some_and(|(key_epoch, _)| key_epoch < recovery_epoch))
+        if key.is_none_or(|(key_epoch, _)| key_epoch >= recovery_epoch) {
+            return Ok(false);
+        }
+        let former_station =
+            ledger.read_membership(realm, |state| state.find_station_at(head.number)).flatten();
+        // Read before the record, which a report writes before it counts.
+        let is_unreported = self.read_state().recovery.as_ref().is_some_and(|recovery| {
+            former_station.is_none_or(|id| !recovery.reported_organizations.contains(&id))
+        });
+        // The time covers a former station that was not in the directory, or was recovering too.
+        Ok(is_unreported
+            || commit_time <= recovery_time
+            || self.is_recorded(compute_recovered_key(&head))?)
     }
 
     /// Gives the imported, closed `realm` a generation if it needs one, and has its members store it.

@@ -35,17 +35,27 @@ impl Station {
 }
 
 impl Node {
-    fn has_signature_record(&self, leaf: SignedLeaf) -> Result<bool, Rejection> {
-        let value = leaf.to_record_key().read_value(&self.ledgers.governed);
-        Ok(value.map_err(convert_ledger_error)?.is_some())
+    pub(super) fn is_recorded(&self, key: RecordKey) -> Result<bool, Rejection> {
+        Ok(key.read_value(&self.ledgers.governed).map_err(convert_ledger_error)?.is_some())
     }
 
-    pub(super) async fn record_signature(&self, leaf: SignedLeaf) -> Result<(), Rejection> {
-        if !self.has_signature_record(leaf)? {
-            let command = Command::PutRecords(vec![(leaf.to_record_key(), Bytes::new())]);
+    /// Replicates an empty record under `key`. Returns false if it existed.
+    pub(super) async fn put_empty_record(&self, key: RecordKey) -> Result<bool, Rejection> {
+        let is_new = !self.is_recorded(key)?;
+        if is_new {
+            let command = Command::PutRecords(vec![(key, Bytes::new())]);
             self.replicate_command(command, Priority::Normal).await?;
         }
-        Ok(())
+        Ok(is_new)
+    }
+
+    fn has_signature_record(&self, leaf: SignedLeaf) -> Result<bool, Rejection> {
+        self.is_recorded(leaf.to_record_key())
+    }
+
+    /// Returns false if `leaf` was already recorded.
+    pub(super) async fn record_signature(&self, leaf: SignedLeaf) -> Result<bool, Rejection> {
+        self.put_empty_record(leaf.to_record_key()).await
     }
 
     pub(super) async fn record_own_transfers(&self, realm: &RealmId) -> Result<(), Rejection> {

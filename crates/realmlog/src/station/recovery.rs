@@ -33,7 +33,7 @@ pub struct Arguments {
     /// stay closed, and revocations known only to them are not in force, until they do
     #[arg(long)]
     skip_unreachable: bool,
-    /// Open this realm although a skipped node may hold later commits of it, and would then diverge
+    /// Open this realm although a skipped node or a non-member may have later commits of it, and would then diverge
     #[arg(long, value_name = "REALM_ID", requires = "skip_unreachable")]
     reopen: Vec<RealmId>,
     /// Like --reopen, for every realm all of whose known members have reported

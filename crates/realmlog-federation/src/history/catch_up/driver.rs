@@ -13,12 +13,13 @@ use tokio::time::sleep_until;
 use super::machine::{Action, FailureKind, Input, Observation, PullFailure, PullRoute};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::wire::{HeadsKind, Message};
+use crate::wire::{HeadsKind, Message, Request, Response};
 
 /// How long pushed runs may wait for evidence before their commits are pulled as well.
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same during a large fetch, whose source a second copy of the commits would slow down.
 const LARGE_EVIDENCE_TIMEOUT: Duration = Duration::from_secs(10);
+const REDIRECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Context {
     /// Returns once the machine of `realm` is idle. `wake_up` reports an earlier observation time.
@@ -121,10 +122,13 @@ impl Context {
             }
             PullRoute::Direct(source) => {
                 let pull = self.pull_commits(realm, source.into(), last_number);
+                let pull =
+                    pull.then(|result| self.redirect_pull(realm, source, last_number, result));
                 self.pull_with_backups(realm, source, last_number, pull).await
             }
             PullRoute::Retired(source) => {
-                self.pull_retired_commits(realm, source.into(), last_number).await
+                let result = self.pull_retired_commits(realm, source.into(), last_number).await;
+                self.redirect_pull(realm, source, last_number, result).await
             }
         };
         let Err(error) = result else { return Ok(()) };
@@ -139,6 +143,37 @@ impl Context {
             _ => FailureKind::Refused,
         };
         Err(PullFailure { kind, message: error.to_string() })
+    }
+
+    /// Continues a pull from `source` that has ended with `result`, at the station that removed this
+    /// organization. A later station announces that commit, but may hold no certificate of it.
+    async fn redirect_pull(
+        self: &Arc<Self>,
+        realm: RealmId,
+        source: Link,
+        last_number: u64,
+        result: Result<()>,
+    ) -> Result<()> {
+        if !matches!((&result, source), (Err(FederationError::NotFound), Link::Organization(_)))
+            || !self.has_unmet_claim(&realm, source)
+        {
+            return result;
+        }
+        let request = Request::RemovalStation(realm);
+        let station = match self.call_peer(source, &request, REDIRECT_TIMEOUT).await {
+            Ok(Response::RemovalStation(station)) if station != self.organization => station,
+            _ => return result,
+        };
+        for link in self.list_bulk_links(station) {
+            let mut result = self.pull_commits(realm, link.into(), last_number).await;
+            if matches!(result, Err(FederationError::RetiredKey)) {
+                result = self.pull_retired_commits(realm, link.into(), last_number).await;
+            }
+            if result.is_ok() {
+                return result;
+            }
+        }
+        result
     }
 
     /// Pulls on a bulk connection to each node behind `source`, until one succeeds.

@@ -165,14 +165,14 @@ impl RosterEntry {
 
     async fn fetch_status(&self, connection: &Connection) -> Result<Status> {
         let id = self.code.derive_id();
-        let (redemption, is_approved) = match connection.get_enrolment(id).await {
-            Ok(view) => (view.redemption, view.bundle.is_some()),
+        let (redemption, is_approved, expires_at) = match connection.get_enrolment(id).await {
+            Ok(view) => (view.redemption, view.bundle.is_some(), view.expires_at),
             // The import was interrupted before it offered this code.
             Err(error) if error.code() == ErrorCode::NotFound => return Ok(Status::Expired),
             Err(error) => return Err(error.into()),
         };
         let Some(redemption) = redemption else {
-            return Ok(if get_current_time() < self.expires_at {
+            return Ok(if get_current_time() < expires_at {
                 Status::Invited
             } else {
                 Status::Expired
