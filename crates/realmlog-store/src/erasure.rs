@@ -164,9 +164,12 @@ impl Store {
         self.modify_ranges(BodyLog::Messages, expired_prefix, DiskFile::zero_range)
     }
 
-    /// Returns the bytes that the store's files occupy on disk.
+    /// Returns the bytes that the store's files occupy on disk. A span that is being compacted counts
+    /// once, or the end of each compaction would look like a release.
     pub fn measure_disk_usage(&self) -> Result<u64> {
-        let names = self.directory.list_file_names()?;
+        let duplicate_files = self.duplicate_files.lock();
+        let mut names = self.directory.list_file_names()?;
+        names.retain(|name| !duplicate_files.contains(name));
         // A file may be removed between the listing and its `stat`.
         let files = names.iter().filter_map(|name| self.get_path().join(name).metadata().ok());
         Ok(files.map(|metadata| metadata.blocks() * 512).sum())

@@ -161,25 +161,31 @@ impl Store {
     pub fn compact_span(&self, span: &Span, mut kept: KeptItems) -> Result<()> {
         let room = self.reserve_compaction_room(kept.count_bytes())?;
         let file_number = self.allocate_file_number();
+        let pack_names = LOG_EXTENSIONS.map(|log| PackDescriptor::format_name(file_number, log));
+        *self.duplicate_files.lock() = pack_names.to_vec();
         let write_pack = |(log, ranges)| self.write_pack(span, log, ranges, file_number);
         let packs = kept.0.iter_mut().enumerate().map(write_pack).collect::<Result<Vec<_>>>();
         let packs = packs.or_else(|error| {
-            for extension in LOG_EXTENSIONS {
-                self.directory.remove_file(&PackDescriptor::format_name(file_number, extension))?;
-            }
+            pack_names.iter().try_for_each(|name| self.directory.remove_file(name))?;
             Err(error)
         })?;
         drop(room);
 
         let mut manifest = self.manifest.lock();
         let mut next_manifest = manifest.clone();
+        let mut input_names = Vec::new();
         for (log, pack) in packs.iter().enumerate() {
+            let (extent, locations) = (&manifest.logs[log], span.get_locations(log));
+            let starts = extent.segment_starts.iter().filter(|start| locations.contains(start));
+            input_names
+                .extend(starts.map(|start| extent.get_file_name(*start, LOG_EXTENSIONS[log])));
             next_manifest.logs[log].replace_segments(span.get_locations(log), *pack);
         }
         mark_compacted(&mut next_manifest.seals, span);
         next_manifest.unpurged_locations =
             join_ranges(manifest.unpurged_locations.clone(), span.get_record_locations());
         manifest.replace(&self.directory, next_manifest, || {
+            *self.duplicate_files.lock() = input_names;
             let mut state = self.state.lock();
             self.compacted_end.fetch_max(span.seal.ends[RECORD_LOG], Ordering::Release);
             mark_compacted(&mut state.seals, span);

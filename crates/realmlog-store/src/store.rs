@@ -127,6 +127,8 @@ pub struct Store {
     pub(crate) merge_lock: Mutex<()>,
     pub(crate) literal_cache: Mutex<Arc<LiteralCache>>,
     pub(crate) compacted_end: AtomicU64,
+    /// The output files of a compaction until the manifest lists them, and then its input files.
+    pub(crate) duplicate_files: Mutex<Vec<String>>,
     key_hasher: KeyHasher,
     last_file_number: AtomicU64,
 }
@@ -168,6 +170,7 @@ impl Store {
         state.apply_last_seal();
         let last_compacted = manifest.seals.iter().rfind(|seal| seal.is_compacted);
         Ok(Self {
+            duplicate_files: Mutex::default(),
             compacted_end: AtomicU64::new(last_compacted.map_or(0, |seal| seal.ends[RECORD_LOG])),
             key_hasher: KeyHasher { seed: manifest.key_seed },
             last_file_number: AtomicU64::new(manifest.get_last_file_number()),

@@ -1,6 +1,6 @@
 //! Compacting and merging spans.
 
-use realmlog_store::disk::Disk;
+use realmlog_store::disk::{Disk, DiskFaults};
 use realmlog_store::{BodyLog, KeptItems, Store, StoreError};
 
 #[test]
@@ -44,4 +44,26 @@ fn merged_packs_have_exactly_the_kept_items() {
             other => panic!("item {value}: {other:?}"),
         }
     }
+}
+
+#[test]
+fn disk_usage_counts_a_span_once_during_its_compaction() {
+    let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::with_fault_injection());
+    let store = Store::open(directory.path(), disk.clone(), 1 << 20).unwrap();
+    let mut kept = KeptItems::default();
+    for _ in 0..100 {
+        kept.keep_body(&store.lock_writer().append_body(BodyLog::Messages, &[&[1; 10_000]]));
+    }
+    store.seal_span(|| 0, 0).unwrap();
+    store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
+    disk.set_faults(DiskFaults { sync_delay_ms: 50, ..DiskFaults::default() });
+
+    std::thread::scope(|scope| {
+        let compaction = scope.spawn(|| store.compact_span(&store.list_spans()[0], kept).unwrap());
+        while !compaction.is_finished() {
+            let byte_count = store.measure_disk_usage().unwrap();
+            assert!((900_000..1_800_000).contains(&byte_count), "measured {byte_count} bytes");
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+    });
 }
