@@ -17,7 +17,7 @@ Which entries are valid, and the verdict on a certified commit, have not changed
 
 | Leak | Why |
 |---|---|
-| A mirror that cannot reach the station's head shows its own to an outsider | A commit that it lacks can have added that person, so it cannot refuse them |
+| A node that no longer follows a realm can show its last commit to an outsider | See [bug-isolated-mirror-shows-head.md](bug-isolated-mirror-shows-head.md) |
 | `head.timestamp` of other routes is the last commit's time | Every member may see the head, and can time it by polling |
 | A write-only agent can test a version by the code | That is what a conditional write reports |
 | The duration of a first filtered search grows with all events, hidden ones too | The index is shared by all readers. No fix was tried |

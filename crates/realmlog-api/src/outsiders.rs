@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use realmlog_client::EventQuery;
-use realmlog_protocol::{ErrorCode, RealmId};
+use realmlog_protocol::{ErrorCode, RealmId, reject};
 
 use crate::ApiState;
 use crate::error::Result;
@@ -14,7 +14,7 @@ const STATION_HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Reader {
     /// Fails if `query` names a commit, and the reader may not see the head of `realm` at its
-    /// current commit. Passes if the node cannot tell: a commit that it lacks can
+    /// current commit. The error is retryable if the node cannot tell: a commit that it lacks can
     /// have added the reader's person.
     pub async fn refuse_outsider(
         &self,
@@ -25,15 +25,16 @@ impl Reader {
         if query.min_commit.is_none() && query.after.or(query.before).is_none() {
             return Ok(());
         }
-        let verdict = state.ledgers.select_ledger(&realm).and_then(|ledger| {
-            ledger.read_membership(&realm, |state| state.check_realm_access(&self.bundle))
-        });
-        match verdict {
-            Some(Err(rejection)) => {
-                Box::pin(self.confirm_refusal(state, realm, rejection.code)).await
-            }
-            _ => Ok(()),
+        match self.find_refusal_code(state, &realm) {
+            Some(code) => Box::pin(self.confirm_refusal(state, realm, code)).await,
+            None => Ok(()),
         }
+    }
+
+    fn find_refusal_code(&self, state: &ApiState, realm: &RealmId) -> Option<ErrorCode> {
+        let ledger = state.ledgers.select_ledger(realm)?;
+        let verdict = ledger.read_membership(realm, |state| state.check_realm_access(&self.bundle));
+        Some(verdict?.err()?.code)
     }
 
     async fn confirm_refusal(
@@ -45,6 +46,16 @@ impl Reader {
         self.authorize(state).await?;
         let wait = tokio::time::timeout(STATION_HEAD_TIMEOUT, state.reach_current_commit(realm));
         if code == ErrorCode::NotRealmMember && !matches!(wait.await, Ok(Some(()))) {
+            // No retry could confirm the head of a realm that this node does not follow.
+            let is_followed = state.node.check_realm(&realm).is_ok()
+                && state.ledgers.mirror.has_current_organization(&realm, &state.organization);
+            if is_followed && self.find_refusal_code(state, &realm).is_some() {
+                return Err(reject!(
+                    ReplicaBehind,
+                    "the reader is no member of realm {realm} in this node's copy, and the station has not confirmed that the copy is current"
+                )
+                .into());
+            }
             return Ok(());
         }
         let verdict = RealmSource::open(state, realm).and_then(|source| {
