@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use realmlog_transport::{Link, Session};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::context::Context;
 use crate::error::Result;
@@ -75,10 +75,15 @@ impl Context {
 
     /// Makes new realms and proofs durable: after a power loss, their sources may be unreachable.
     pub async fn sync_mirror_on_request(self: Arc<Self>) {
+        let mut next_realm_sync_time = Instant::now();
         loop {
+            let wait_for_new_realm = async {
+                sleep_until(next_realm_sync_time).await;
+                self.realm_added.notified().await;
+            };
             let byte_limit = tokio::select! {
                 () = self.sync_request.notified() => u64::MAX,
-                () = self.realm_added.notified() => MAX_NEW_REALM_SYNC_BYTES,
+                () = wait_for_new_realm => MAX_NEW_REALM_SYNC_BYTES,
             };
             if self.ledgers.mirror.get_bytes_since_checkpoint() > byte_limit {
                 continue;
@@ -87,7 +92,7 @@ impl Context {
             if let Ok(Err(error)) = tokio::task::spawn_blocking(move || mirror.sync()).await {
                 tracing::warn!(%error, "cannot sync the mirror ledger");
             }
-            sleep(MIN_SYNC_INTERVAL).await;
+            next_realm_sync_time = Instant::now() + MIN_SYNC_INTERVAL;
         }
     }
 

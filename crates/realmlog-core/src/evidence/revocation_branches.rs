@@ -101,3 +101,19 @@ impl Branches {
         &self.0[branch_index as usize]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic = "known issue: each fork stays in memory"]
+    fn memory_of_forks_is_bounded() {
+        let mut branches = Branches::default();
+        for _ in 0..1_000_000 {
+            branches.append_entry(LogHandle::EMPTY, OrganizationId::ZERO);
+        }
+        let byte_count = size_of_val(branches.0.as_slice());
+        assert!(byte_count < 16 << 20, "known issue: each fork stays in memory");
+    }
+}

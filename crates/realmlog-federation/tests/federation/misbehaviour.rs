@@ -1,13 +1,16 @@
 //! Dishonest stations are quarantined with proofs, and nobody else can stop a realm.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use realmlog_core::testing::TestRealm;
 use realmlog_federation::RealmCondition;
 use realmlog_federation::wire::{CertifiedHeaders, Message, MisbehaviourProof};
+use realmlog_ledger::{Ledger, LedgerKind};
 use realmlog_protocol::{Action, CertifiedRun, Commit, EvidenceObject, Hash, Resume, Signable};
+use realmlog_store::disk::{Disk, DiskFaults};
 
-use crate::support::Consortium;
+use crate::support::{Consortium, Organization, wait_until};
 
 /// Returns one valid commit and one changed by `corrupt`, certified by organization 0.
 fn certify_invalid_run(
@@ -303,4 +306,78 @@ async fn a_member_past_a_resume_continues_if_the_new_key_certifies_its_head() {
     for node in &consortium.organizations[1].nodes {
         assert_eq!(node.federation.check_realm(&realm.id), Ok(()));
     }
+}
+
+#[tokio::test]
+#[should_panic = "known issue: the proof needs a withheld bundle"]
+async fn station_cannot_make_a_proof_uncheckable() {
+    let (consortium, realm) = start_realm(&[1, 1, 1, 1]).await;
+    // Only member 1 has the bundle of organization 3, whose holder has signed for another realm.
+    let mut other_realm = realm.clone();
+    other_realm.id = Default::default();
+    let Organization { keys, person, .. } = &consortium.organizations[3];
+    consortium.get_gateway(1).store_evidence(&keys.evidence);
+    let event = other_realm.build_event(person, realm.get_root_circle(), Action::MessagePost);
+    let entry = keys.admit_event(event.sign(&person.key));
+    let run = certify_invalid_run(&consortium, &realm, |commit| commit.entries = vec![entry]);
+
+    consortium.send_run(0, 1, &run).await;
+
+    let is_quarantined = |index| {
+        let condition = consortium.get_gateway(index).get_condition(&realm);
+        matches!(condition, Some(RealmCondition::Quarantined { .. }))
+    };
+    wait_until("member 1 has the proof", || is_quarantined(1)).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(is_quarantined(2), "known issue: the proof needs a withheld bundle");
+}
+
+/// Makes a member convict two realms in turn. Returns whether its files still hold the second proof
+/// after a power loss that follows it by `delay`.
+async fn is_proof_durable_after(delay: Duration, faults: DiskFaults) -> bool {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let realms = [(); 2].map(|()| consortium.create_realm(0, &[1]));
+    let member = consortium.get_gateway(1);
+    member.disk.set_faults(faults);
+    for realm in &realms {
+        consortium.wait_for_head(realm, &[1]).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        consortium
+            .send_run(
+                0,
+                1,
+                &certify_invalid_run(&consortium, realm, |commit| commit.state_digest = Hash::ZERO),
+            )
+            .await;
+        wait_until("the realm is quarantined", || {
+            matches!(member.get_condition(realm), Some(RealmCondition::Quarantined { .. }))
+        })
+        .await;
+    }
+    tokio::time::sleep(delay).await;
+    member.disk.simulate_power_loss().unwrap();
+    let (path, options) = (member.directory.path().join("mirror"), Default::default());
+    let mirror = Ledger::open(&path, LedgerKind::Mirror, Arc::default(), Disk::new(), options);
+    mirror.unwrap().get_realm_metadata(&realms[1].id, "misbehaviour").is_some()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proof_does_not_wait_for_the_interval_between_syncs() {
+    // On a loaded machine, one sync can take as long as that interval.
+    for _ in 0..10 {
+        if is_proof_durable_after(Duration::from_secs(2), DiskFaults::default()).await {
+            return;
+        }
+    }
+    panic!("no proof was durable after 2 s");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "known issue: a quarantine is reported before its proof is durable"]
+async fn reported_quarantine_survives_a_power_loss() {
+    let faults = DiskFaults { sync_delay_ms: 5_000, ..DiskFaults::default() };
+    assert!(
+        is_proof_durable_after(Duration::ZERO, faults).await,
+        "known issue: a quarantine is reported before its proof is durable"
+    );
 }

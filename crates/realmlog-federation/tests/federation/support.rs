@@ -93,7 +93,7 @@ pub struct Node {
     pub ledgers: Ledgers,
     pub cache: Arc<EvidenceCache>,
     pub disk: Disk,
-    directory: Arc<TempDir>,
+    pub directory: Arc<TempDir>,
 }
 
 impl Node {

@@ -67,6 +67,24 @@ fn every_basis_gets_its_verdict_without_the_source() {
     assert_eq!(source.call_count.load(Ordering::Relaxed), 0);
 }
 
+/// Known issue: with a short `min_local_history`, a small budget gives up the basis window.
+#[test]
+#[should_panic = "RemoteUnavailable"]
+fn small_budget_needs_no_source_for_a_verdict() {
+    let mut fixture = Fixture::new();
+    let owner = fixture.owner.clone();
+    let delayed = fixture.build_entry(&owner, Action::MessagePost, "delayed");
+    fixture.commit_posts(3, 200);
+    let (mirror, _) = create_dropped_mirror(&fixture, true);
+
+    mirror.disk.get_budget().set_usage(u64::MAX, 1 << 10);
+
+    for _ in 0..2_000 {
+        assert_eq!(judge_entry(&fixture, &mirror, &delayed.0), None);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
 #[test]
 fn current_value_stays_local_until_it_is_replaced() {
     let mut fixture = Fixture::new();

@@ -409,6 +409,23 @@ fn a_long_retired_tenure_is_replayed_without_its_former_station() {
 }
 
 #[test]
+#[should_panic = "known issue: each dishonest source doubles the time limit"]
+fn dishonest_sources_delay_a_short_retired_tenure_by_seconds() {
+    let mut sources = vec![Behaviour::LongRetired(Duration::from_secs(86_400)); 10];
+    sources[STATION] = Behaviour::Disconnected;
+    sources.push(Behaviour::LongRetired(Duration::from_secs(1)));
+    let mut simulation = Simulation::new(0, &sources);
+
+    (1..sources.len()).for_each(|index| simulation.send_claim(index, HEAD_NUMBER));
+    simulation.run_for(Duration::from_secs(120));
+
+    assert!(
+        simulation.observation.next_number > HEAD_NUMBER,
+        "known issue: each dishonest source doubles the time limit"
+    );
+}
+
+#[test]
 fn heads_are_requested_again_if_a_partial_import_cancels_a_claim() {
     let (mut machine, now) = (CatchUpMachine::default(), Instant::now());
     let source =
