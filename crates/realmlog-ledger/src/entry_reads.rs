@@ -200,6 +200,19 @@ impl Ledger {
         })
     }
 
+    /// Like [`Self::read_entry`], but returns `None` instead of fetching a released entry or body.
+    pub fn read_local_entry(
+        &self,
+        realm: &RealmId,
+        position: Cursor,
+    ) -> Result<Option<StoredEntry>> {
+        self.read_log(realm, position.commit_number, |reader| {
+            reader.may_fetch = false;
+            let entry = realmlog_store::filter_local(reader.read_entry(position))?.flatten();
+            entry.map_or(Ok(None), |entry| realmlog_store::filter_local(reader.attach_body(entry)))
+        })
+    }
+
     /// Reads the entries at the ascending `positions` with their bodies, through the one that reaches
     /// `max_bytes`. Entries of one commit share their reads. Fails if the log lacks one of them.
     pub fn read_entries(

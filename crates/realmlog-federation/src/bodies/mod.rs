@@ -77,9 +77,23 @@ impl Context {
         if *caller != self.organization && !ledger.has_current_organization(realm, caller) {
             return Ok(None);
         }
-        // A former station's mirror is ahead of its governed copy, but may lack earlier bodies.
         let governed = &self.ledgers.governed;
-        let mut stored = ledger.read_entry(realm, cursor)?;
+        // A recovering station serves no dropped block before this answer, and asks the other sources itself.
+        let is_caller_station = |state: &RealmState| {
+            let number = state.get_head()?.header.number;
+            Some(
+                [number, number + 1].map(|number| state.find_station_at(number))
+                    == [Some(*caller); 2],
+            )
+        };
+        let is_recovery = *caller != self.organization
+            && governed.get_head(realm).is_none()
+            && ledger.read_membership(realm, is_caller_station) == Some(Some(true));
+        let mut stored = match is_recovery {
+            true => ledger.read_local_entry(realm, cursor)?,
+            false => ledger.read_entry(realm, cursor)?,
+        };
+        // A former station's mirror is ahead of its governed copy, but may lack earlier bodies.
         if stored.as_ref().is_some_and(|stored| stored.body == BodyStatus::Unavailable)
             && governed.get_head(realm).is_some()
         {
