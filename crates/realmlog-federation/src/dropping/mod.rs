@@ -37,8 +37,6 @@ pub(crate) struct Dropping {
     has_paused: AtomicBool,
     /// The heads that each station's last listing lacked. It may need their logs for a recovery.
     heads_ahead: Mutex<HashMap<OrganizationId, HashMap<RealmId, u64>>>,
-    /// The realms whose copy from the governed ledger has found no room for their record values.
-    oversized_copies: Mutex<foldhash::HashSet<RealmId>>,
     summaries: summaries::Summaries,
     later_stations: later_stations::LaterStations,
 }

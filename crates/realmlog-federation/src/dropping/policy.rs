@@ -29,7 +29,9 @@ impl Context {
         {
             return ReleasePolicy::Keep;
         }
-        if self.can_fetch_from_former_station(&head) {
+        if self.ledgers.governed.get_commit_count(realm) <= head.number
+            && self.can_fetch_from_former_station(&head)
+        {
             return ReleasePolicy::ReleaseWhenShort;
         }
         let has_later_station = self.find_later_station(&head).is_some() && !self.is_denied(&head);
@@ -37,8 +39,7 @@ impl Context {
         match self.ledgers.governed.get_head(realm) {
             _ if has_later_station => {}
             Some(governed_head)
-                if [governed_head.station, head.station] == [self.organization; 2]
-                    && self.dropping.oversized_copies.lock().contains(realm) =>
+                if [governed_head.station, head.station] == [self.organization; 2] =>
             {
                 return ReleasePolicy::ReleaseValuesBefore(governed_head.number);
             }

@@ -100,20 +100,18 @@ impl Context {
         self.wait_for_room(realm, reserve_room).await
     }
 
-    /// Waits for room for a page that a recovery copies from the governed ledger. After the first timeout
-    /// the mirror drops the realm's record values too. The second sets `has_live_limit` for the rest of the copy.
+    /// Waits for room for a page that a recovery copies from the governed ledger. The governed ledger
+    /// alone may exceed the limit of history, so the first timeout sets `has_live_limit` for the rest of the copy.
     pub async fn reserve_copy_room(
         &self,
         realm: RealmId,
         byte_count: u64,
         has_live_limit: &mut bool,
     ) -> Result<RoomReservation> {
-        while !*has_live_limit {
-            match self.reserve_history_room(realm, byte_count).await {
-                Ok(room) => return Ok(room),
-                Err(_) => *has_live_limit = !self.dropping.oversized_copies.lock().insert(realm),
-            }
+        if !*has_live_limit && let Ok(room) = self.reserve_history_room(realm, byte_count).await {
+            return Ok(room);
         }
+        *has_live_limit = true;
         self.wait_for_room(realm, || self.try_reserve_mirror_room(byte_count, true)).await
     }
 
