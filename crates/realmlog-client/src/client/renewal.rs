@@ -20,8 +20,24 @@ impl Client {
     /// lifetime. The old grant stays valid until it expires, and the agent keeps its holds. Fails
     /// with `grant_revoked` if the agent or person has been revoked.
     pub async fn renew_credential(&self, credential: &Credential) -> Result<Credential> {
+        self.renew_credential_with_lifetime(credential, credential.find_lifetime()).await
+    }
+
+    /// Like [`Self::renew_credential`], with another `lifetime`. `None` keeps the grant's expiry.
+    pub async fn renew_credential_with_lifetime(
+        &self,
+        credential: &Credential,
+        lifetime: Option<Duration>,
+    ) -> Result<Credential> {
         self.check_renewable(credential).await?;
-        self.renew_grant(credential, credential.find_lifetime()).await
+        let renewed = self.renew_grant(credential, lifetime).await?;
+        // A concurrent revocation may have listed the person's grants before this one committed.
+        let result = self.check_renewable(credential).await;
+        if result.as_ref().is_err_and(|error| error.code() == ErrorCode::GrantRevoked) {
+            // After a failure the grant stays listed, but nobody has its key.
+            let _ = self.revoke_grant(renewed.grant_id()).await;
+        }
+        result.map(|()| renewed)
     }
 
     /// Fails if `credential` is a revoked person's, also if it has expired. The station refuses only
@@ -36,8 +52,7 @@ impl Client {
         }
     }
 
-    /// Like [`Self::renew_credential`], with another `lifetime`. `None` keeps the grant's expiry.
-    /// It also restores a revoked person, so call [`Self::check_renewable`] first.
+    /// Like [`Self::renew_credential_with_lifetime`], but it also restores a revoked person.
     pub async fn renew_grant(
         &self,
         credential: &Credential,

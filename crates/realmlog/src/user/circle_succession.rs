@@ -36,9 +36,13 @@ pub async fn hand_over_circles(
             Some(member) => {
                 let action = Action::MemberSetRole { member, role: view.role };
                 person.send(realm, view.id, action, "").await?;
+                // The offboarding of `member` may have checked the circle before that commit.
+                if !has_key(person, member).await? {
+                    unmanaged_circles.push(view.id.to_string());
+                }
             }
-            // That admin can get a key again, or hand the circle over in their own offboarding.
-            None if others.iter().any(|other| other.role >= Role::Admin) => {}
+            // An admin without a key may be leaving too, but any of these that stays can manage it.
+            None if others.iter().all(|other| other.role >= Role::Admin) => {}
             None => unmanaged_circles.push(view.id.to_string()),
         }
     }
@@ -63,8 +67,7 @@ pub async fn appoint_owner(person: &Client, realm: RealmId, member: Identity) ->
     }
 }
 
-/// Returns whether one of `members` other than `person` has `min_role` and a live grant. A member of
-/// another organization counts, because their grants cannot be read.
+/// Returns whether one of `members` other than `person` has `min_role` and a key.
 async fn has_other_key_holder(
     person: &Client,
     members: &[MemberView],
@@ -74,13 +77,18 @@ async fn has_other_key_holder(
     let members = members.iter().filter(|view| view.role >= min_role);
     for identity in members.map(|view| view.member.get_identity()).filter(|id| *id != own_identity)
     {
-        if identity.organization != own_identity.organization {
-            return Ok(true);
-        }
-        let grants = person.list_person_grants(Some(identity.person)).await?;
-        if grants.iter().any(|view| !is_temporary_grant(&view.grant)) {
+        if has_key(person, identity).await? {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// Returns whether `member` has a live grant, or is of another organization, whose grants cannot be read.
+async fn has_key(person: &Client, member: Identity) -> Result<bool> {
+    if member.organization != person.credential().organization_id() {
+        return Ok(true);
+    }
+    let grants = person.list_person_grants(Some(member.person)).await?;
+    Ok(grants.iter().any(|view| !is_temporary_grant(&view.grant)))
 }

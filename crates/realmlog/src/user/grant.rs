@@ -12,7 +12,7 @@ use realmlog_client::{
     collect_write_results, select_by_name,
 };
 use realmlog_protocol::{
-    CircleScope, ControlAction, EvidenceBundle, GrantId, GrantKind, Permission, PublicKey,
+    CircleScope, ControlAction, EvidenceBundle, Grant, GrantId, GrantKind, Permission, PublicKey,
     Rejection, Scope, Selection, SigningKey, require,
 };
 use serde_json::json;
@@ -20,6 +20,7 @@ use serde_json::json;
 use super::Session;
 use super::input::{check_new_file, create_new_file, parse_duration};
 use super::realm::format_organization;
+use super::renewed_keys::revoke_remaining_keys;
 use crate::offline_key::load_offline_key;
 use crate::output::{format_expiry, format_table, shorten_id};
 
@@ -138,7 +139,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             renew_file(&file, lifetime, repeat, session).await
         }
         Command::Revoke(arguments) => {
-            let grant_ids = resolve_grants(&arguments, session).await?;
+            let (grant_ids, subject) = resolve_grants(&arguments, session).await?;
             let create_action = match arguments.single_grant {
                 true => ControlAction::RevokeOnly,
                 false => ControlAction::Revoke,
@@ -146,6 +147,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let root_key = load_root_key(arguments.root_key.as_deref())?;
             let report = revoke_grants(
                 &grant_ids,
+                subject.as_ref(),
                 create_action,
                 root_key.as_ref(),
                 arguments.wait,
@@ -259,8 +261,7 @@ async fn renew_file(
         credential = if repeat {
             issuer.renew_with_retries(&credential, lifetime, report_retry).await?
         } else {
-            issuer.check_renewable(&credential).await?;
-            issuer.renew_grant(&credential, lifetime).await?
+            issuer.renew_credential_with_lifetime(&credential, lifetime).await?
         };
         save_renewal(&credential, path)?;
         print_issued(credential.bundle(), path, session)?;
@@ -295,11 +296,15 @@ pub fn print_issued(bundle: &EvidenceBundle, path: &Path, session: &Session) -> 
     session.output.print(&json!({ "grant_id": grant_id, "expires_at": expires_at }), text)
 }
 
-/// A name selects every live grant of one subject, because a person can have several keys.
-async fn resolve_grants(arguments: &RevokeArguments, session: &Session) -> Result<Vec<GrantId>> {
+/// A name selects every live grant of one subject, because a person can have several keys. Unless
+/// the subject is an agent, which the station revokes as a whole, one of them is returned too.
+async fn resolve_grants(
+    arguments: &RevokeArguments,
+    session: &Session,
+) -> Result<(Vec<GrantId>, Option<Grant>)> {
     let reference = arguments.grant.as_str();
     if let Ok(id) = reference.parse() {
-        return Ok(vec![id]);
+        return Ok((vec![id], None));
     }
     let grants = session.create_client()?.list_grants(GrantQuery::default()).await?;
     let named =
@@ -311,13 +316,14 @@ async fn resolve_grants(arguments: &RevokeArguments, session: &Session) -> Resul
         && !arguments.single_grant
         && named.iter().all(|view| get_subject(view) == get_subject(named[0]))
     {
-        return Ok(named.iter().map(|view| view.id).collect());
+        let subject = Some(&named[0].grant).filter(|grant| grant.kind != GrantKind::Agent);
+        return Ok((named.iter().map(|view| view.id).collect(), subject.cloned()));
     }
     match select_by_name("grant", reference, &grants, |view| (view.id, view.name.as_deref())) {
         Err(error @ ClientError::NotFound(_)) => Err(error).context(
             "an agent without a live grant is revoked by the whole id of any earlier grant",
         ),
-        result => Ok(vec![result?.id]),
+        result => Ok((vec![result?.id], None)),
     }
 }
 
@@ -364,17 +370,25 @@ impl RevocationReport {
     }
 }
 
-/// Revokes each grant. With `wait`, also waits until the other stations have stored that.
+/// Revokes each grant, and then all other keys of the holder of `subject`. With `wait`, also waits
+/// until the other stations have stored that.
 pub async fn revoke_grants(
     grant_ids: &[GrantId],
+    subject: Option<&Grant>,
     create_action: fn(GrantId) -> ControlAction,
     root_key: Option<&SigningKey>,
     wait: bool,
     session: &Session,
 ) -> Result<RevocationReport> {
-    let commit = submit_revocations(grant_ids, create_action, root_key, session)
+    let mut commit = submit_revocations(grant_ids, create_action, root_key, session)
         .await?
         .context("there is no grant to revoke")?;
+    let mut grant_ids = grant_ids.to_vec();
+    if let Some(grant) = subject {
+        let (ids, last_commit) = revoke_remaining_keys(grant, None, root_key, session).await?;
+        grant_ids.extend(ids);
+        commit = last_commit.unwrap_or(commit);
+    }
     let mut value = json!({ "revoked": grant_ids, "revoked_agent": commit.revoked_agent, "commit_number": commit.commit_number });
     let mut lines = Vec::from_iter(grant_ids.iter().map(|id| format!("revoked grant {id}")));
     lines.extend(commit.revoked_agent.map(|agent| {

@@ -22,6 +22,7 @@ mod realm;
 mod record;
 mod record_access;
 mod redaction;
+mod renewed_keys;
 mod seen_version;
 mod seen_versions;
 mod session;

@@ -135,7 +135,8 @@ async fn revoke_person(
     session: &Session,
 ) -> Result<RevocationReport> {
     let revoke_ids = async |ids: Vec<GrantId>| {
-        revoke_grants(&ids, ControlAction::Revoke, root_key, wait, session).await
+        revoke_grants(&ids, Some(&grants[0].grant), ControlAction::Revoke, root_key, wait, session)
+            .await
     };
     match revoke_ids(grants.iter().map(|view| view.id).collect()).await {
         Err(error)
@@ -152,7 +153,8 @@ async fn revoke_person(
     revoke_ids(other_ids.chain([temporary_id]).collect()).await
 }
 
-/// Returns the person's live grants, or else those of an unfinished offboarding, or else their last one.
+/// Returns the person's live grants, or else their last one. The grants of an unfinished offboarding
+/// replace that one unless the person has returned since.
 async fn find_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>> {
     let result = list_person_grants(client, reference).await;
     // After any other failure the person may have a live grant that the file lacks.
@@ -162,15 +164,21 @@ async fn find_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>>
     let Some(person) = reference.parse().ok().filter(|_| has_no_live_grant) else { return result };
     let path = get_pending_path(person)?;
     let grants: Vec<GrantView> = if path.exists() { read_json_file(&path)? } else { Vec::new() };
-    if !grants.is_empty() {
-        return Ok(grants);
-    }
-    match client.find_last_person_grant(person).await {
-        // It may be an earlier offboarding's temporary grant: anyone can invite the person again.
-        Ok(Some(view)) => Ok(vec![view]),
+    let last_grant = match client.find_last_person_grant(person).await {
         // An earlier release lacks the route.
-        Err(error) if error.code() != ErrorCode::NotFound => Err(error.into()),
-        _ => result,
+        Err(error) if error.code() == ErrorCode::NotFound => None,
+        // With --root-key, the credential need not be an administrator's.
+        Err(error) if error.code() == ErrorCode::Forbidden && !grants.is_empty() => None,
+        result => result?,
+    };
+    let is_return = |last: &GrantView| {
+        !is_temporary_grant(&last.grant) && grants.iter().all(|view| view.id != last.id)
+    };
+    match last_grant {
+        // It may be an earlier offboarding's temporary grant: anyone can invite the person again.
+        Some(view) if grants.is_empty() || is_return(&view) => Ok(vec![view]),
+        None if grants.is_empty() => result,
+        _ => Ok(grants),
     }
 }
 

@@ -13,6 +13,7 @@ use serde_json::json;
 
 use super::grant::{load_root_key, print_issued, submit_grant, submit_revocations};
 use super::input::{check_new_file, create_new_file, parse_duration};
+use super::renewed_keys::revoke_remaining_keys;
 use super::{Session, offboarding};
 use crate::output::{format_author, format_table};
 
@@ -66,7 +67,7 @@ pub struct RotateArguments {
     /// Sign with the root key, if you are not the administrator who enrolled the person
     #[arg(long, value_name = "FILE")]
     root_key: Option<PathBuf>,
-    /// An earlier bundle or credential file of a person who has no live grant. Nothing is revoked
+    /// An earlier bundle or credential file of a person who has no live grant
     #[arg(long, value_name = "FILE")]
     previous_bundle: Option<PathBuf>,
     /// How long the new grant lasts; required if the earlier one has expired [default: until its expiry]
@@ -205,11 +206,25 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
     if let Some(lifetime) = arguments.lifetime {
         request = request.with_lifetime(lifetime);
     }
-    let (_, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
+    let (new_id, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
+    // A concurrent offboarding may have listed the person's grants before this one committed.
+    if !old_grant_ids.is_empty() {
+        let (old_id, live_grants) =
+            (current.compute_id(), client.list_person_grants(Some(current.person)).await?);
+        if !live_grants.iter().any(|view| view.id == old_id) {
+            submit_revocations(&[new_id], ControlAction::Revoke, root_key.as_ref(), session)
+                .await?;
+            Err(reject!(
+                GrantRevoked,
+                "grant {old_id} ended during the rotation, so the new key is revoked too"
+            ))?;
+        }
+    }
     create_new_file(&arguments.output, |path| save_bundle(path, &bundle))?;
-    if !arguments.keep_old_keys && !old_grant_ids.is_empty() {
+    if !arguments.keep_old_keys {
         submit_revocations(&old_grant_ids, ControlAction::Revoke, root_key.as_ref(), session)
             .await?;
+        revoke_remaining_keys(&current, Some(new_id), root_key.as_ref(), session).await?;
     }
     print_issued(&bundle, &arguments.output, session)
 }

@@ -167,6 +167,20 @@ async fn a_person_without_a_live_grant_gets_a_new_key_from_an_earlier_credential
 }
 
 #[tokio::test]
+async fn rotation_from_an_earlier_credential_revokes_a_live_key() {
+    let project = Project::start(1).await;
+    let cli = create_administrator_cli(&project).await;
+    let person = project.alice.credential().identity().person;
+    let generated = cli.run_json("key generate new.json").await;
+    let key = generated["public_key"].as_str().unwrap();
+    let options = "-c admin --root-key root.json -o bundle.json --previous-bundle alice.json";
+    cli.run_json(&format!("person rotate-key {person} --public-key {key} {options}")).await;
+    cli.run_json("key install new.json bundle.json").await;
+    cli.run_json("post shared text --credential new.json").await;
+    assert_exit_status(&cli, "post shared text", 3, "grant_revoked").await;
+}
+
+#[tokio::test]
 async fn offboarding_releases_the_holds_of_a_person_and_their_agents() {
     let project = Project::start(1).await;
     let Project { alice, bob, .. } = &project;
