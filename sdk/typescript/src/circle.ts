@@ -177,11 +177,15 @@ export class Circle {
     return fetchEvents(this.#session, this.id, options);
   }
 
-  /** Returns an event of the realm, or fails with `not_found`. */
+  /** Returns an event of the realm, or fails with `not_found` as of the station's head. */
   async getEvent(eventId: string): Promise<RealmEvent> {
-    const { event } = await this.#session.fetchJson<{ event: EventView }>(
-      `/events/${parseId("event id", eventId)}`,
-    );
+    const path = `/events/${parseId("event id", eventId)}`;
+    const fetchEvent = () => this.#session.fetchJson<{ event: EventView }>(path);
+    const { event } = await fetchEvent().catch(async (error) => {
+      if (!(error instanceof RealmlogError && error.code === "not_found")) throw error;
+      await this.#session.tryStationHead();
+      return fetchEvent();
+    });
     return parseEvent(event);
   }
 

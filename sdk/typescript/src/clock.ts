@@ -5,6 +5,7 @@ import { RealmlogError } from "./errors.js";
 const MAX_MEASUREMENT_AGE_MS = 10_000;
 /** A local clock that is this close to the organization's counts as right. */
 const TOLERANCE_MS = 1000;
+const MAX_MEASUREMENT_COUNT = 3;
 
 export class OrganizationClock {
   #offsetMs = 0;
@@ -28,14 +29,24 @@ export class OrganizationClock {
   }
 
   async #measureOffset(): Promise<void> {
+    let offsetMs: number | null = null;
+    for (let count = 0; count < MAX_MEASUREMENT_COUNT && offsetMs === null; count++) {
+      offsetMs = await this.#fetchOffset();
+    }
+    this.#offsetMs = offsetMs ?? 0;
+    this.#measuredAt = Date.now();
+  }
+
+  /** Returns `null` if the request took so long that it may hide a clock that is ahead. */
+  async #fetchOffset(): Promise<number | null> {
     const sentAt = Date.now();
     const { time } = await this.fetchTime().catch((error) => {
       // The station reports no time, or a node of an earlier release lacks the route.
-      if (error instanceof RealmlogError && error.code === "not_found") return { time: sentAt };
+      if (error instanceof RealmlogError && error.code === "not_found") return { time: Date.now() };
       throw error;
     });
-    this.#measuredAt = Date.now();
-    const isRight = sentAt - TOLERANCE_MS <= time && time <= this.#measuredAt + TOLERANCE_MS;
-    this.#offsetMs = isRight ? 0 : time - this.#measuredAt;
+    const offsetMs = time - Date.now();
+    if (Math.abs(offsetMs) <= TOLERANCE_MS) return 0;
+    return offsetMs < 0 && time >= sentAt - TOLERANCE_MS ? null : offsetMs;
   }
 }

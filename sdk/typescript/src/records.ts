@@ -108,10 +108,13 @@ export async function fetchRecords(
   const path = `/circles/${circle}/records`;
   const query: Query = { prefix, after };
   let cursor: string | undefined;
+  let isAtStart = true;
   for (;;) {
     query.limit = Math.min(limit - records.size, MAX_PAGE_ITEMS);
     const { head, records: views, next } = await session.fetchJson<RecordPageView>(path, query);
-    if (records.size === 0) cursor = computeCursor(head);
+    // An empty page repeats its position. A page of records without keys has passed all keys.
+    if (isAtStart) cursor = computeCursor(head);
+    isAtStart &&= views.length === 0;
     for (const view of views) {
       if (view.key === null) continue;
       records.set(view.hashed_key, parseRecord(view.key, view));

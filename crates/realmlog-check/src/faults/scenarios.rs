@@ -230,7 +230,7 @@ impl FaultInjector<'_> {
             workload.require_commit(&agent, workload.draft_post(realm, 0, 0)).await?;
             partition_nodes_one_way(station.nodes(), signer.nodes()).await?;
             workload.submit_events(signer_node, slice::from_ref(&post)).await;
-            Ok(reader.get_event(realm.id, event_id).await?)
+            Ok(reader.get_applied_event(realm.id, event_id).await?)
         };
         retry_until_ok(LIVENESS_TIMEOUT, commit_without_reply).await?;
         workload.require_revocation(&agent).await?;

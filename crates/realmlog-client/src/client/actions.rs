@@ -149,7 +149,7 @@ impl Client {
         message: MessageReference,
     ) -> Result<Option<Committed>> {
         // The station checks this too, unless it runs version 0.1.
-        if let Ok(post) = self.get_event(realm, message.post).await
+        if let Ok(post) = self.get_applied_event(realm, message.post).await
             && post.event.circle != circle
         {
             return Err(ClientError::InvalidInput(format!(

@@ -1,6 +1,6 @@
 //! Authenticated reads, and the resolution of names to ids.
 
-use realmlog_protocol::{Action, CircleId, EventId, Identity, OrganizationId, RealmId};
+use realmlog_protocol::{Action, CircleId, ErrorCode, EventId, Identity, OrganizationId, RealmId};
 
 use crate::transport::Request;
 use crate::{
@@ -101,8 +101,25 @@ impl Client {
         Ok(result)
     }
 
-    /// Returns one event with its signed header and delegation chain.
+    /// Returns one event with its signed header and delegation chain. It fails with `not_found` only
+    /// after the node has reached the station's head, unless the node runs release 0.2.0.
     pub async fn get_event(&self, realm: RealmId, event_id: EventId) -> Result<EventDetail> {
+        match self.get_applied_event(realm, event_id).await {
+            Err(error) if error.code() == ErrorCode::NotFound => {}
+            result => return result,
+        }
+        match self.get_station_head(realm).await {
+            Err(error) if error.code() != ErrorCode::UpgradeRequired => Err(error),
+            _ => self.get_applied_event(realm, event_id).await,
+        }
+    }
+
+    /// Like [`Self::get_event`], but also fails with `not_found` if the node has not applied the event yet.
+    pub async fn get_applied_event(
+        &self,
+        realm: RealmId,
+        event_id: EventId,
+    ) -> Result<EventDetail> {
         let path = format!("/v1/realms/{realm}/events/{event_id}");
         let detail = self.get_json(&path, &self.create_query(realm)).await;
         detail.inspect(|EventDetail { head, .. }| _ = self.observe_head(realm, head))

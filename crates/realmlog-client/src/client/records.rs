@@ -14,6 +14,8 @@ use crate::{
     get_current_time,
 };
 
+const MAX_CLOCK_MEASUREMENTS: usize = 3;
+
 /// The conditions of a record write. An [`ExpectedVersion`] converts to one.
 #[derive(Clone, Copy, Debug)]
 pub struct RecordWrite {
@@ -145,15 +147,20 @@ impl Client {
         clock: &crate::connection::OrganizationClock,
         query: &[(&str, RealmId)],
     ) -> Result<()> {
-        let sent_at = get_current_time();
-        if clock.needs_measurement() {
+        if !clock.needs_measurement() {
+            return Ok(());
+        }
+        for _ in 0..MAX_CLOCK_MEASUREMENTS {
+            let sent_at = get_current_time();
             let time = match Box::pin(self.get_json("/v1/time", &query)).await {
                 Ok(OrganizationTime { time }) => time,
                 // The station reports no time, or a node of an earlier release lacks the route.
-                Err(error) if error.code() == ErrorCode::NotFound => sent_at,
+                Err(error) if error.code() == ErrorCode::NotFound => get_current_time(),
                 Err(error) => return Err(error),
             };
-            clock.store_measurement(sent_at, time);
+            if clock.store_measurement(sent_at, time) {
+                break;
+            }
         }
         Ok(())
     }

@@ -33,11 +33,13 @@ impl OrganizationClock {
     }
 
     /// Stores the `time` with which a node has answered a request of the local time `sent_at`.
-    pub fn store_measurement(&self, sent_at: Timestamp, time: Timestamp) {
+    /// Returns false if the request took so long that it may hide a clock that is ahead.
+    pub fn store_measurement(&self, sent_at: Timestamp, time: Timestamp) -> bool {
         let local_time = get_current_time();
         let is_right =
             (sent_at.saturating_sub(TOLERANCE_MS)..=local_time + TOLERANCE_MS).contains(&time);
         let offset_ms = if is_right { 0 } else { time.wrapping_sub(local_time) as i64 };
         *self.0.lock() = Some(Measurement { local_time, offset_ms });
+        !is_right || local_time.abs_diff(time) <= TOLERANCE_MS
     }
 }

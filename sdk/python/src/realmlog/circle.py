@@ -171,9 +171,16 @@ class Circle:
         )
 
     async def get_event(self, event_id: str) -> Event:
-        """Return an event of the realm, or fail with `not_found`."""
-        event_id = parse_id("event id", event_id)
-        return parse_event((await self._session.fetch_json(f"/events/{event_id}"))["event"])
+        """Return an event of the realm, or fail with `not_found` as of the station's head."""
+        path = f"/events/{parse_id('event id', event_id)}"
+        try:
+            detail = await self._session.fetch_json(path)
+        except RealmlogError as error:
+            if error.code != "not_found":
+                raise
+            await self._session.try_station_head()
+            detail = await self._session.fetch_json(path)
+        return parse_event(detail["event"])
 
     async def get_record(self, key: str) -> Record | None:
         """Read a record, and verify the station's proof of its value or absence."""

@@ -10,6 +10,7 @@ from .types import get_time_after
 MAX_MEASUREMENT_AGE_MS = 10_000
 # A local clock that is this close to the organization's counts as right.
 TOLERANCE_MS = 1000
+MAX_MEASUREMENT_COUNT = 3
 
 
 class OrganizationClock:
@@ -31,14 +32,22 @@ class OrganizationClock:
         return get_time_after(0) + self._offset_ms
 
     async def _measure_offset(self) -> None:
+        for _ in range(MAX_MEASUREMENT_COUNT):
+            if (offset_ms := await self._fetch_offset()) is not None:
+                break
+        self._offset_ms, self._measured_at = offset_ms or 0, get_time_after(0)
+
+    async def _fetch_offset(self) -> int | None:
+        """Return `None` if the request took so long that it may hide a clock that is ahead."""
         sent_at = get_time_after(0)
         try:
-            time = (await self._fetch_time())["time"]
+            time: int = (await self._fetch_time())["time"]
         except RealmlogError as error:
             # The station reports no time, or a node of an earlier release lacks the route.
             if error.code != "not_found":
                 raise
-            time = sent_at
-        self._measured_at = get_time_after(0)
-        is_right = sent_at - TOLERANCE_MS <= time <= self._measured_at + TOLERANCE_MS
-        self._offset_ms = 0 if is_right else time - self._measured_at
+            return 0
+        offset_ms = time - get_time_after(0)
+        if abs(offset_ms) <= TOLERANCE_MS:
+            return 0
+        return None if offset_ms < 0 and time >= sent_at - TOLERANCE_MS else offset_ms

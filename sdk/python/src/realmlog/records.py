@@ -72,12 +72,14 @@ async def fetch_records(
     record's page, and the token that continues the listing.
     """
     records: dict[str, Record] = {}
+    is_at_start = True
     while True:
         page_limit = min(limit - len(records), MAX_PAGE_ITEMS)
         path = f"/circles/{circle}/records"
         page = await session.fetch_json(path, prefix=prefix, after=after, limit=page_limit)
-        if not records:
-            cursor = compute_cursor(page["head"])
+        # An empty page repeats its position. A page of records without keys has passed all keys.
+        if is_at_start:
+            cursor, is_at_start = compute_cursor(page["head"]), not page["records"]
         for view in page["records"]:
             if view["key"] is not None:
                 records[view["hashed_key"]] = parse_record(view["key"], view)
