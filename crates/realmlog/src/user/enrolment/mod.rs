@@ -1,5 +1,6 @@
 //! `realmlog enrolment`: import people, redeem a code, approve the batch.
 
+mod approval;
 mod roster;
 mod spreadsheet;
 
@@ -13,12 +14,13 @@ use clap::{Args, Subcommand};
 use encoding_rs::Encoding;
 use realmlog_client::files::{load_bundle, load_key, lock_file, save_key, write_private_file};
 use realmlog_client::{
-    Client, Context, Credential, EnrolmentApproval, EnrolmentCode, EnrolmentOffer, GrantQuery,
-    get_home_directory, get_time_after,
+    Client, Context, Credential, EnrolmentCode, EnrolmentOffer, GrantQuery, get_home_directory,
+    get_time_after,
 };
 use realmlog_protocol::{ErrorCode, GrantKind, SigningKey, reject, require};
 use serde_json::json;
 
+use self::approval::approve_enrolments;
 use self::roster::{Roster, RosterEntry, Status, fetch_person_grants};
 use self::spreadsheet::{Person, format_csv, parse_people};
 use super::Session;
@@ -222,36 +224,6 @@ async fn list_enrolments(session: &Session) -> Result<()> {
     session.output.print(
         &json!({ "people": people }),
         format_table(["EMAIL", "NAME", "STATUS", "PUBLIC KEY"], rows),
-    )
-}
-
-async fn approve_enrolments(emails: &[String], session: &Session) -> Result<()> {
-    let client = session.create_client()?;
-    let roster = Roster::load(&client)?;
-    let mut statuses = roster.fetch_statuses(&client).await?;
-    let emails = Vec::from_iter(emails.iter().map(|email| email.to_lowercase()));
-    for email in &emails {
-        require!(
-            statuses.get(email).is_some_and(|status| status.get_public_key().is_some()),
-            NotFound,
-            "{email:?} has not redeemed a code"
-        );
-    }
-    statuses.retain(|email, status| {
-        matches!(status, Status::Redeemed(_)) && (emails.is_empty() || emails.contains(email))
-    });
-    let requests = statuses.iter().filter_map(|(email, status)| {
-        Some(roster.entries[email].create_grant_request(status.get_public_key()?))
-    });
-    let bundles = client.issue_grants(requests.collect()).await?;
-    let approvals = statuses.keys().zip(bundles).map(|(email, bundle)| EnrolmentApproval {
-        id: roster.entries[email].code.derive_id(),
-        evidence_id: bundle.compute_id().unwrap_or_default(),
-    });
-    client.approve_enrolments(&Vec::from_iter(approvals)).await?;
-    session.output.print(
-        &json!({ "approved": Vec::from_iter(statuses.keys()) }),
-        format!("approved {} people", statuses.len()),
     )
 }
 

@@ -11,7 +11,7 @@ use realmlog_client::{
     get_home_directory,
 };
 use realmlog_protocol::{
-    ErrorCode, Grant, GrantKind, GrantTerms, Hash, PublicKey, Timestamp, require,
+    ErrorCode, Grant, GrantId, GrantKind, GrantTerms, Hash, PersonId, PublicKey, Timestamp, require,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,16 @@ pub struct RosterEntry {
     grant_nonce: [u8; 16],
     #[serde(with = "hex")]
     name_salt: [u8; 16],
+    /// Saved before the grant is submitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approval_attempt: Option<ApprovalAttempt>,
+}
+
+/// The grant that an approval may have issued. Both ids depend on its administrator.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ApprovalAttempt {
+    pub grant_id: GrantId,
+    pub person: PersonId,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -139,6 +149,7 @@ impl RosterEntry {
             expires_at,
             grant_nonce: rand::random(),
             name_salt: rand::random(),
+            approval_attempt: None,
         }
     }
 

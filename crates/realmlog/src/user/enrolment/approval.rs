@@ -1,0 +1,125 @@
+//! `realmlog enrolment approve`, which issues grants and then publishes them.
+//!
+//! An earlier run may have ended between those steps. Its persons must not be enrolled again.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use realmlog_client::{Client, EnrolmentApproval, GrantRequest};
+use realmlog_protocol::{ErrorCode, EvidenceBundle, Grant, Rejection, reject, require};
+use serde_json::json;
+
+use super::roster::{ApprovalAttempt, Roster, RosterEntry, Status, fetch_person_grants};
+use crate::user::Session;
+
+const MAX_CONCURRENT_GRANTS: usize = 16;
+
+pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<()> {
+    let client = session.create_client()?;
+    let mut roster = Roster::load_for_update(&client)?;
+    let mut statuses = roster.fetch_statuses(&client).await?;
+    let emails = Vec::from_iter(emails.iter().map(|email| email.to_lowercase()));
+    for email in &emails {
+        require!(
+            statuses.get(email).is_some_and(|status| status.get_public_key().is_some()),
+            NotFound,
+            "{email:?} has not redeemed a code"
+        );
+    }
+    statuses.retain(|email, _| emails.is_empty() || emails.contains(email));
+
+    let (issuer, live_grants) = (client.credential(), fetch_person_grants(&client).await?);
+    let (mut requests, mut skipped) = (BTreeMap::new(), BTreeMap::new());
+    for (email, entry) in &mut roster.entries {
+        let Some(Status::Redeemed(key)) = statuses.get(email) else { continue };
+        let request = entry.create_grant_request(*key);
+        let grant =
+            Grant::new(issuer.organization_id(), Some(issuer.grant()), request.terms.clone());
+        match find_conflict(&client, entry, &grant, live_grants.get(&grant.name_hash)).await? {
+            Some(reason) => _ = skipped.insert(email.clone(), reason),
+            None => {
+                entry.approval_attempt =
+                    Some(ApprovalAttempt { grant_id: grant.compute_id(), person: grant.person });
+                requests.insert(email.clone(), request);
+            }
+        }
+    }
+    if !requests.is_empty() {
+        roster.save()?;
+    }
+
+    let bundles = issue_unrevoked_grants(&client, requests.values().cloned().collect()).await?;
+    let (mut approved, mut approvals) = (Vec::new(), Vec::new());
+    for (email, bundle) in requests.into_keys().zip(bundles) {
+        let Some(bundle) = bundle else {
+            skipped.insert(email.clone(), describe_revocation(&email));
+            continue;
+        };
+        let (id, evidence_id) =
+            (roster.entries[&email].code.derive_id(), bundle.compute_id().unwrap_or_default());
+        approvals.push(EnrolmentApproval { id, evidence_id });
+        approved.push(email);
+    }
+    client.approve_enrolments(&approvals).await?;
+
+    let mut lines = vec![format!("approved {} people", approved.len())];
+    lines.extend(skipped.values().map(|reason| format!("skipped: {}", reason.message)));
+    let mut value = json!({ "approved": approved });
+    if !skipped.is_empty() {
+        value["skipped"] = json!(skipped);
+    }
+    session.output.print(&value, lines.join("\n"))?;
+    match skipped.into_values().next() {
+        Some(reason) if !emails.is_empty() => Err(reason.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Returns why `grant` must not be issued for `entry`, whose name `live_grant` has.
+async fn find_conflict(
+    client: &Client,
+    entry: &RosterEntry,
+    grant: &Grant,
+    live_grant: Option<&Grant>,
+) -> Result<Option<Rejection>> {
+    let email = &entry.person.email;
+    if let Some(&Grant { person, subject_key, .. }) = live_grant {
+        return Ok(((person, subject_key) != (grant.person, grant.subject_key)).then(|| {
+            reject!(
+                InvalidRequest,
+                "an interrupted approval has enrolled {email:?} as person {person}; unless their key was replaced, its administrator can repeat it"
+            )
+        }));
+    }
+    // The station itself refuses a repetition of a revoked grant.
+    let attempt = entry.approval_attempt.filter(|attempt| attempt.grant_id != grant.compute_id());
+    let Some(attempt) = attempt else { return Ok(None) };
+    match client.find_last_person_grant(attempt.person).await {
+        // An earlier release lacks the route.
+        Err(error) if error.code() == ErrorCode::NotFound => Ok(None),
+        result => Ok(result?.map(|_| describe_revocation(email))),
+    }
+}
+
+/// Returns the bundle of each request, or `None` if that grant has been issued and revoked before.
+async fn issue_unrevoked_grants(
+    client: &Client,
+    requests: Vec<GrantRequest>,
+) -> Result<Vec<Option<EvidenceBundle>>> {
+    match client.issue_grants(requests.clone()).await {
+        // The administrator's own revocation has that code too.
+        Err(error) if error.code() == ErrorCode::GrantRevoked => client.get_own_chain().await?,
+        result => return Ok(result?.into_iter().map(Some).collect()),
+    };
+    let issue_grant = async |request| match client.issue_grants(vec![request]).await {
+        Err(error) if error.code() == ErrorCode::GrantRevoked => Ok(None),
+        result => anyhow::Ok(result?.pop()),
+    };
+    stream::iter(requests).map(issue_grant).buffered(MAX_CONCURRENT_GRANTS).try_collect().await
+}
+
+fn describe_revocation(email: &str) -> Rejection {
+    let remedy = "to enrol them again, run `realmlog enrolment remove` and import them";
+    reject!(GrantRevoked, "the grant of {email:?} has been revoked; {remedy}")
+}
