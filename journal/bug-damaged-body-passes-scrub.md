@@ -8,7 +8,7 @@
 
 **Fix.** A disk writes whole sectors, so an interrupted erasure leaves all of the body's bytes in some sector zero. Without such a sector, reads and the scrub report damage.
 
-**Limit.** A marked body that does have such a sector, by damage or as its content, still reads `gone`. The ledger's redactions cannot decide it:
+**Open.** A marked body with a zero checksum or such a sector, by damage or as its content, still reads `gone`: `known/zeroed_body_passes_scrub`, expected to fail. The ledger's redactions cannot decide it:
 Raft replays a redaction only after the start, and a recovery can lose one whose erasure has happened.
 
 **Cost.** None.

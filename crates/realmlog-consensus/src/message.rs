@@ -65,7 +65,7 @@ pub(crate) enum Body {
     StateVerdict {
         is_intact: bool,
     },
-    /// Tells the recovering node that offers this id that no leader has an intact state. An earlier
+    /// Tells the node that has or offers this id that no leader has an intact state. An earlier
     /// build drops it.
     PreservationRequest(RaftId),
     /// The sender's state is damaged too, and it will preserve that state if it joins under this id.

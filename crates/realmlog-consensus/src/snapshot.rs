@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, TryStreamExt};
@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::disk_room::{discard_outdated_state, wait_for_snapshot_room};
 use crate::machine_host::{AppliedState, MachineHost};
 use crate::membership::hand_over_term;
-use crate::message::{Body, Response, SnapshotStep};
+use crate::message::{Body, NO_RESPONSE, Response, SnapshotStep};
 use crate::node::run_blocking;
 use crate::raft::{self, Raft};
 use crate::records::{RaftId, Vote, get_node_index};
@@ -30,6 +30,7 @@ use crate::{ConsensusConfig, MessageClass, SnapshotFile, StateMachineError};
 const CHUNK_BYTES: u64 = 512 << 10;
 const MAX_CHUNKS_IN_FLIGHT: usize = 8;
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
+const PRESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
 const KEEPALIVES_PER_IDLE_TIMEOUT: u32 = 6;
 /// If leadership comes back this often, the other voters have damaged checkpoints too.
 pub(crate) const MAX_HANDOVERS_PER_TARGET: u32 = 2;
@@ -75,7 +76,7 @@ pub(crate) async fn send_snapshot(
         error = sender.send_keepalives(first_path) => return Err(error),
     };
     match verification {
-        Err(StateMachineError::Corrupt(reason)) => sender.handle_damage(reason)?,
+        Err(StateMachineError::Corrupt(reason)) => sender.handle_damage(reason).await?,
         result => result.map_err(|error| sender.handle_read_error(io::Error::other(error)))?,
     }
     match sender.send_step(SnapshotStep::Install { vote, metadata: snapshot.metadata }).await? {
@@ -87,19 +88,32 @@ pub(crate) async fn send_snapshot(
 impl Sender<'_> {
     /// Ends the transfer and lets another voter lead, so that one damaged disk does not become a
     /// majority. Only a learner gets the damaged copy, and only if no voter has a better one.
-    fn handle_damage(&self, reason: String) -> io::Result<()> {
+    async fn handle_damage(&self, reason: String) -> io::Result<()> {
         let (membership, target) = (self.replica.get_membership(), self.target);
-        let mut handover_counts = self.replica.handover_counts.lock();
-        handover_counts.retain(|id, _| membership.members.contains(id));
+        let handover_counts = &self.replica.handover_counts;
+        handover_counts.lock().retain(|id, _| membership.members.contains(id));
         let is_best_copy = membership.has_quorum(|id| id == self.replica.raft_id)
-            || handover_counts.get(&target) >= Some(&MAX_HANDOVERS_PER_TARGET);
+            || handover_counts.lock().get(&target) >= Some(&MAX_HANDOVERS_PER_TARGET);
         let is_sent = is_best_copy && !membership.is_voter(target);
         tracing::error!(reason, is_sent, "this node's snapshot is damaged");
         if is_sent {
             return Ok(());
         }
+        if is_best_copy {
+            self.request_preservation().await;
+        }
         self.start_handover();
         Err(io::Error::other(reason))
+    }
+
+    /// Asks the target to preserve its state and rejoin as a learner, until it has retired or
+    /// [`PRESERVATION_TIMEOUT`] has passed. That also limits the rate of handovers.
+    async fn request_preservation(&self) {
+        let (replica, target, start_time) = (self.replica, self.target, Instant::now());
+        while replica.peers.is_reachable(target) && start_time.elapsed() < PRESERVATION_TIMEOUT {
+            replica.send_message(target, NO_RESPONSE, Body::PreservationRequest(target));
+            sleep(RESEND_INTERVAL).await;
+        }
     }
 
     /// Lets another voter lead, because this node cannot read its checkpoint. Returns `error`.

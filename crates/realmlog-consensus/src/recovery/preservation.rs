@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::{Inspection, get_log_directory};
+use super::{Doubt, Inspection, get_log_directory};
 use crate::message::{Body, Header, Message, NO_RESPONSE};
 use crate::node::{Node, Phase};
 use crate::records::RaftId;
@@ -24,11 +24,13 @@ pub(crate) struct PreservationState {
 
 /// Promises to preserve a damaged state. An intact one stays in place, since the station can be
 /// recovered from it. So does any state while earlier files are preserved, so that damage that
-/// retires the node repeatedly cannot fill its disk.
+/// retires the node repeatedly cannot fill its disk. A voter that would promise retires first.
 pub(crate) fn handle_preservation_request(node: &Arc<Node>, leader: NodeIndex, offered_id: RaftId) {
-    if !matches!(node.get_phase(), Phase::Recovering(report) if report.raft_id == offered_id) {
-        return;
-    }
+    let running = match node.get_phase() {
+        Phase::Recovering(report) if report.raft_id == offered_id => None,
+        Phase::Running(running) if running.replica.raft_id == offered_id => Some(running),
+        _ => return,
+    };
     let has_preserved_files = || {
         std::fs::read_dir(get_preserved_directory(&node.config.directory))
             .is_ok_and(|mut entries| entries.next().is_some())
@@ -49,6 +51,14 @@ pub(crate) fn handle_preservation_request(node: &Arc<Node>, leader: NodeIndex, o
             Err(_) => node.preservation.lock().verified_id = None,
         });
     } else if state.damaged_id == Some(offered_id) && !has_preserved_files() {
+        if let Some(running) = running {
+            drop(state);
+            if running.replica.is_dispensable() {
+                let description = "this node needs a snapshot, and every state is damaged";
+                node.report_doubt(Doubt::CorruptState, description);
+            }
+            return;
+        }
         state.promised_id = Some(offered_id);
         drop(state);
         let (header, body) = (Header::default(), Body::PreservationPromise(offered_id));
