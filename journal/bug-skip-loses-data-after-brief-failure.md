@@ -13,4 +13,4 @@ And the search took a failed read of the local ledger for an absent body.
 
 **Tests.** `archive/body_search_skips_briefly_unreadable_block`, `archive/skip_archive_loses_briefly_unmounted_store`.
 
-**Cost.** A permanently inaccessible object delays a report by up to three times `--wait` per 32 blocks. The station's status has the new optional field `skipped_archive_errors`, which a restart clears.
+**Cost.** A permanently inaccessible object delays a report by `--wait`. The station's status has the new optional field `skipped_archive_errors`, which a restart clears.

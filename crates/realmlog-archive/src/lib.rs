@@ -13,6 +13,7 @@ mod erasure;
 mod error;
 mod evidence_search;
 mod expiry;
+mod failed_reads;
 mod index;
 mod index_repair;
 mod location;

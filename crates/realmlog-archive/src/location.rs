@@ -68,7 +68,12 @@ impl Session {
                 }
                 continue;
             };
-            if retry_count >= MIN_READ_RETRIES && start_time.elapsed() >= timeout {
+            let failed_reads = &self.archive.objects.failed_reads;
+            let has_timed_out = retry_count >= MIN_READ_RETRIES && start_time.elapsed() >= timeout;
+            if has_timed_out {
+                failed_reads.record_retries(&cause, start_time.elapsed());
+            }
+            if has_timed_out || failed_reads.has_timed_out(&cause, timeout) {
                 return Err(ArchiveError::damaged(name, format!("is inaccessible: {cause}")));
             }
             retry_count += 1;

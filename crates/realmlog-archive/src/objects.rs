@@ -18,6 +18,7 @@ use object_store::{
 };
 
 use crate::error::{ArchiveError, Result};
+use crate::failed_reads::FailedReads;
 use crate::staged_file::{StagedFile, create_directory, remove_staged_files};
 
 /// For the small requests that a client waits for.
@@ -66,6 +67,7 @@ impl std::fmt::Debug for S3Credentials {
 }
 
 pub(crate) struct Objects {
+    pub failed_reads: FailedReads,
     store: Arc<dyn ObjectStore>,
     /// Only for a directory: the configured one, and the organization's in it.
     directories: Option<(PathBuf, PathBuf)>,
@@ -85,18 +87,23 @@ enum WriteTarget {
 impl Objects {
     /// Makes no request. Every name is below `organization`.
     pub fn open(location: &ArchiveLocation, organization: &str) -> Result<Self> {
+        let failed_reads = FailedReads::default();
         Ok(match location {
             ArchiveLocation::Directory(root) => {
                 let root = std::path::absolute(root).map_err(describe_failure)?;
                 let directory = root.join(organization);
                 let prefix = Path::from_absolute_path(&directory).map_err(describe_failure)?;
                 let store = PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix);
-                Self { store: Arc::new(store), directories: Some((root, directory)) }
+                Self { store: Arc::new(store), directories: Some((root, directory)), failed_reads }
             }
             ArchiveLocation::S3(location) => {
                 let store = location.configure_client().build().map_err(describe_failure)?;
                 let prefix = format!("{}/{organization}", location.prefix);
-                Self { store: Arc::new(PrefixStore::new(store, prefix)), directories: None }
+                Self {
+                    store: Arc::new(PrefixStore::new(store, prefix)),
+                    directories: None,
+                    failed_reads,
+                }
             }
         })
     }
@@ -134,13 +141,13 @@ impl Objects {
                 Err(error) => Err(error),
             }
         };
-        let bytes = run_request(name, timeout, read).await?;
+        let bytes = self.failed_reads.record_read(name, run_request(name, timeout, read).await)?;
         bytes.ok_or_else(|| ArchiveError::damaged(name, "is truncated"))
     }
 
     pub async fn read_object(&self, name: &str) -> Result<Bytes> {
         let read = async { self.store.get(&name.into()).await?.bytes().await };
-        run_request(name, TRANSFER_TIMEOUT, read).await
+        self.failed_reads.record_read(name, run_request(name, TRANSFER_TIMEOUT, read).await)
     }
 
     pub async fn read_length(&self, name: &str) -> Result<u64> {

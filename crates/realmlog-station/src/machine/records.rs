@@ -56,6 +56,8 @@ pub(crate) enum ArchiveStep {
     Finished,
     /// The adoption writes volumes of its own. It needs `INTEGRITY_VERSION`.
     RewriteStarted,
+    /// The operator has given up the store after the adoption. It needs `INTEGRITY_VERSION`.
+    SearchSkipped,
 }
 
 impl RecordKey {

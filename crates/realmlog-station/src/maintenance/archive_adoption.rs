@@ -128,7 +128,8 @@ impl Node {
                 .read_value(&self.ledgers.governed)
                 .map_err(convert_ledger_error)
         };
-        let includes_store = read_step(ArchiveStep::Finished)?.as_deref() == Some(STORE_SKIPPED);
+        let includes_store = read_step(ArchiveStep::Finished)?.as_deref() == Some(STORE_SKIPPED)
+            || read_step(ArchiveStep::SearchSkipped)?.is_some();
         let value = read_step(ArchiveStep::DamageSkipped)?.or(includes_store.then(Bytes::new));
         let damage = value.map(|value| {
             let seconds = decode(&value).unwrap_or(DEFAULT_READ_TIMEOUT_SECONDS);
@@ -200,6 +201,11 @@ impl Node {
         // The operator may have waited for another failure than this outage.
         if outage_start_time.is_some_and(|time| time.elapsed() >= timeout) {
             self.put_record(self.get_step_key(ArchiveStep::Finished)?, STORE_SKIPPED).await?;
+        }
+        if self.maintenance.archive_gaps.has_outage_lasted(timeout)
+            && self.has_machine_version(StationState::INTEGRITY_VERSION)?
+        {
+            self.put_record(self.get_step_key(ArchiveStep::SearchSkipped)?, &[]).await?;
         }
         self.maintenance.request_work();
         Ok(())

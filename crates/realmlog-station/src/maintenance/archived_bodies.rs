@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use realmlog_archive::{Archive, ArchiveError};
@@ -29,6 +30,8 @@ pub(crate) struct ArchiveGaps {
     searches: Mutex<HashMap<RealmId, Search>>,
     /// Why the last read of a realm's search has failed.
     errors: parking_lot::Mutex<HashMap<RealmId, String>>,
+    /// When the consecutive failures of the whole store began.
+    outage_start_time: parking_lot::Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -42,6 +45,11 @@ impl ArchiveGaps {
     pub async fn clear(&self) {
         self.searches.lock().await.clear();
         self.errors.lock().clear();
+        self.outage_start_time.lock().take();
+    }
+
+    pub fn has_outage_lasted(&self, timeout: Duration) -> bool {
+        self.outage_start_time.lock().is_some_and(|time| time.elapsed() >= timeout)
     }
 
     pub fn get_error(&self) -> Option<String> {
@@ -63,7 +71,14 @@ impl ArchiveGaps {
             self.errors.lock().insert(realm, error.to_string());
             result = archive.list_missing_bodies(realm, first_number, Some(skip.clone())).await;
         }
-        if skip.includes_store && matches!(result, Err(ArchiveError::Unreachable(_))) {
+        let is_unreachable = matches!(result, Err(ArchiveError::Unreachable(_)));
+        let mut start_time = self.outage_start_time.lock();
+        *start_time = is_unreachable.then(|| start_time.unwrap_or_else(Instant::now));
+        if let (Err(error), Some(damage)) = (&result, &skip.damage)
+            && skip.includes_store
+            && is_unreachable
+        {
+            damage.errors.record_error(error);
             result = Ok((Vec::new(), u64::MAX));
         }
         match &result {

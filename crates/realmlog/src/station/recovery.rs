@@ -95,10 +95,15 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         skip_archive().await?;
     }
     let mut text = format!("the station signs again in key epoch {key_epoch}");
-    let mut lost_revocation_count = 0;
+    let (mut lost_revocation_count, mut may_skip_store) = (0, arguments.skip_archive);
     while let Some(recovery) =
         wait_for_reports(&nodes, timeout, arguments.skip_archive, &mut printer).await?
     {
+        // The whole store may have failed since the import.
+        if recovery.body_search_error.is_some() && std::mem::take(&mut may_skip_store) {
+            skip_archive().await?;
+            continue;
+        }
         lost_revocation_count = recovery.lost_revocation_count;
         if !recovery.unreported_organizations.is_empty() {
             let mut names = format_unreported(node, &recovery).await?;
