@@ -67,6 +67,8 @@ pub struct LaterVolume {
     pub generations: Vec<(RealmId, Generation)>,
     /// In log order within each realm.
     pub runs: Vec<ArchivedRun>,
+    /// Whether the volume is known to hold only further copies of commits.
+    pub is_supplement: bool,
     /// The redactions of closed realms, which are in no commit.
     pub closed_redactions: Vec<Entry>,
     /// Bodies of commits that the station holds without them.
@@ -466,7 +468,7 @@ impl Session {
             is_whole = false;
             BlockDescriptor::salvage_all(volume, commit_bytes)
         };
-        let mut listed_blocks = Vec::new();
+        let (mut listed_blocks, mut event_count) = (Vec::new(), 0);
         for blocks in descriptors.chunk_by(|left, right| left.realm == right.realm) {
             let (realm, mut commits) = (blocks[0].realm, Vec::new());
             for block in blocks {
@@ -480,12 +482,20 @@ impl Session {
                 is_whole &= recoverer.tolerate(damage.map_or(Ok(()), Err))?.is_some();
                 let time = decoded.last().map_or(0, |commit| commit.summary.timestamp);
                 listed_blocks.push((block.realm, block.numbers.clone(), time));
+                event_count +=
+                    decoded.iter().map(|commit| commit.entries.len() as u64).sum::<u64>();
                 commits.push(decoded);
             }
             is_whole &= recoverer
                 .tolerate(self.add_new_commits(volume.id, realm, commits, recoverer, later).await)?
                 .is_some();
         }
+        // Any other volume has consecutive blocks, and an index entry per event and per extent.
+        let has_gap = |pair: &[BlockDescriptor]| {
+            pair[0].realm == pair[1].realm && pair[0].numbers.end < pair[1].numbers.start
+        };
+        later.is_supplement = (1..=event_count).contains(&volume.index_entry_count)
+            || (is_whole && descriptors.windows(2).any(has_gap));
         Ok(is_whole.then_some(listed_blocks))
     }
 

@@ -300,6 +300,7 @@ impl Node {
             mut runs,
             closed_redactions,
             late_bodies,
+            is_supplement,
             ..
         } = volume;
         let tolerate = |result: Result<(), Rejection>| match (result, skip) {
@@ -340,6 +341,7 @@ impl Node {
             }
         }
         // An upload that a transfer overtook can hold commits of a realm that has been released.
+        // So can an earlier recovery's supplement. A realm that has returned begins again at commit 0.
         let is_released = |realm: &RealmId| {
             self.ledgers.governed.get_head(realm).is_none()
                 && self.read_state().incomplete_realms.contains_key(realm)
@@ -347,8 +349,10 @@ impl Node {
         let mut released_realms = Vec::new();
         for runs in runs.chunk_by(|left, right| left.run.realm == right.run.realm) {
             let run = &runs[0].run;
-            released_realms
-                .extend((run.first_number > 0 && is_released(&run.realm)).then_some(run.realm));
+            released_realms.extend(
+                ((run.first_number > 0 || is_supplement) && is_released(&run.realm))
+                    .then_some(run.realm),
+            );
         }
         runs.retain(|run| !released_realms.contains(&run.run.realm));
         for runs in split_by_size(runs) {
