@@ -8,4 +8,6 @@
 
 **Test.** With 12 copies of that test on 4 cores, 3 of 36 runs failed before the fix, and 1 of about 1,000 after it.
 
-**Unexplained.** In that one run a follower had dropped nothing 20 s after a change of gateway. One of the earlier three waited for a realm's commits instead, so the renewed listing may hide a missed announcement.
+That one run had [another cause](bug-unsaved-seal-delays-dropping.md).
+
+**Unexplained.** One of the earlier three waited for a realm's commits instead, so the renewed listing may hide a missed announcement.

@@ -93,7 +93,8 @@ impl Shared {
         }
         let spans = content.store.list_spans();
         if (spans.iter().all(Span::is_compacted) || self.disk.get_budget().is_room_awaited())
-            && content.count_unsaved_bytes() >= self.get_span_bytes()
+            && (content.count_unsaved_bytes() >= self.get_span_bytes()
+                || content.store.has_unsaved_seal())
         {
             content.write_checkpoint(content.plan_checkpoint(None))?;
         }

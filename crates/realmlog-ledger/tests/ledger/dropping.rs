@@ -102,6 +102,21 @@ fn current_value_stays_local_until_it_is_replaced() {
 }
 
 #[test]
+fn commits_that_a_checkpoint_has_saved_before_their_seal_are_dropped() {
+    let mut fixture = Fixture::new();
+    fixture.commit_action(Action::MessagePost, "old post");
+    fixture.commit_posts(1, 1);
+    let mut mirror = fixture.create_mirror(|_| {});
+    fixture.synchronize(&mirror, true);
+
+    reopen_with_source(&mut mirror, &Arc::default());
+    assert!(mirror.has_text_on_disk("old post"));
+    mirror.disk.get_budget().set_usage(7 << 40, 10 << 40);
+
+    wait_until("the post is dropped", || !mirror.has_text_on_disk("old post"));
+}
+
+#[test]
 fn secrets_and_current_values_that_arrive_after_the_drop_are_stored() {
     let mut fixture = Fixture::new();
     let (realm, genesis) = (fixture.realm.id, fixture.expected_entries[0].clone());
