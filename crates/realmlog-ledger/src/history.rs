@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use realmlog_core::{CommitSummary, History, Pending};
 use realmlog_protocol::{Cursor, EventId};
-use realmlog_store::{IndexKey, Result, StoreError};
+use realmlog_store::{IndexKey, Result, StoreError, filter_local};
 
 use crate::content::Content;
 use crate::keys::Key;
@@ -107,9 +108,46 @@ impl<'a> LedgerHistory<'a> {
         if let Some((_, commit)) = self.last_read.get().filter(|(read, _)| *read == number) {
             return Ok(commit);
         }
-        let commit = self.create_reader().locate_commit(number)?;
+        let commit = match self.content.kind {
+            LedgerKind::Mirror if number < self.view.first_local_ids => {
+                self.locate_dropped_commit(number)?
+            }
+            _ => self.create_reader().locate_commit(number)?,
+        };
         self.last_read.set(Some((number, commit)));
         Ok(commit)
+    }
+
+    fn locate_dropped_commit(&self, number: u64) -> Result<RecentCommit> {
+        let mut commit =
+            filter_local(RealmReader::new(self.content, self.view).locate_commit(number))?;
+        if commit.is_none() {
+            let (realm, location) = (self.view.head.realm, self.view.start_location);
+            self.content.remote.visit_indexed_blocks(
+                (realm, location),
+                number..number + 1,
+                |block| {
+                    commit = Some(RecentCommit { summary: block.get_summary(number), location });
+                },
+            )?;
+        }
+        commit.ok_or(StoreError::NotLocal)
+    }
+
+    /// Returns those of the commits `numbers`, which have no stubs, that may hold the event `id`.
+    fn list_candidate_commits(&self, numbers: Range<u64>, id: &EventId) -> Result<Vec<Range<u64>>> {
+        if self.content.kind != LedgerKind::Mirror {
+            return Ok(vec![numbers]);
+        }
+        let (log, mut candidates) = ((self.view.head.realm, self.view.start_location), Vec::new());
+        self.content.remote.visit_indexed_blocks(log, numbers.clone(), |block| {
+            if block.may_contain_event(id) {
+                candidates.push(
+                    block.numbers.start.max(numbers.start)..block.numbers.end.min(numbers.end),
+                );
+            }
+        })?;
+        Ok(candidates)
     }
 
     fn record_error(&self, error: StoreError) -> Pending {
@@ -143,8 +181,11 @@ impl History for LedgerHistory<'_> {
             let mut reader = self.create_reader();
             // A verdict cannot rest on a source's claim that it has no such event.
             let remote_numbers = basis_number + 1..self.view.first_local_ids;
+            let list_candidates = || self.list_candidate_commits(remote_numbers, event_id);
             Ok(reader.has_event_stub(event_id)?
-                || reader.find_event_in(remote_numbers, event_id)?.is_some())
+                || reader
+                    .find_event_in(list_candidates()?.into_iter().flatten(), event_id)?
+                    .is_some())
         });
         is_found.map_err(|error| self.record_error(error))
     }

@@ -14,6 +14,7 @@ use realmlog_protocol::{Cursor, Entry, EventId, RealmId};
 use realmlog_store::{Result, StoreError};
 
 use super::archiving::PrefixProgress;
+use super::basis_index::{BasisIndex, IndexedBlock, StoredLog};
 use super::unstored_bundles::UnstoredBundles;
 use super::{RemoteCommit, RemoteHistory, RemoteKey};
 use crate::bodies::BodyStatus;
@@ -97,6 +98,12 @@ enum Query {
     CommitWithoutBodies(u64),
     /// With the length of the remote prefix, on which the result depends.
     Key(RemoteKey, u64),
+    /// Fills the [`BasisIndex`], and has an empty answer.
+    Index {
+        start_location: u64,
+        first_number: u64,
+        end_number: u64,
+    },
 }
 
 #[derive(Clone)]
@@ -132,6 +139,7 @@ pub(crate) struct RemoteReads {
     /// Whether a mirror is compacting a span, by a plan that no later body can change.
     pub is_compacting: AtomicBool,
     pub unstored_bundles: Mutex<UnstoredBundles>,
+    basis_index: Mutex<BasisIndex>,
     state: Mutex<FetchState>,
 }
 
@@ -164,6 +172,43 @@ impl RemoteReads {
         }
     }
 
+    /// Passes the index of each block of the commits `numbers` to `visit`, possibly twice. One fetch
+    /// indexes all that are missing.
+    pub fn visit_indexed_blocks(
+        self: &Arc<Self>,
+        log: StoredLog,
+        numbers: Range<u64>,
+        mut visit: impl FnMut(&IndexedBlock),
+    ) -> Result<()> {
+        let mut find_gap =
+            || self.basis_index.lock().visit_blocks(&log, numbers.clone(), &mut visit);
+        let Some(first_number) = find_gap() else { return Ok(()) };
+        let ((realm, start_location), end_number) = (log, numbers.end);
+        self.fetch_answer(realm, Query::Index { start_location, first_number, end_number })?;
+        match find_gap() {
+            Some(number) => {
+                Err(StoreError::RemoteUnavailable(format!("commit {number} is not indexed")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn index_commits(&self, log: StoredLog, numbers: Range<u64>) -> Result<(), String> {
+        let find_gap = || self.basis_index.lock().visit_blocks(&log, numbers.clone(), |_| {});
+        while let Some(number) = find_gap() {
+            if !self.basis_index.lock().has_capacity(&log) {
+                return Err("other realms' old bases use the memory for it".to_owned());
+            }
+            if let Answer::Block(block) =
+                self.call_source(log.0, Query::CommitWithoutBodies(number))?
+            {
+                let block = IndexedBlock::new(block.numbers.clone(), &block.commits);
+                self.basis_index.lock().insert_block(log, block);
+            }
+        }
+        Ok(())
+    }
+
     pub fn forget_realm(&self, realm: &RealmId) {
         self.forget_answers(|other| other == realm);
     }
@@ -176,6 +221,7 @@ impl RemoteReads {
     }
 
     pub fn evict_answers(&self) {
+        self.basis_index.lock().evict_idle_blocks();
         let mut state = self.state.lock();
         state.evict_answers();
         state.redaction_targets.retain(|_, (time, ..)| time.elapsed() < MAX_CACHE_AGE);
@@ -262,6 +308,10 @@ impl RemoteReads {
                     return Err(format!("the source returned commits {numbers:?} for {number}"));
                 }
                 Ok(Answer::Block(Arc::new(RemoteBlock { numbers, commits })))
+            }
+            Query::Index { start_location, first_number, end_number } => {
+                self.index_commits((realm, start_location), first_number..end_number)?;
+                Ok(Answer::Numbers(Arc::default()))
             }
             Query::Key(key, commit_count) => {
                 let mut numbers = source.find_commits(&realm, key)?;

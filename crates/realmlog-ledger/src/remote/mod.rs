@@ -3,6 +3,7 @@
 //! Each realm has a remote prefix. Reads of its commits use the local copy while there is one.
 
 mod archiving;
+mod basis_index;
 mod collection;
 mod dropping;
 mod fetching;

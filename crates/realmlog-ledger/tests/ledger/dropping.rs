@@ -86,6 +86,36 @@ fn small_budget_needs_no_source_for_a_verdict() {
 }
 
 #[test]
+fn old_basis_gets_its_verdict_although_no_fetched_block_stays_cached() {
+    let mut fixture = Fixture::new();
+    let (owner, realm) = (fixture.owner.clone(), fixture.realm.id);
+    fixture.commit_posts(3, 3);
+    let delayed = fixture.build_entry(&owner, Action::MessagePost, "delayed");
+    let committed = fixture.build_entry(&owner, Action::MessagePost, "committed");
+    fixture.commit_posts(20, 20);
+    assert_eq!(fixture.commit_entries(vec![committed.clone()]), [None]);
+    fixture.commit_posts(20, 20);
+    let (mirror, source) = create_dropped_mirror(&fixture, true);
+    let find_verdict = |entry: &Entry| {
+        let bundle = fixture.cache.get_bundle(&entry.event.evidence_id).unwrap();
+        let verdict = mirror.read_state_with_history(&realm, |state, history| {
+            state.check_event(&entry.event, &bundle, 0, history).is_ok()
+        });
+        verdict.ok()
+    };
+    mirror.disk.get_budget().set_usage(u64::MAX, 1 << 10);
+    wait_until("the stubs are dropped", || find_verdict(&delayed.0).is_none());
+
+    source.is_down.store(false, Ordering::Relaxed);
+
+    wait_until("the delayed event is valid", || {
+        mirror.forget_remote_commits(&realm);
+        find_verdict(&delayed.0) == Some(true)
+    });
+    wait_until("the committed event is invalid", || find_verdict(&committed.0) == Some(false));
+}
+
+#[test]
 fn current_value_stays_local_until_it_is_replaced() {
     let mut fixture = Fixture::new();
     put_record(&mut fixture, "first value");
