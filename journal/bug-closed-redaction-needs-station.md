@@ -8,6 +8,6 @@
 
 **Fix.** A read below the floor makes a node that cannot reach the station fetch them from siblings and members, and check each as before. A member serves its list to the realm's other members.
 
-**Cost.** The first read still fails with `replica_behind`. A member that runs 0.2 does not answer. The floor is a count, so a dishonest member can fill it with other valid redactions until the station returns.
+**Cost.** The first read still fails with `replica_behind`. A member that runs 0.2 does not answer. It caused [bug-member-hides-closed-redaction.md](bug-member-hides-closed-redaction.md).
 
 **Test.** The case.

@@ -12,4 +12,6 @@
 
 **Cost.** A realm that the policy or its share has stopped gets no more redactions, whether it is open or closed.
 
-**Still open.** The case failed 1 of 5 later runs, on a loaded machine. The node stayed within its budget of 32 MiB, but at 29 MiB it refused its own organization's posts. The cause was not examined.
+**A second fix.** The case failed 1 of 5 later runs: at 29 of 32 MiB the node refused its own organization's posts. Twenty more runs did not repeat that, but six that were measured stored 27 to 28.3 MiB despite a quota of 1 MB.
+The quota was checked only every 2 s, and is now checked after each page (`byte_quota_stops_redactions_within_one_page`).
+A share whose baseline included the output of a running compaction also took its end for a release, which by calculation let the station exceed 85% by 2% of that budget. A span now counts once (`disk_usage_counts_a_span_once_during_its_compaction`).

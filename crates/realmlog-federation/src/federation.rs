@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use realmlog_core::EvidenceCache;
-use realmlog_ledger::{AppliedBatch, Ledgers, RepairScope, ThreadPriority};
+use realmlog_ledger::{AppliedBatch, Ledgers, RedactionChain, RepairScope, ThreadPriority};
 use realmlog_protocol::{
     Body, CommitCertificate, Cursor, Entry, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
     RealmId, Rejection, Resume, Signed, Timestamp,
@@ -210,9 +210,9 @@ impl Federation {
     }
 
     /// Starts fetching redactions of the closed `realm` from siblings and members, until the mirror
-    /// has `min_count`. Does nothing while the realm's station is connected.
-    pub fn request_lost_redactions(&self, realm: RealmId, min_count: u64) {
-        self.0.request_lost_redactions(realm, min_count);
+    /// has those of `expected`. Does nothing while the realm's station is connected.
+    pub fn request_lost_redactions(&self, realm: RealmId, expected: RedactionChain) {
+        self.0.request_lost_redactions(realm, expected);
     }
 
     /// Returns `Ok` once each body of `realm` to which this organization is entitled is in the

@@ -1,7 +1,7 @@
 //! The redactions of closed realms, which are in no commit. Each realm has a numbered list of them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_protocol::{Action, Entry, Event, Hash, RealmId, decode, encode};
+use realmlog_protocol::{Action, Domain, Entry, Event, Hash, RealmId, decode, encode};
 use realmlog_store::StoreError;
 
 use crate::batch::LedgerBatch;
@@ -9,13 +9,15 @@ use crate::content::Content;
 use crate::error::{LedgerError, Result};
 use crate::failure::build_interruption_error;
 use crate::keys::Key;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, LedgerKind};
 use crate::realm::Realm;
 use crate::realm_reader::RealmReader;
 use crate::side_record::SideRecord;
 
 /// The realm metadata that holds [`ClosedRedactions`].
 pub(crate) const METADATA_NAME: &str = "closed_redactions";
+/// A mirror's realm metadata that holds [`RedactionChain`].
+pub(crate) const CHAIN_METADATA_NAME: &str = "closed_redaction_chain";
 /// The redactions of one post under [`Key::ClosedRedaction`], all of which a lookup reads. Only one
 /// circle and author can be right, but a closed realm stores any.
 const MAX_REDACTIONS_PER_POST_KEY: usize = 2;
@@ -29,6 +31,28 @@ pub struct ClosedRedactions {
     pub count: u64,
     /// The XOR of their message ids, which does not depend on their order.
     pub digest: Hash,
+}
+
+/// Identifies the messages of a list of redactions, in order. Unlike [`ClosedRedactions::digest`], it
+/// cannot be matched by another list.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RedactionChain {
+    /// The length of the list.
+    pub count: u64,
+    /// Zero if it is unknown.
+    pub hash: RedactionChainHash,
+}
+
+/// A truncated hash, which fits in the record of a read floor.
+pub type RedactionChainHash = [u8; 20];
+
+impl RedactionChain {
+    /// Returns the chain of this list followed by `redaction`.
+    pub fn append_redaction(self, redaction: &Event) -> Self {
+        let link = (self.hash, redaction.realm, redaction.circle, &redaction.action);
+        let hash = *Domain::Message.hash(&link).0.first_chunk().expect("a hash has 32 bytes");
+        Self { count: self.count + 1, hash }
+    }
 }
 
 impl LedgerBatch<'_> {
@@ -57,6 +81,11 @@ impl Ledger {
     /// Returns the summary of the list of `realm`, which may be empty.
     pub fn get_closed_redactions(&self, realm: &RealmId) -> ClosedRedactions {
         self.shared.lock_content().get_closed_redactions(realm)
+    }
+
+    /// Returns the chain of a mirror's list of `realm`. It omits what version 0.2 has stored.
+    pub fn get_redaction_chain(&self, realm: &RealmId) -> RedactionChain {
+        self.shared.lock_content().get_redaction_chain(realm)
     }
 
     /// Returns the summaries of the lists that are not empty.
@@ -125,6 +154,12 @@ impl Content {
         value.and_then(|value| decode(value).ok()).unwrap_or(empty)
     }
 
+    fn get_redaction_chain(&self, realm: &RealmId) -> RedactionChain {
+        let state = self.state.lock();
+        let value = state.metadata.get(CHAIN_METADATA_NAME).and_then(|values| values.get(realm));
+        value.and_then(|value| decode(value).ok()).unwrap_or_default()
+    }
+
     /// Indexes the `redaction` in the record at `location`, and erases what it covers.
     pub fn apply_closed_redaction(
         &self,
@@ -152,7 +187,13 @@ impl Content {
             .iter_mut()
             .zip(message_id.as_bytes())
             .for_each(|(byte, other)| *byte ^= other);
-        self.state.lock().set_metadata(id, METADATA_NAME.to_owned(), Some(encode(&list).into()));
+        let chain = encode(&self.get_redaction_chain(&id).append_redaction(redaction));
+        let mut state = self.state.lock();
+        state.set_metadata(id, METADATA_NAME.to_owned(), Some(encode(&list).into()));
+        if self.kind == LedgerKind::Mirror {
+            state.set_metadata(id, CHAIN_METADATA_NAME.to_owned(), Some(chain.into()));
+        }
+        drop(state);
         realm.record_redaction();
         self.erase_message(realm, circle, message)
             .map_err(|error| build_interruption_error("a redaction was not carried out", error))

@@ -190,7 +190,9 @@ impl Content {
         self.set_early_redactions(&mut realm, None);
         self.remove_deferred_redactions(id);
         self.remove_remote_prefix(id);
-        self.state.lock().set_metadata(*id, closed_redactions::METADATA_NAME.to_owned(), None);
+        for name in [closed_redactions::METADATA_NAME, closed_redactions::CHAIN_METADATA_NAME] {
+            self.state.lock().set_metadata(*id, name.to_owned(), None);
+        }
         self.changes.lock().remove_realm(&realm);
         let locations = realm.summary.view.start_location..end_location;
         self.state.lock().erasures.dropped_realms.push(DroppedRealm::new(*id, locations));

@@ -58,7 +58,7 @@ pub use bodies::BodyStatus;
 pub use build::{BuildOutcome, CommitInput};
 pub use changes::ChangeCursor;
 pub use checkpoint::PendingCheckpoint;
-pub use closed_redactions::ClosedRedactions;
+pub use closed_redactions::{ClosedRedactions, RedactionChain, RedactionChainHash};
 pub use copies::{CopiedRun, CopyDecoder, CopyFrame};
 pub use entry_reads::{
     EntryAccess, EntryPage, EntryRequest, MissingBody, MissingBodyPage, StoredEntry,

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
 use realmlog_api::{NodeView, SiblingDenials};
 use realmlog_federation::{Federation, RealmCondition, StationLink, probe_commit_count};
-use realmlog_ledger::RealmHead;
+use realmlog_ledger::{RealmHead, RedactionChain};
 use realmlog_protocol::{
     Body, CommitCertificate, Cursor, Entry, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId,
     RealmId, Rejection, Timestamp,
@@ -63,8 +63,8 @@ impl PeerServices for FederationAdapter {
         async move { federation.fetch_evidence(peer, ids).await.is_ok() }.boxed()
     }
 
-    fn request_lost_redactions(&self, realm: RealmId, min_count: u64) {
-        self.0.request_lost_redactions(realm, min_count);
+    fn request_lost_redactions(&self, realm: RealmId, expected: RedactionChain) {
+        self.0.request_lost_redactions(realm, expected);
     }
 
     fn list_partner_organizations(&self) -> Vec<OrganizationId> {

@@ -1,7 +1,7 @@
 //! What the station needs from the federation layer.
 
 use futures::future::BoxFuture;
-use realmlog_ledger::RealmHead;
+use realmlog_ledger::{RealmHead, RedactionChain};
 use realmlog_protocol::{
     Body, Cursor, Entry, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp,
 };
@@ -32,8 +32,8 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Fails if this organization has stopped following `realm` because its station misbehaved.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
 
-    /// Starts fetching redactions of the closed `realm` until the mirror ledger has `min_count`.
-    fn request_lost_redactions(&self, realm: RealmId, min_count: u64);
+    /// Starts fetching redactions of the closed `realm` until the mirror ledger has those of `expected`.
+    fn request_lost_redactions(&self, realm: RealmId, expected: RedactionChain);
 
     /// Returns true once the mirror ledger holds every body of a realm transferred to this station.
     fn complete_bodies(&self, realm: RealmId) -> BoxFuture<'static, bool>;

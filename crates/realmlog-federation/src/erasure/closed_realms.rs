@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use realmlog_core::{CheckError, Pending, SignaturePolicy, Verifier};
-use realmlog_ledger::{ClosedRedactions, Ledger, LedgerError, LogId};
+use realmlog_ledger::{ClosedRedactions, Ledger, LedgerError, LogId, RedactionChain};
 use realmlog_protocol::{Entry, EvidenceId, OrganizationId, RealmId, decode, encode};
 use realmlog_store::disk::WriteClass;
 use realmlog_transport::{Link, NodeId, Session, TransportError};
 
-use crate::RealmCondition;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{
@@ -96,12 +95,12 @@ impl Context {
         }
     }
 
-    /// Starts one attempt to bring the mirror's list to `min_count` items, unless one is running.
-    pub fn request_lost_redactions(self: &Arc<Self>, realm: RealmId, min_count: u64) {
+    /// Starts one attempt to bring the mirror's list to `expected`, unless one is running.
+    pub fn request_lost_redactions(self: &Arc<Self>, realm: RealmId, expected: RedactionChain) {
         if self.erasures.repairing_realms.lock().insert(realm) {
             let context = self.clone();
             self.spawn_task(async move {
-                context.fetch_lost_redactions(realm, min_count).await;
+                context.fetch_lost_redactions(realm, expected).await;
                 tokio::time::sleep(REPAIR_INTERVAL).await;
                 context.erasures.repairing_realms.lock().remove(&realm);
             });
@@ -109,27 +108,70 @@ impl Context {
     }
 
     /// Asks siblings and members, but not while the station can announce its own list.
-    async fn fetch_lost_redactions(self: &Arc<Self>, realm: RealmId, min_count: u64) {
+    async fn fetch_lost_redactions(self: &Arc<Self>, realm: RealmId, expected: RedactionChain) {
         if self.get_mirrored_station(&realm).is_none_or(|station| self.is_connected_to(&station)) {
             return;
         }
         let mirror = &self.ledgers.mirror;
-        let is_incomplete = || mirror.get_closed_redactions(&realm).count < min_count;
+        let is_incomplete = || mirror.get_closed_redactions(&realm).count < expected.count;
         if mirror.read_membership(&realm, |state| state.is_closed()) != Some(true) {
             return;
         }
         for link in [self.list_sibling_links(), self.list_fallback_sources(&realm)].concat() {
             let Some(session) = self.transport.get_session(link) else { continue };
-            // Each node's list has its own order.
-            let mut next_index = 0;
-            while is_incomplete()
-                && next_index < min_count
-                && let Ok(entry_count) =
-                    self.fetch_redaction_page(&session, realm, next_index).await
+            if session.is_own_organization() {
+                let mut next_index = 0;
+                while is_incomplete()
+                    && next_index < expected.count
+                    && let Ok(entry_count) =
+                        self.fetch_redaction_page(&session, realm, next_index).await
+                {
+                    next_index += entry_count;
+                }
+            } else if is_incomplete()
+                && let Err(error) = self.fetch_expected_redactions(&session, realm, expected).await
             {
-                next_index += entry_count;
+                tracing::debug!(%realm, ?link, %error, "cannot fetch lost redactions");
             }
         }
+    }
+
+    /// Stores the start of a member's list only if it matches `expected`. Any member can sign valid
+    /// redactions, which would otherwise stand in for one that it omits.
+    async fn fetch_expected_redactions(
+        self: &Arc<Self>,
+        session: &Session,
+        realm: RealmId,
+        expected: RedactionChain,
+    ) -> Result<()> {
+        if expected.hash == RedactionChain::default().hash {
+            return Err(FederationError::Unavailable);
+        }
+        self.check_redaction_admission(realm)?;
+        let mut entries = Vec::new();
+        while (entries.len() as u64) < expected.count {
+            entries.extend(self.download_redactions(session, realm, entries.len() as u64).await?);
+        }
+        entries.truncate(expected.count as usize);
+        let events = entries.iter().map(|entry| &*entry.event);
+        if events.fold(RedactionChain::default(), RedactionChain::append_redaction) != expected {
+            let cause = "its redactions are not those that this node has served";
+            return Err(FederationError::InvalidResponse(cause.to_owned()));
+        }
+        for page in entries.chunks(MAX_REQUEST_ITEMS) {
+            self.check_redaction_admission(realm)?;
+            let (context, page) = (self.clone(), page.to_vec());
+            self.workers.run_job(true, move || context.store_redactions(&realm, page)).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless the mirror policy and the disk budget admit more redactions of `realm`.
+    fn check_redaction_admission(&self, realm: RealmId) -> Result<()> {
+        let is_refused = self.is_refused_by_policy(&realm)
+            || self.is_share_exhausted(&realm)
+            || !self.ledgers.mirror.get_disk_budget().has_room(WriteClass::Erasure, 0);
+        if is_refused { Err(FederationError::RealmStopped(realm)) } else { Ok(()) }
     }
 
     /// Stores the valid redactions of one page, and returns its length, which is not zero.
@@ -143,15 +185,7 @@ impl Context {
         if is_closed != Some(true) {
             return Err(FederationError::Unavailable);
         }
-        if self
-            .policy
-            .get_condition(&realm)
-            .is_some_and(|condition| matches!(condition, RealmCondition::RefusedByPolicy { .. }))
-            || self.is_share_exhausted(&realm)
-            || !self.ledgers.mirror.get_disk_budget().has_room(WriteClass::Erasure, 0)
-        {
-            return Err(FederationError::RealmStopped(realm));
-        }
+        self.check_redaction_admission(realm)?;
         let entries = self.download_redactions(session, realm, first_index).await?;
         let (context, entry_count) = (self.clone(), entries.len() as u64);
         let store = move || context.store_redactions(&realm, entries);
@@ -211,6 +245,8 @@ impl Context {
         entries.iter().try_for_each(|entry| batch.store_closed_redaction(entry))?;
         batch.finish()?;
         self.record_realm_growth(realm, entries.len() as u64 * CLOSED_REDACTION_BYTES);
+        // A list has no end, and tens of megabytes of it can arrive between two periodic checks.
+        self.enforce_byte_quota();
         Ok(entries.len() as u64)
     }
 

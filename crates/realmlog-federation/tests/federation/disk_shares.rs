@@ -6,6 +6,7 @@ use std::time::Duration;
 use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_federation::RealmCondition;
 use realmlog_federation::wire::{MAX_REQUEST_ITEMS, Message};
+use realmlog_ledger::RedactionChain;
 use realmlog_protocol::{Action, EventId, EvidenceObject, Hash, MessageReference, Signable};
 
 use crate::support::{Consortium, Organization, wait_until};
@@ -113,6 +114,59 @@ async fn redactions_of_a_closed_realm_count_against_the_share() {
 
     wait_until("the quiet realm has its redaction", || count_redactions(&quiet) == 1).await;
     assert!(count_redactions(&busy) < 2 * MAX_REQUEST_ITEMS);
+}
+
+#[tokio::test]
+async fn byte_quota_stops_redactions_within_one_page() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    consortium.organizations[1].config.mirror_policy.max_bytes_per_station = Some(100_000);
+    consortium.restart_node(1, 0, true).await;
+    let mut realm = consortium.create_realm(0, &[1]);
+    close_with_redactions(&consortium, &mut realm, 0, 4 * MAX_REQUEST_ITEMS);
+
+    let member = consortium.get_gateway(1);
+    wait_until("the policy refuses the realm", || {
+        matches!(member.get_condition(&realm), Some(RealmCondition::RefusedByPolicy { .. }))
+    })
+    .await;
+    let redaction_count = member.ledgers.mirror.get_closed_redactions(&realm.id).count;
+    assert!(redaction_count < 2 * MAX_REQUEST_ITEMS as u64, "{redaction_count} are stored");
+}
+
+#[tokio::test]
+async fn member_cannot_replace_a_lost_redaction_with_another() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let mut realm = consortium.create_realm(0, &[1, 2]);
+    close_with_redactions(&consortium, &mut realm, 0, 0);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    consortium.connect_all(&[0, 1, 2]).await;
+    consortium.block_links(0, &[1, 2]);
+    let Organization { person, keys, .. } = &consortium.organizations[0];
+    let [hidden, substitute] = [1, 2].map(|byte| {
+        let (author, post) = (person.get_identity(), EventId(Hash([byte; 32])));
+        let action = Action::MessageRedact(MessageReference { author, post });
+        keys.admit_event(
+            realm.build_event(person, realm.get_root_circle(), action).sign(&person.key),
+        )
+    });
+    let (node, source) = (consortium.get_gateway(1), &consortium.get_gateway(2).ledgers.mirror);
+    let mut batch = source.begin_batch();
+    batch.store_closed_redaction(&substitute).unwrap();
+    batch.finish().unwrap();
+
+    let served_chain = RedactionChain::default().append_redaction(&hidden.event);
+    for _ in 0..20 {
+        node.federation.request_lost_redactions(realm.id, served_chain);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(node.ledgers.mirror.get_closed_redactions(&realm.id).count, 0);
+
+    let matching_chain = source.get_redaction_chain(&realm.id);
+    wait_until("a list that matches the floor is stored", || {
+        node.federation.request_lost_redactions(realm.id, matching_chain);
+        node.ledgers.mirror.get_redaction_chain(&realm.id) == matching_chain
+    })
+    .await;
 }
 
 #[tokio::test]

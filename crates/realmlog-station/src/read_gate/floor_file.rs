@@ -8,6 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_ledger::RedactionChainHash;
 use realmlog_protocol::{RealmId, encode};
 use realmlog_store::disk::{Disk, DiskFile};
 
@@ -20,8 +21,9 @@ const SPARE_RECORDS_PER_REALM: usize = 64;
 const MIN_SPARE_RECORDS: usize = 1 << 10;
 const MAX_SPARE_RECORDS: usize = 1 << 18;
 
-/// A realm, and the number of commits in a state of it that has been served.
-pub(super) type FloorRecord = (RealmId, u64);
+/// A realm, the number of commits in a state of it that has been served, and the hash of that
+/// state's closed-realm redactions.
+pub(super) type FloorRecord = (RealmId, u64, RedactionChainHash);
 
 /// What the floors of a file are valid for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -132,7 +134,8 @@ mod tests {
     use super::*;
 
     const HEADER: Header = Header { raft_id: Some(7), is_complete: true };
-    const FLOORS: [FloorRecord; 2] = [(RealmId(Hash([1; 32])), 5), (RealmId(Hash([2; 32])), 9)];
+    const FLOORS: [FloorRecord; 2] =
+        [(RealmId(Hash([1; 32])), 5, [0; 20]), (RealmId(Hash([2; 32])), 9, [3; 20])];
 
     fn load_floors(directory: &Path) -> Option<(Header, Vec<FloorRecord>)> {
         FloorFile::new(directory, Disk::new()).load_floors().unwrap()

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use realmlog_ledger::RedactionChainHash;
 use realmlog_protocol::{RealmId, Rejection, reject};
 use realmlog_transport::Pacer;
 
@@ -16,8 +17,10 @@ const SYNC_INTERVAL: Duration = Duration::from_millis(10);
 const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 struct Floor {
     commit_count: u64,
+    redaction_hash: RedactionChainHash,
     /// The sync that makes `commit_count` durable.
     sync_number: u64,
 }
@@ -44,11 +47,9 @@ impl Floors {
     pub fn new(header: Header, records: Vec<FloorRecord>) -> Self {
         let mut floors = HashMap::default();
         // The last record of a realm counts.
-        floors.extend(
-            records
-                .into_iter()
-                .map(|(realm, commit_count)| (realm, Floor { commit_count, sync_number: 0 })),
-        );
+        floors.extend(records.into_iter().map(|(realm, commit_count, redaction_hash)| {
+            (realm, Floor { commit_count, redaction_hash, sync_number: 0 })
+        }));
         Self { header, floors, ..Self::default() }
     }
 
@@ -60,27 +61,31 @@ impl Floors {
         self.floors.get(realm).map(|floor| floor.commit_count)
     }
 
+    pub fn get_redaction_hash(&self, realm: &RealmId) -> RedactionChainHash {
+        self.floors.get(realm).map(|floor| floor.redaction_hash).unwrap_or_default()
+    }
+
     pub fn list_floors(&self) -> impl Iterator<Item = FloorRecord> {
-        self.floors.iter().map(|(realm, floor)| (*realm, floor.commit_count))
+        self.floors.iter().map(|(realm, floor)| (*realm, floor.commit_count, floor.redaction_hash))
     }
 
     /// Returns the sync after which the floor of `realm` is durably at least `commit_count`.
-    pub fn raise_floor(&mut self, realm: RealmId, commit_count: u64) -> u64 {
+    pub fn raise_floor(&mut self, (realm, commit_count, redaction_hash): FloorRecord) -> u64 {
         let sync_number = self.started_sync_count + 1;
-        let floor = self.floors.entry(realm).or_insert(Floor { commit_count: 0, sync_number: 0 });
+        let floor = self.floors.entry(realm).or_default();
         if floor.commit_count < commit_count {
             if floor.sync_number != sync_number {
                 self.unsaved_realms.push(realm);
             }
-            *floor = Floor { commit_count, sync_number };
+            *floor = Floor { commit_count, redaction_hash, sync_number };
         }
         floor.sync_number
     }
 
     /// Like [`Self::raise_floor`], but may lower the floor.
-    pub fn replace_floor(&mut self, realm: RealmId, commit_count: u64) -> u64 {
-        self.floors.remove(&realm);
-        self.raise_floor(realm, commit_count)
+    pub fn replace_floor(&mut self, record: FloorRecord) -> u64 {
+        self.floors.remove(&record.0);
+        self.raise_floor(record)
     }
 
     /// Returns the sync that makes `header` durable.
@@ -105,7 +110,10 @@ impl Floors {
             return None;
         }
         self.started_sync_count += 1;
-        let build_record = |realm: &RealmId| (*realm, self.floors[realm].commit_count);
+        let build_record = |realm: &RealmId| {
+            let floor = &self.floors[realm];
+            (*realm, floor.commit_count, floor.redaction_hash)
+        };
         Some(match is_replacement {
             true => (Some(self.header), self.list_floors().collect()),
             false => (None, realms.iter().map(build_record).collect()),

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 use realmlog_consensus::{ConsensusConfig, is_log_left_open};
-use realmlog_ledger::{Ledger, LedgerKind, RealmHead};
+use realmlog_ledger::{Ledger, LedgerKind, RealmHead, RedactionChain};
 use realmlog_protocol::{OrganizationId, RealmId, Rejection, reject, require};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -164,7 +164,9 @@ impl Node {
         if commit_count < required_count
             && let Some((head, peers)) = head.zip(self.peers.get())
         {
-            peers.request_lost_redactions(*realm, required_count - (head.number + 1));
+            let count = required_count - (head.number + 1);
+            let hash = self.read_gate.state.read().floors.get_redaction_hash(realm);
+            peers.request_lost_redactions(*realm, RedactionChain { count, hash });
         }
         require!(
             commit_count >= required_count,
@@ -216,6 +218,16 @@ impl Node {
         head.number + 1 + ledger.map_or(0, |ledger| ledger.get_closed_redactions(&head.realm).count)
     }
 
+    fn build_floor_record(&self, head: &RealmHead) -> FloorRecord {
+        let floor = self.compute_floor(head);
+        // Read last, so it is shorter only if it omits redactions that version 0.2 has stored.
+        let chain = self.ledgers.mirror.get_redaction_chain(&head.realm);
+        match head.number + 1 + chain.count {
+            chain_floor if chain_floor >= floor => (head.realm, chain_floor, chain.hash),
+            _ => (head.realm, floor, Default::default()),
+        }
+    }
+
     /// Makes the current state of `realm` its floor. Returns the sync that makes it durable.
     fn raise_floor(&self, realm: &RealmId) -> Result<u64, Rejection> {
         let Some(ReadableState { head, needs_floor, .. }) = self.check_readable(realm)? else {
@@ -226,8 +238,8 @@ impl Node {
             self.generations.head_log.raise_counts([(*realm, head.number + 1)]);
             return Ok(0);
         }
-        let floor = self.compute_floor(&head);
-        Ok(self.read_gate.state.write().floors.raise_floor(*realm, floor))
+        let floor = self.build_floor_record(&head);
+        Ok(self.read_gate.state.write().floors.raise_floor(floor))
     }
 
     /// Raises the floors of those of `realms` that pass the gate, and does not wait for the sync.
@@ -250,7 +262,7 @@ impl Node {
             && state.floors.list_floors().all(|floor| self.has_reached_floor(floor))
     }
 
-    fn has_reached_floor(&self, (realm, commit_count): FloorRecord) -> bool {
+    fn has_reached_floor(&self, (realm, commit_count, _): FloorRecord) -> bool {
         self.ledgers.get_head(&realm).is_some_and(|head| self.compute_floor(&head) >= commit_count)
     }
 
@@ -341,8 +353,8 @@ impl Station {
         let head = node.ledgers.get_head(&realm);
         let head =
             head.ok_or_else(|| reject!(UnknownRealm, "this node has no commit of realm {realm}"))?;
-        let floor = node.compute_floor(&head);
-        let sync_number = node.read_gate.state.write().floors.replace_floor(realm, floor);
+        let floor = node.build_floor_record(&head);
+        let sync_number = node.read_gate.state.write().floors.replace_floor(floor);
         node.wait_for_floor_sync(sync_number).await?;
         node.check_readable(&realm).map(|_| head.number)
     }
@@ -352,7 +364,7 @@ impl Station {
         let node = &self.node;
         let mut realms =
             HashSet::from_iter(node.ledgers.list_heads().iter().map(|head| head.realm));
-        realms.extend(node.read_gate.state.read().floors.list_floors().map(|(realm, _)| realm));
+        realms.extend(node.read_gate.state.read().floors.list_floors().map(|(realm, ..)| realm));
         let find_reason = |realm| {
             // Judging the generation of every realm would load all their states.
             let check_generation = |state: Option<ReadableState<'_>>| {
