@@ -92,7 +92,10 @@ impl Context {
             if end_bytes <= budget.get_class_limit(WriteClass::Content)
                 && self.request_backlog_share(&realm, ROOM_TIMEOUT)
             {
-                self.try_reserve_mirror_room(byte_count, true)
+                // This check also counts the reservations of other realms' pages.
+                let room = self.try_reserve_mirror_room(byte_count, true);
+                room.filter(|_| budget.has_room(WriteClass::Content, 0))
+                    .or_else(|| self.try_reserve_history_room(byte_count))
             } else {
                 self.try_reserve_history_room(byte_count)
             }
