@@ -419,7 +419,10 @@ fn source_cannot_deny_a_dropped_event() {
 fn page_that_must_not_wait_needs_only_one_fetched_block() {
     let mut fixture = Fixture::new();
     fixture.commit_posts(30, 1);
-    let (mirror, source) = create_dropped_mirror(&fixture, true);
+    let (mut mirror, source) = create_dropped_mirror(&fixture, true);
+    // A collection of bundles would evict the fetched block.
+    mirror.disk.get_budget().set_usage(0, 1 << 40);
+    reopen_with_source(&mut mirror, &source);
     source.is_down.store(false, Ordering::Relaxed);
     let read_page =
         || mirror.read_entry_page(&fixture.realm.id, &WHOLE_LOG, |_| EntryAccess::WithBody);
