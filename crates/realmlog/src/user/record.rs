@@ -172,6 +172,7 @@ async fn list_records(
 ) -> Result<()> {
     let limit = query.limit.unwrap_or(usize::MAX);
     let read_page = || access.client.collect_records(access.realm, access.circle, query, limit);
+    access.wait_for_latest_claim().await?;
     let mut page = read_page().await?;
     let versions =
         page.records.iter().filter_map(|view| Some((view.key.as_deref()?, Some(view.version))));

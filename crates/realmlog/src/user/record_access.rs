@@ -15,7 +15,7 @@ use realmlog_protocol::{
 
 use super::seen_version::{Observation, SeenVersion};
 use super::seen_versions::{SeenVersions, register_cancellation};
-use super::version_files::{ReadState, load_claims, truncate_hash};
+use super::version_files::{ReadState, load_entries, truncate_hash};
 
 const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
 
@@ -64,17 +64,33 @@ impl RecordAccess<'_> {
         let Some(worker_name) = self.seen_versions.get_worker_name() else { return Ok(false) };
         let versions: BTreeMap<_, _> =
             versions.into_iter().map(|(key, version)| (self.compute_id(key), version)).collect();
-        let claims = load_claims(versions.keys().copied(), worker_name);
-        let missing_versions = claims.into_iter().filter_map(|(id, claim)| match claim {
+        let mut claims = load_entries(versions.keys().copied(), worker_name);
+        claims.retain(|_, entry| entry.is_claim);
+        let missing_versions = claims.into_iter().filter_map(|(id, claim)| match claim.version {
             ExpectedVersion::Exact(version) if Some(version) > versions[&id] => Some(version),
             _ => None,
         });
         let Some(version) = missing_versions.max() else { return Ok(false) };
+        self.wait_for_version(version).await.map(|()| true)
+    }
+
+    /// Waits until the node has the worker's latest claim in the circle. An earlier listing could
+    /// omit that record, and [`Self::wait_for_claims`] would then lack its key.
+    pub async fn wait_for_latest_claim(&self) -> Result<()> {
+        let Some(worker_name) = self.seen_versions.get_worker_name() else { return Ok(()) };
+        let id = self.compute_latest_claim_id();
+        match load_entries([id].into_iter(), worker_name).get(&id).map(|entry| entry.version) {
+            Some(ExpectedVersion::Exact(version)) => self.wait_for_version(version).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn wait_for_version(&self, version: u64) -> Result<()> {
         let commit_number = Cursor::from_record_version(version).commit_number;
         match self.client.wait_for_commit(self.realm, commit_number).await {
             // With that code a recovery has lost the claim, and a write that expects it fails.
             Err(error) if error.code() != ErrorCode::InvalidCursor => Err(error.into()),
-            _ => Ok(true),
+            _ => Ok(()),
         }
     }
 
@@ -145,6 +161,9 @@ impl RecordAccess<'_> {
                     is_conditional: write.expected != ExpectedVersion::Any,
                 };
                 self.store_outcome(key, observation);
+                if write.hold.is_some() && self.seen_versions.get_worker_name().is_some() {
+                    self.store_latest_claim(version);
+                }
             }
             Err(error) if error.code() == ErrorCode::VersionConflict && is_seen_version() => {
                 return Err(self.report_conflict(key, Observation::WriteConflict));
@@ -295,6 +314,12 @@ impl RecordAccess<'_> {
 
     /// The caller must learn the write's outcome, so a failure to store it is only a warning.
     fn store_outcome(&self, key: &str, outcome: Observation) {
+        // A conflict concerns the version that this call saw, not one that a parallel call has stored.
+        let is_conflict =
+            matches!(outcome, Observation::WriteConflict | Observation::ClaimConflict);
+        if is_conflict && self.seen_versions.is_snapshot_outdated(self.compute_id(key)) {
+            return;
+        }
         if let Err(error) =
             self.seen_versions.store_observations(&[(self.compute_id(key), outcome)])
         {
@@ -302,6 +327,25 @@ impl RecordAccess<'_> {
                 "warning: {STORAGE_ERROR} ({error}); give the expected version of record {key:?}"
             );
         }
+    }
+
+    /// The entry is not marked as a claim, so that it is evicted like a read.
+    fn store_latest_claim(&self, version: ExpectedVersion) {
+        let observation = Observation::Write {
+            version,
+            fingerprint: None,
+            is_claim: false,
+            is_conditional: true,
+        };
+        if let Err(error) =
+            self.seen_versions.store_observations(&[(self.compute_latest_claim_id(), observation)])
+        {
+            eprintln!("warning: {STORAGE_ERROR} ({error}); a listing may omit the claimed record");
+        }
+    }
+
+    fn compute_latest_claim_id(&self) -> Hash {
+        Domain::RecordKey.hash(&self.compute_id(""))
     }
 
     /// An agent keeps its entries when its grant is renewed.

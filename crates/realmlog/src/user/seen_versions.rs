@@ -93,10 +93,19 @@ impl SeenVersions {
     }
 
     pub fn find_read_state(&self, id: Hash) -> io::Result<ReadState> {
-        match SNAPSHOT.try_with(|snapshot| snapshot.lock().unwrap().get(&id).copied()) {
-            Ok(Some(state)) => Ok(state),
-            _ => self.find_current_state(id),
-        }
+        find_snapshot_state(id).map_or_else(|| self.find_current_state(id), Ok)
+    }
+
+    /// Returns whether another call has stored a new version of the record since this one arrived.
+    pub fn is_snapshot_outdated(&self, id: Hash) -> bool {
+        let get_version = |state| match state {
+            ReadState::Seen(seen) => Some(seen.version),
+            ReadState::Unread | ReadState::Unknown => None,
+        };
+        find_snapshot_state(id).is_some_and(|old| {
+            self.find_current_state(id)
+                .is_ok_and(|current| get_version(current) != get_version(old))
+        })
     }
 
     fn find_current_state(&self, id: Hash) -> io::Result<ReadState> {
@@ -136,6 +145,10 @@ impl SeenVersions {
             let _ = self.store_observations(cancellations);
         }
     }
+}
+
+fn find_snapshot_state(id: Hash) -> Option<ReadState> {
+    SNAPSHOT.try_with(|snapshot| snapshot.lock().unwrap().get(&id).copied()).ok().flatten()
 }
 
 /// Stores `observation` for the record `id` if the current call is cancelled. Commands ignore it.

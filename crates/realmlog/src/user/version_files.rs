@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_client::get_home_directory;
-use realmlog_protocol::{Domain, ExpectedVersion, Hash};
+use realmlog_protocol::{Domain, Hash};
 
 use super::seen_version::{Observation, SeenVersion};
 
@@ -102,24 +102,24 @@ pub fn load_read_state(id: Hash, worker_name: Option<&str>) -> io::Result<ReadSt
     Ok(if is_unlisted_read { ReadState::Unknown } else { state })
 }
 
-/// Returns the version of each claim that `worker_name` has among the records `ids`.
-pub fn load_claims(
+/// Returns the entries that `worker_name` has for the records `ids`.
+pub fn load_entries(
     ids: impl Iterator<Item = Hash>,
     worker_name: &str,
-) -> BTreeMap<Hash, ExpectedVersion> {
-    let (mut claims, worker) = (BTreeMap::new(), compute_worker_id(worker_name));
-    let Ok(home) = get_home_directory() else { return claims };
+) -> BTreeMap<Hash, SeenVersion> {
+    let (mut entries, worker) = (BTreeMap::new(), compute_worker_id(worker_name));
+    let Ok(home) = get_home_directory() else { return entries };
     let ids = BTreeMap::from_iter(ids.map(|id| (truncate_hash(id), id)));
     for name in BTreeSet::from_iter(ids.values().copied().map(get_file_name)) {
-        // `load_read_state` fails for an unreadable file, so no write uses its claims.
+        // `load_read_state` fails for an unreadable file, so no write uses its entries.
         let file = VersionFile::load(&home.join(DIRECTORY_NAME).join(name)).unwrap_or_default();
         for entry in file.entries {
-            if entry.worker == worker && entry.seen.is_claim {
-                claims.extend(ids.get(&entry.record).map(|id| (*id, entry.seen.version)));
+            if entry.worker == worker {
+                entries.extend(ids.get(&entry.record).map(|id| (*id, entry.seen)));
             }
         }
     }
-    claims
+    entries
 }
 
 /// Fails if a later [`load_read_state`] could succeed and miss one of `observations`.
@@ -208,6 +208,8 @@ fn lock_directory() -> io::Result<(PathBuf, File)> {
 
 #[cfg(test)]
 mod tests {
+    use realmlog_protocol::ExpectedVersion;
+
     use super::*;
 
     #[test]
