@@ -10,6 +10,6 @@
 
 **Cost.** An offboarding needs `--new-owner` also if the other admin's grant has only expired, or if they left with `--keep-memberships`.
 
-**Limit.** The grants of another organization cannot be read, so its admins always count. Two organizations that offboard a circle's two admins at the same moment can both succeed. Only a new rule of the realm could order them, and it would make existing logs invalid.
+**Limit.** The grants of another organization cannot be read, so its admins always count. Two organizations that offboard a circle's two admins at the same moment can both succeed. That needs a check at the station, which has not been tried (`clients/two_organizations_offboard_both_admins`, expected to fail).
 
 **Test.** The case.

@@ -11,6 +11,6 @@ and saves no file. So at least one of two commands sees the other. The Python an
 
 **Cost.** One more read in each command. Two overlapping rotations of one person can revoke each other's keys.
 
-**Limit.** Both commands must be of this release: [the station cannot refuse the grant](bug-renewal-restores-revoked-person.md). A rotation that is killed between its commit and its check leaves its grant live.
+**Limit.** Both commands must be of this release: [the station cannot refuse the grant](bug-renewal-restores-revoked-person.md). A rotation that is killed between its commit and its check leaves its grant live (`clients/interrupted_rotation_outlives_offboarding`, expected to fail).
 
 **Tests.** The case, and `clients/rotation_outlives_offboarding`, which forces eight orders.
