@@ -13,7 +13,7 @@ It then needed a snapshot that did not fit, and discarded its state. No data was
 
 An earlier attempt had the last two, with a delay of 2 s, and kept a fixed quarter of the budget as log. A node still discarded its state in 3 of 7 runs.
 
-**Cost.** The kept entries count against the leader's budget. If they fill it, content is refused retryably for the rest of the 8 s. A follower whose file system is short uses its reserve for that time.
+**Cost.** The kept entries count against the leader's budget. If they fill it, content is refused retryably for the rest of the 8 s.
 
 **Tests.** `archive/full_follower_discards_state` failed in 6 of 6 runs before and in none of 15 after. `follower_that_has_just_filled_its_budget_still_gets_entries` checks the third measure quickly.
 

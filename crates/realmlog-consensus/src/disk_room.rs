@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use realmlog_store::disk::{Disk, RoomReservation, WriteClass};
 
-use crate::peers::RELEASE_TIMEOUT;
+use crate::peers::{CONTACT_TIMEOUT, RELEASE_TIMEOUT};
 use crate::records::{Entry, RaftId, get_node_index};
 use crate::recovery::Doubt;
 use crate::replica::Replica;
@@ -45,6 +45,15 @@ impl UnappliedRoom {
 /// Reserves room for `byte_count` bytes of entries in the log and in the state machine, and for the
 /// segment that the log may then preallocate.
 pub(crate) fn reserve_append_room(replica: &Replica, byte_count: usize) -> Option<RoomReservation> {
+    // The leader keeps sending for this time, because it cannot tell a full budget from a full
+    // file system, whose reserve is only for entries that no quorum can commit without this node.
+    let is_recent = |time: Instant| time.elapsed() < RELEASE_TIMEOUT + CONTACT_TIMEOUT;
+    if replica.node.is_file_system_full()
+        && replica.has_writable_quorum()
+        && replica.node.last_writable_time.lock().is_some_and(is_recent)
+    {
+        return None;
+    }
     let (disk, byte_count) = (&replica.node.config.disk, 2 * byte_count as u64);
     let segment_bytes = limit_to_budget(disk, SEGMENT_BYTES) as u64;
     let has_room = disk.get_budget().has_room(WriteClass::Replication, byte_count + segment_bytes);

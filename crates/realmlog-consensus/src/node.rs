@@ -59,6 +59,7 @@ pub(crate) struct Node {
     /// When a measurement last found free disk space.
     pub last_writable_time: Mutex<Option<Instant>>,
     is_disk_full: AtomicBool,
+    is_file_system_full: AtomicBool,
     is_reserve_low: AtomicBool,
     phase: RwLock<Phase>,
     reports: Mutex<BTreeMap<NodeIndex, (Instant, Report)>>,
@@ -81,6 +82,7 @@ impl Node {
             preservation: Mutex::default(),
             last_writable_time: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
+            is_file_system_full: AtomicBool::new(false),
             is_reserve_low: AtomicBool::new(false),
             phase: RwLock::default(),
             reports: Mutex::default(),
@@ -148,6 +150,11 @@ impl Node {
         self.is_disk_full.load(Ordering::Relaxed) || self.config.disk.get_budget().is_exhausted()
     }
 
+    /// Returns whether the file system has less than `reserved_disk_bytes` free.
+    pub fn is_file_system_full(&self) -> bool {
+        self.is_file_system_full.load(Ordering::Relaxed)
+    }
+
     /// Returns whether the file system has only the space that is reserved for revocations.
     pub fn is_reserve_low(&self) -> bool {
         self.is_reserve_low.load(Ordering::Relaxed)
@@ -161,8 +168,9 @@ impl Node {
             || free_bytes < MIN_ERASURE_FREE_BYTES.min(*reserved_disk_bytes / 2)
             || disk.get_faults().is_full;
         self.is_reserve_low.store(is_reserve_low, Ordering::Relaxed);
-        let is_full =
-            is_reserve_low || free_bytes < *reserved_disk_bytes || disk.get_budget().is_exhausted();
+        let is_file_system_full = is_reserve_low || free_bytes < *reserved_disk_bytes;
+        self.is_file_system_full.store(is_file_system_full, Ordering::Relaxed);
+        let is_full = is_file_system_full || disk.get_budget().is_exhausted();
         if !is_full {
             *self.last_writable_time.lock() = Some(Instant::now());
         }
