@@ -1,9 +1,16 @@
-# A former station without a member keeps bodies (open)
+# A former station without a member kept bodies
 
-**Found by** a tester (a model), from a caveat in the documents. `known/former_station_keeps_bodies` shows it.
+**Found by** a tester (a model), from a caveat in the documents: `known/former_station_keeps_bodies`. Its operator could export a message that was redacted after the transfer.
 
-**Cause.** A former station releases a realm once its mirror has a commit of the new station. Without a member it may receive none.
+**Cause.** A former station released a realm once its mirror had a commit of the new station. Without a member it receives none.
 
-**No fix has been built.** The former station can ask the new one whether it has committed after the transfer, which is as strong a proof. It cannot then simply release the realm:
-it has no mirror, and only it can certify the removal of an organization that left during its tenure. Erasing the bodies in place is unsafe, because a returning realm is imported on top of that copy.
-So each node must first copy the log without bodies, and with a certificate of the transfer, into its mirror, within its disk budget.
+**Fix.** It asks the new station whether the log continues, copies the log without bodies into its mirror, and releases the realm. It keeps the log because only it can certify a removal in its tenure.
+Serving it the new station's first commit would have needed no new message, but would have shown it headers from after it left.
+
+**Tests.** The case, and `known/released_realm_returns_with_bodies`, which has three nodes, a removed member and a transfer back.
+The second failed in about half of its runs with a first version: a follower that returns can copy the log with bodies before it has applied the transfer. Each node now drops such a mirror also after the release, and fetches it again.
+
+**Cost.** Peer channel 45, and one call per 5 s for each such realm until its next commit. The former station is no longer an accidental backup. If the new station is restored from before the transfer,
+with no archive and no other member, the bodies are lost, and the realm waits for `accept-transfer --skip-bodies`.
+
+**What remains.** A new station of version 0.2.0 does not answer.

@@ -10,3 +10,6 @@ A first version imported whatever the mirror had at that moment, and lost bodies
 
 **What remains.** The case expects no operator, and still fails. Two fixes were considered and not built. A timeout would lose confirmed bodies after a mere pause. Refusing a transfer while its target is down
 would pass the case, but not help if the former station fails during the copy. A full fix copies the bodies before the commit, which needs a new entitlement in the peer protocol.
+
+Taking over first and fetching the bodies later was also examined, and not built. Three things rely on a governed ledger being complete. It reads an absent body as `gone`, and members store that denial, so a pause would give wrong answers.
+The archive writes volumes without such bodies. A former station of version 0.2.0 deletes its copy at the first commit, so a pause would lose them.

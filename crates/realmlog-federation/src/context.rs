@@ -52,6 +52,7 @@ pub(crate) struct Context {
     pub evidence_shares: realmlog_store::disk::DiskShares<evidence::SenderAccount>,
     pub body_repairs: bodies::BodyRepairs,
     pub early_bodies: bodies::EarlyBodies,
+    pub final_transfers: crate::former_station::FinalTransfers,
     pub dropping: crate::dropping::Dropping,
     pub station_shares: crate::dropping::StationShares,
     pub erasures: crate::erasure::Erasures,

@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use realmlog_core::EvidenceCache;
-use realmlog_ledger::{AppliedBatch, Ledgers, RedactionChain, RepairScope, ThreadPriority};
+use realmlog_ledger::{
+    AppliedBatch, Ledgers, RealmHead, RedactionChain, RepairScope, ThreadPriority,
+};
 use realmlog_protocol::{
     Body, CommitCertificate, Cursor, Entry, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
     RealmId, Rejection, Resume, Signed, Timestamp,
@@ -87,6 +89,7 @@ impl Federation {
             evidence_fetcher: Default::default(),
             body_repairs: Default::default(),
             early_bodies: Default::default(),
+            final_transfers: Default::default(),
             dropping: Default::default(),
             erasures: Default::default(),
             incidents: Default::default(),
@@ -101,6 +104,7 @@ impl Federation {
         context.register_erasure_handler();
         context.register_stored_bodies_handler();
         context.enable_dropping()?;
+        context.register_successor_handler();
         register_listeners(&context);
         context.refresh_topology();
         for head in context.ledgers.mirror.list_heads() {
@@ -259,6 +263,18 @@ impl Federation {
                 cursors,
             )
             .await
+    }
+
+    /// Returns whether the station may release the realm whose governed head is its `transfer`,
+    /// although the mirror has no later commit.
+    pub async fn prepare_release(&self, transfer: RealmHead) -> Result<bool> {
+        self.0.prepare_release(transfer).await
+    }
+
+    /// Removes the mirror's bodies of the governed realms, and of the `released_realms`, that this
+    /// organization has left by transferring them.
+    pub fn drop_final_copies(&self, released_realms: &[RealmId]) -> Result<()> {
+        self.0.drop_final_copies(released_realms)
     }
 
     /// Returns the commit time before which the stations of the mirrored `realm` have expired its messages.

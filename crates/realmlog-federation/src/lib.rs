@@ -14,6 +14,7 @@ mod erasure;
 mod error;
 mod evidence;
 mod federation;
+mod former_station;
 mod head_probe;
 mod heads;
 mod hedging;

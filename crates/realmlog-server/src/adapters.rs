@@ -110,6 +110,17 @@ impl PeerServices for FederationAdapter {
             .boxed()
     }
 
+    fn prepare_release(&self, transfer: RealmHead) -> BoxFuture<'static, bool> {
+        let federation = self.0.clone();
+        async move { federation.prepare_release(transfer).await.unwrap_or(false) }.boxed()
+    }
+
+    fn drop_final_copies(&self, released_realms: &[RealmId]) {
+        if let Err(error) = self.0.drop_final_copies(released_realms) {
+            tracing::warn!(%error, "cannot drop the mirror of a transferred realm");
+        }
+    }
+
     fn find_expiry_cutoff(&self, realm: &RealmId) -> Timestamp {
         self.0.find_expiry_cutoff(realm)
     }

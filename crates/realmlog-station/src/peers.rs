@@ -64,6 +64,14 @@ pub trait PeerServices: Send + Sync + 'static {
         cursors: Vec<Cursor>,
     ) -> BoxFuture<'static, Option<Vec<Option<Body>>>>;
 
+    /// Returns whether the station may release the realm whose governed head is its `transfer`,
+    /// although the mirror has no later commit.
+    fn prepare_release(&self, transfer: RealmHead) -> BoxFuture<'static, bool>;
+
+    /// Removes the mirror's bodies of the governed realms, and of the `released_realms`, that this
+    /// organization has left by transferring them.
+    fn drop_final_copies(&self, released_realms: &[RealmId]);
+
     /// Returns the commit time before which the stations of the mirrored `realm` have expired its messages.
     fn find_expiry_cutoff(&self, realm: &RealmId) -> Timestamp;
 

@@ -1,6 +1,6 @@
 """`accept-transfer --skip-bodies` loses a body that a member withholds, because it has not applied the transfer.
 
-Gamma holds the body, and denies the realm from before the transfer until after the skip. `--control` denies nothing.
+Gamma holds the body, and denies the realm from before the transfer until after the skip. `--control` denies nothing, and so needs no skip.
 """
 
 from support import *
@@ -28,7 +28,8 @@ def run_scenario():
     target.start_server()
     target.wait_until_ready()
     wait_until(lambda: target.get_operator_json(head_path) == head, 60, "beta applies the transfer")
-    retry_cli(*acceptance, "--skip-bodies")
+    if not IS_CONTROL:
+        retry_cli(*acceptance, "--skip-bodies")
 
     def has_asked_members():
         log = Path("beta0.log").read_text()

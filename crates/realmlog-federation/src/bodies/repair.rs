@@ -81,6 +81,9 @@ impl Context {
 
     /// Returns `None` if no circle to which the own organization is entitled lacks a body in `scope`.
     fn plan_body_repair(&self, realm: &RealmId, scope: RepairScope) -> Result<Option<RepairPlan>> {
+        if self.find_final_transfer(realm).is_some() {
+            return Ok(None);
+        }
         Ok(self.ledgers.mirror.plan_body_repair(realm, scope, |state, circle| {
             is_entitled_to_circle(state, &self.organization, circle)
         })?)

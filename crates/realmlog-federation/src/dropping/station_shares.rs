@@ -84,8 +84,14 @@ impl Context {
             throttled_accounts.lock().clear();
             return false;
         }
-        // No share limits the own station.
-        let station = self.get_mirrored_station(realm).filter(|id| *id != self.organization);
+        // No share limits the own station. The replay of a realm that it has released is its successor's.
+        let station = self.ledgers.mirror.get_head(realm).and_then(|head| {
+            if head.station != self.organization {
+                return Some(head.station);
+            }
+            self.find_later_station(&head)
+                .filter(|_| self.ledgers.governed.get_head(realm).is_none())
+        });
         station.is_some_and(|station| {
             let (account, now) = (self.get_quota_account(&station), Instant::now());
             let start_time = *throttled_accounts.lock().entry(account).or_insert(now + delay);

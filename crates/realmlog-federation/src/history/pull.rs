@@ -139,7 +139,7 @@ impl Context {
         self.counters.history_pages_fetched.add(1);
         let is_large = bytes.len() > MAX_INLINE_PAGE_BYTES || self.catch_up.is_busy();
         let page = self.workers.run_job(is_large, move || decode_shared_page(&bytes));
-        let page =
+        let mut page =
             page.await.map_err(|error| FederationError::InvalidResponse(error.to_string()))?;
         let run = &page.certified.run;
         if (run.realm, run.first_number) != (request.realm, request.first_number) {
@@ -147,6 +147,10 @@ impl Context {
                 "it starts at commit {} of realm {}, expected commit {}",
                 run.first_number, run.realm, request.first_number
             )));
+        }
+        let end_number = run.first_number.saturating_add(run.commits.len() as u64);
+        if self.find_final_transfer(&run.realm).is_some_and(|number| end_number <= number + 1) {
+            page.bodies.fill(None);
         }
         Ok(Delivery::new(origin, page))
     }

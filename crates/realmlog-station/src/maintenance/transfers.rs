@@ -1,7 +1,9 @@
 //! Moves a transferred realm into the new station's replicated state, and out of the former one's.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::{
@@ -21,6 +23,7 @@ use crate::node::Node;
 use crate::replication::EvidenceCollector;
 
 const MAX_CONCURRENT_TRANSFERS: usize = 16;
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) fn register_mirror_listener(node: &Arc<Node>) {
     let weak_node = Arc::downgrade(node);
@@ -40,7 +43,47 @@ pub(super) fn register_mirror_listener(node: &Arc<Node>) {
 
 pub(super) async fn run_transfers(node: Arc<Node>) {
     let jobs = JobSet::new(MAX_CONCURRENT_TRANSFERS, node.maintenance.work_requested.clone());
-    repeat_on_change(node, "realm transfer", |node| complete_transfers(node, &jobs)).await
+    let step = |node| complete_transfers(node, &jobs);
+    tokio::join!(repeat_on_change(node.clone(), "realm transfer", step), poll_releases(&node));
+}
+
+/// Releases the transferred realms whose mirror cannot reach the next station's first commit.
+async fn poll_releases(node: &Node) {
+    // A recovery may need the governed copy for a later own tenure.
+    let is_whole = || node.shared_state.mode.borrow().is_whole();
+    let awaits_release = |head: &RealmHead| {
+        head.station != node.organization
+            && is_whole()
+            && node.ledgers.governed.get_head(&head.realm) == Some(*head)
+            && node.ledgers.get_head(&head.realm) == Some(*head)
+            && node.read_state().covers_own_tenures(&head.realm, head.number)
+    };
+    let try_release = async |head: RealmHead| {
+        if let Some(peers) = node.peers.get()
+            && let Ok(transfers) = node.ledgers.list_transfers(&head.realm, head.number..)
+            && transfers.iter().any(|transfer| transfer.former_station == node.organization)
+            && peers.prepare_release(head).await
+            && awaits_release(&head)
+            && let Err(rejection) = node.release_realm(head.realm).await
+        {
+            tracing::warn!(realm = %head.realm, %rejection, "cannot release a transferred realm");
+        }
+    };
+    loop {
+        tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        if let Some(peers) = node.peers.get()
+            && is_whole()
+        {
+            let mut realms = Vec::from_iter(node.read_state().incomplete_realms.keys().copied());
+            realms.retain(|realm| node.ledgers.governed.get_head(realm).is_none());
+            peers.drop_final_copies(&realms);
+        }
+        if node.is_leader() {
+            let heads = node.ledgers.governed.list_heads().into_iter().filter(awaits_release);
+            let attempts = stream::iter(Vec::from_iter(heads.map(&try_release)));
+            attempts.buffer_unordered(MAX_CONCURRENT_TRANSFERS).collect::<()>().await;
+        }
+    }
 }
 
 async fn complete_transfers(node: Arc<Node>, jobs: &JobSet<RealmId>) -> Result<(), Rejection> {
@@ -74,16 +117,7 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
     let realm = mirror_head.realm;
     if mirror_head.station != node.organization {
         // The next station has certified a commit, so it holds the log and the bodies.
-        // The mirror is synced first, because it becomes this node's only copy.
-        let mirror = node.ledgers.mirror.clone();
-        let synced = tokio::task::spawn_blocking(move || mirror.sync()).await;
-        synced.map_err(|error| reject!(Internal, "{error}"))?.map_err(convert_ledger_error)?;
-        node.record_own_transfers(&realm).await?;
-        let _import_guard = node.maintenance.import_lock.lock().await;
-        return node
-            .replicate_command(Command::ReleaseRealm(realm), Priority::Erasure)
-            .await
-            .map(drop);
+        return node.release_realm(realm).await;
     }
     let Some(peers) = node.peers.get() else { return Ok(()) };
     // Without a handoff these are the station's own lost commits, which recovery imports.
@@ -103,6 +137,21 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
 }
 
 impl Node {
+    /// Deletes the governed copy of `realm`. The mirror is synced first, because it becomes this
+    /// node's only copy.
+    async fn release_realm(&self, realm: RealmId) -> Result<(), Rejection> {
+        let mirror = self.ledgers.mirror.clone();
+        let synced = tokio::task::spawn_blocking(move || mirror.sync()).await;
+        synced.map_err(|error| reject!(Internal, "{error}"))?.map_err(convert_ledger_error)?;
+        match self.record_own_transfers(&realm).await {
+            // `complete_transfers` adds the records once the release has made room.
+            Err(Rejection { code: ErrorCode::StorageUnavailable, .. }) => {}
+            result => result?,
+        }
+        let _import_guard = self.maintenance.import_lock.lock().await;
+        self.replicate_command(Command::ReleaseRealm(realm), Priority::Erasure).await.map(drop)
+    }
+
     /// Lists the mirror's heads that are ahead of what this station has governed. `is_relevant`
     /// selects among the realms that are not in the governed ledger.
     pub(super) fn list_mirrors_ahead(

@@ -1,0 +1,127 @@
+//! Lets a former station release a realm whose mirror cannot reach the next station's first commit,
+//! because the organization has no member or the disk has no room for a second copy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_ledger::{Ledger, RealmHead};
+use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
+use realmlog_store::disk::WriteClass;
+use realmlog_transport::{Channel, Link, Priority};
+use tokio::time::sleep;
+
+use crate::context::Context;
+use crate::error::Result;
+use crate::wire::{CommitReference, MAX_PAGE_BYTES};
+
+/// The request is a commit of the caller's tenure, and the response whether the log continues after it.
+const SUCCESSOR_CHANNEL: Channel = Channel::new(45, Priority::Normal);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// A mirror without room that does not advance for this long cannot drop enough.
+const STALL_TIMEOUT: Duration = Duration::from_secs(12);
+
+/// The last commit of each released realm that the mirror fetches again without bodies.
+pub(crate) type FinalTransfers = Mutex<HashMap<RealmId, u64>>;
+
+impl Context {
+    pub fn register_successor_handler(self: &Arc<Self>) {
+        self.register_call_handler(SUCCESSOR_CHANNEL, |context, session, commit, responder| {
+            context.answer_in_background(session, responder, move |context, caller| {
+                encode(&context.has_later_commit(caller, commit))
+            })
+        });
+    }
+
+    fn has_later_commit(&self, caller: &OrganizationId, commit: CommitReference) -> bool {
+        let CommitReference { realm, number } = commit;
+        self.ledgers.select_ledger(&realm).is_some_and(|ledger| {
+            ledger.get_head(&realm).is_some_and(|head| head.number > number)
+                && ledger.get_last_visible_commit(&realm, caller) >= Some(number)
+                && ledger.read_membership(&realm, |state| state.find_station_at(number))
+                    == Some(Some(*caller))
+        })
+    }
+
+    /// Returns the number of the transfer with which this organization has left `realm`. The mirror
+    /// then gets no later redaction, so it must hold no body.
+    pub fn find_final_transfer(&self, realm: &RealmId) -> Option<u64> {
+        let number = match self.ledgers.governed.get_head(realm) {
+            Some(head) => {
+                self.is_final_transfer(&self.ledgers.governed, &head).then_some(head.number)
+            }
+            None => self.final_transfers.lock().get(realm).copied(),
+        };
+        number.filter(|number| self.get_next_number(realm) <= number + 1)
+    }
+
+    fn is_final_transfer(&self, ledger: &Ledger, head: &RealmHead) -> bool {
+        !ledger.has_current_organization(&head.realm, &self.organization)
+            && ledger.read_membership(&head.realm, |state| state.find_station_at(head.number))
+                == Some(Some(self.organization))
+    }
+
+    fn has_mirrored_bodies(&self, realm: &RealmId) -> bool {
+        self.ledgers.mirror.get_realm_usage(realm).is_some_and(|usage| usage.body_bytes > 0)
+    }
+
+    /// Drops each mirror that holds bodies in spite of [`Self::find_final_transfer`], such as one that
+    /// a follower began before it had applied the transfer. The station must not be recovering.
+    pub fn drop_final_copies(&self, released_realms: &[RealmId]) -> Result<()> {
+        let Ok(_no_recovery) = self.recovery_lock.try_write() else { return Ok(()) };
+        let mirror = &self.ledgers.mirror;
+        for head in released_realms.iter().filter_map(|realm| mirror.get_head(realm)) {
+            if self.has_mirrored_bodies(&head.realm)
+                && self.is_final_transfer(mirror, &head)
+                && self.is_connected_to(&head.station)
+            {
+                self.final_transfers.lock().insert(head.realm, head.number);
+            }
+        }
+        for RealmHead { realm, .. } in mirror.list_heads() {
+            if self.find_final_transfer(&realm).is_some()
+                && self.has_mirrored_bodies(&realm)
+                && self.get_stop_condition(&realm).is_none()
+            {
+                let mut batch = mirror.begin_batch();
+                batch.drop_realm(&realm)?;
+                batch.finish()?;
+                self.resubscribe_to_all();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the station may release the realm whose governed head is its `transfer`.
+    pub async fn prepare_release(self: &Arc<Self>, transfer: RealmHead) -> Result<bool> {
+        let RealmHead { realm, number, station, .. } = transfer;
+        let is_member = self.ledgers.governed.has_current_organization(&realm, &self.organization);
+        if is_member && !self.is_copy_stalled(&realm).await {
+            return Ok(false);
+        }
+        self.register_peer(station);
+        let (link, request) =
+            (Link::Organization(station), encode(&CommitReference { realm, number }));
+        let response = self.transport.call(link, SUCCESSOR_CHANNEL, &request, CALL_TIMEOUT).await?;
+        let has_later_commit: bool = decode(&response)?;
+        if is_member || !has_later_commit {
+            return Ok(has_later_commit);
+        }
+        // Only this station can certify the removal of an organization that left in its tenure.
+        self.pull_commits(realm, Link::Bulk(self.transport.local_node()).into(), number).await?;
+        Ok(!self.has_mirrored_bodies(&realm) && self.get_next_number(&realm) > number)
+    }
+
+    /// Returns whether the mirror of `realm` waits for the room that the governed copy occupies.
+    async fn is_copy_stalled(&self, realm: &RealmId) -> bool {
+        let budget = self.ledgers.mirror.get_disk_budget();
+        let has_room = || budget.has_room(WriteClass::Bulk, MAX_PAGE_BYTES.into());
+        if self.config.mirror_policy.kept_realms.contains(realm) || has_room() {
+            return false;
+        }
+        let next_number = self.get_next_number(realm);
+        sleep(STALL_TIMEOUT).await;
+        !has_room() && self.get_next_number(realm) == next_number
+    }
+}
