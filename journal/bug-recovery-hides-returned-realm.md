@@ -6,4 +6,4 @@
 
 **Cause.** A released realm never counted as awaiting commits, so the station also stopped asking for them.
 
-**Fix.** It counts if a member has shown a commit after the release. `doctor` names every realm that awaits commits, also one of which the node has none.
+**Fix.** It counts if a member has shown a commit after the release. `doctor` names every realm that awaits commits, also one of which the node has none, and realm lists are incomplete meanwhile.

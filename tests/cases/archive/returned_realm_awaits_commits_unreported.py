@@ -7,7 +7,7 @@ and its owner's `realm list` is empty without `is_incomplete`. In the control th
 
 from support import *
 
-EXPECTED = "the realm takes a post, or both `station recover` and `doctor` name it"
+EXPECTED = "the realm takes a post, or `station recover` and `doctor` name it and the realm list is incomplete"
 MEMBER_TABLES = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
 MARKER = "AFTER-THE-BACKUP"
 
@@ -45,10 +45,11 @@ def run_scenario():
     if post.returncode == 0:
         return True, "the realm takes a post"
     is_reported = wait_until(lambda: realm in station.run_command("doctor", check=False).stdout, 40)
-    return is_named and is_reported, (
+    listing = run_json("realm", "list", "-c", "alpha")
+    return is_named and is_reported and listing["is_incomplete"], (
         f"a post exits with status {post.returncode}; named by recover: {is_named}; "
         f"doctor: {get_doctor_line(station, 'realms')}; "
-        f"realm list: {run_cli('realm', 'list', '--json', '-c', 'alpha', check=False).stdout.strip()}"
+        f"realm list: {listing}"
     )
 
 

@@ -8,7 +8,7 @@ use realmlog_protocol::{
     Body, Commit, CommitCertificate, CommitRun, Cursor, Domain, RealmId, Rejection, reject,
 };
 
-use super::{Failure, Machine, RecordKey, StationState};
+use super::{Failure, Machine, MarkKind, RecordKey, StationState};
 
 impl RecordKey {
     /// The record that an import of `realm` has begun after its release with `commit_count` commits.
@@ -190,16 +190,30 @@ impl Machine {
         &self,
         batch: &mut LedgerBatch<'_>,
         realm: RealmId,
-    ) -> Result<(), LedgerError> {
+    ) -> Result<(), Failure> {
         if let Some(head) =
             self.ledger.get_head(&realm).filter(|head| head.station != self.organization)
         {
+            self.check_recovery_allows_release(realm)?;
             let mut state = self.shared.state.write();
             state.mark_incomplete(realm, head.number + 1);
             state.handoffs.remove(&realm);
             Catalog::schedule_sweep(&self.ledger, batch, realm)?;
             batch.drop_realm(&realm)?;
             self.counters.realms_released.add(1);
+        }
+        Ok(())
+    }
+
+    fn check_recovery_allows_release(&self, realm: RealmId) -> Result<(), Failure> {
+        let state = self.shared.state.read();
+        if state.recovery.is_some()
+            && state.has_machine_version(&self.ledger, StationState::INTEGRITY_VERSION)?
+            && !MarkKind::Open.has_mark(&self.ledger, &realm)
+        {
+            let rejection =
+                reject!(StationUnavailable, "realm {realm} may have returned in the lost commits");
+            return Err(rejection.into());
         }
         Ok(())
     }

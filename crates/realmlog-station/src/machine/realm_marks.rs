@@ -13,8 +13,8 @@ pub(crate) const ANY_REALM: RealmId = RealmId(realmlog_protocol::Hash::ZERO);
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) enum RealmMark {
-    /// The unfinished recovery has opened the realm. On the control realm, it says that this
-    /// recovery keeps every realm closed that lacks the mark.
+    /// The unfinished recovery has opened the realm, or found that another station governs it. On the
+    /// control realm, it says that this recovery keeps every realm closed that lacks the mark.
     Open,
     /// On the control realm: the unfinished recovery signs although revocations may be missing.
     UnprovenRevocations,

@@ -118,6 +118,15 @@ impl Node {
         realms
     }
 
+    /// Returns whether a realm has returned in lost commits, and the station holds nothing of it.
+    pub fn is_awaiting_released_realm(&self) -> bool {
+        let governed = &self.ledgers.governed;
+        MarkKind::Awaited.list_realms(governed).iter().any(|realm| {
+            governed.get_head(realm).is_none()
+                && self.read_state().incomplete_realms.contains_key(realm)
+        })
+    }
+
     /// Also lists the realms whose import has ended since they were marked.
     fn list_awaited_realms(&self) -> BTreeSet<RealmId> {
         let marked_realms = MarkKind::Awaited.list_realms(&self.ledgers.governed);

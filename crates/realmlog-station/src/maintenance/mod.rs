@@ -11,6 +11,7 @@ mod dropped_claims;
 mod import_room;
 mod jobs;
 mod key_epochs;
+mod recovered_releases;
 mod recovery;
 mod recovery_order;
 mod recovery_progress;
@@ -98,6 +99,11 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     ));
     tasks.spawn(transfers::run_transfers(node.clone()));
     tasks.spawn(recovery::run_recoveries(node.clone()));
+    tasks.spawn(repeat_on_change(
+        node.clone(),
+        "realm release",
+        recovered_releases::release_recovered_realms,
+    ));
     tasks.spawn(awaited_commits::poll_awaited_commits(node.clone()));
 }
 

@@ -214,11 +214,6 @@ impl Node {
             } else if self.find_certifying_station(&head) == Some(peer) {
                 transfer_result = transfer_result.and(result);
             }
-            let awaits_next_station =
-                self.ledgers.governed.read_state(&head.realm, RealmState::needs_handoff);
-            if head.station != self.organization && awaits_next_station == Some(false) {
-                self.replicate_command(Command::ReleaseRealm(head.realm), Priority::Normal).await?;
-            }
         }
         for (realm, last_number) in dropped_heads {
             self.await_dropped_commits(peer, realm, last_number).await?;

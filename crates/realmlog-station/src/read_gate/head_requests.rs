@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::station_heads::{HEADS_CHANNEL, LEFT_REALMS_CHANNEL, StationHeads};
 use crate::Station;
+use crate::node::Node;
 
 /// Leaves time to wait for the reported commits within a client's request timeout.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -63,8 +64,18 @@ impl Station {
         &self,
         station: OrganizationId,
     ) -> Result<Arc<StationHeads>, Rejection> {
+        self.node.fetch_station_heads(station).await
+    }
+}
+
+impl Node {
+    /// See [`Station::fetch_station_heads`].
+    pub(crate) async fn fetch_station_heads(
+        self: &Arc<Self>,
+        station: OrganizationId,
+    ) -> Result<Arc<StationHeads>, Rejection> {
         let requested_at = Instant::now();
-        let last_response = self.node.read_gate.head_requests.get_last_response(station);
+        let last_response = self.read_gate.head_requests.get_last_response(station);
         let fetch = async {
             loop {
                 let mut response = last_response.clone().lock_owned().await;
@@ -74,7 +85,7 @@ impl Station {
                     return heads.clone();
                 }
                 // The call outlives this read, so that a slow handshake completes for the next one.
-                let node = self.node.clone();
+                let node = self.clone();
                 let call = tokio::spawn(async move {
                     let called_at = Instant::now();
                     match node.race_station_heads(station, HEADS_CHANNEL).await {

@@ -321,7 +321,9 @@ impl Station {
     pub fn may_lack_realms(&self) -> bool {
         let node = &self.node;
         let is_recovering = node.read_state().recovery.is_some();
-        is_recovering || !node.has_reached_all_floors(&node.read_gate.state.read())
+        is_recovering
+            || node.is_awaiting_released_realm()
+            || !node.has_reached_all_floors(&node.read_gate.state.read())
     }
 
     /// Returns whether this node serves every realm that it stores, has a floor for, or that a station
