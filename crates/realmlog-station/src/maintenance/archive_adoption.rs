@@ -335,7 +335,7 @@ impl Node {
             self.replicate_command(Command::PutGenerations(generations), Priority::High).await?;
         }
         for (realm, bodies) in late_bodies {
-            for bodies in split_by_size(bodies) {
+            for bodies in split_by_size(self.select_unexpired_bodies(realm, bodies)?) {
                 self.replicate_command(Command::ImportBodies { realm, bodies }, Priority::Normal)
                     .await?;
             }
@@ -355,6 +355,7 @@ impl Node {
             );
         }
         runs.retain(|run| !released_realms.contains(&run.run.realm));
+        runs.iter_mut().for_each(|run| self.remove_expired_bodies(&run.run, &mut run.bodies));
         for runs in split_by_size(runs) {
             pacer.wait_for_room(self).await?;
             let command = Command::ImportArchivedRuns(runs);

@@ -6,12 +6,18 @@ use std::ops::Range;
 
 use realmlog_consensus::Priority;
 use realmlog_ledger::{MissingBody, RepairScope};
-use realmlog_protocol::{Action, Body, Cursor, RealmId, Rejection, reject};
+use realmlog_protocol::{
+    Action, Body, CommitRun, Cursor, Event, RealmId, Rejection, Timestamp, reject,
+};
 use realmlog_transport::{Link, NodeId};
 
 use crate::errors::convert_ledger_error;
 use crate::machine::Command;
 use crate::node::Node;
+
+fn is_message(event: &Event) -> bool {
+    matches!(event.action, Action::MessagePost | Action::MessageEdit(_))
+}
 
 impl Node {
     /// Returns once the governed ledger holds every body that `node` can supply.
@@ -79,21 +85,36 @@ impl Node {
         Ok(())
     }
 
+    /// Returns the latest commit time of a message that is past retention.
+    fn compute_expiry_cutoff(&self) -> Option<Timestamp> {
+        let retention = self.ledgers.governed.get_message_retention()?;
+        let time_ms = *self.consensus.compute_time_bounds()?.start();
+        time_ms.checked_sub(retention.as_millis().try_into().ok()?)
+    }
+
+    /// Removes the messages past retention from `bodies`, which has one item per entry of `run`.
+    /// The ledger would count their age from the import.
+    pub(super) fn remove_expired_bodies(&self, run: &CommitRun, bodies: &mut [Option<Body>]) {
+        let cutoff = self.compute_expiry_cutoff();
+        let commits = run.commits.iter().take_while(|commit| Some(commit.timestamp) <= cutoff);
+        for (entry, body) in commits.flat_map(|commit| &commit.entries).zip(bodies) {
+            body.take_if(|_| is_message(&entry.event));
+        }
+    }
+
     /// Leaves out the messages past retention, which a member without that setting still has.
-    fn select_unexpired_bodies(
+    pub(super) fn select_unexpired_bodies(
         &self,
         realm: RealmId,
         bodies: Vec<(Cursor, Body)>,
     ) -> Result<Vec<(Cursor, Body)>, Rejection> {
         let ledger = &self.ledgers.governed;
-        let Some(retention) = ledger.get_message_retention() else { return Ok(bodies) };
-        let time_ms = self.consensus.compute_time_bounds().map_or(0, |bounds| *bounds.start());
+        let Some(cutoff) = self.compute_expiry_cutoff() else { return Ok(bodies) };
         let mut unexpired_bodies = Vec::new();
         for (position, body) in bodies {
             let entry = ledger.read_entry(&realm, position).map_err(convert_ledger_error)?;
             let is_expired = entry.is_some_and(|stored| {
-                matches!(stored.entry.event.action, Action::MessagePost | Action::MessageEdit(_))
-                    && u128::from(time_ms.saturating_sub(stored.timestamp)) >= retention.as_millis()
+                is_message(&stored.entry.event) && stored.timestamp <= cutoff
             });
             unexpired_bodies.extend((!is_expired).then_some((position, body)));
         }

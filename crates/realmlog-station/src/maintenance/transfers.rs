@@ -326,6 +326,8 @@ impl Node {
             };
             if requires_bodies {
                 self.fetch_absent_bodies(&mirror_head, &run, &mut bodies, &mut lost_nodes).await?;
+            } else {
+                self.remove_expired_bodies(&run, &mut bodies);
             }
             let is_last = last_header.number == last_number;
             // An import of one page is no more than content.

@@ -1,0 +1,16 @@
+# A recovery imported expired messages
+
+**Found by** a tester (a model), on real processes. Release 3790743 has the bug.
+
+**How it showed.** A message after the backup had expired. After the recovery it read `available` for another period, and a later member received it.
+
+**Cause.** The import of commits took all the bodies that a member had kept, and the ledger counts a body's age from its storage. The adoption of the archive had the same mistake.
+
+**Fix.** Both imports omit the messages whose commit is past retention.
+
+**Test.** `archive/recovery_imports_expired_messages`.
+
+**Cost.** None.
+
+**Still open**, without a test. A message that has not yet expired at the recovery gets a whole new period in the local files, as does one of the last 10 s before the backup.
+Ages belong to positions in an append-only log, so an older body behind a younger one needs an erasure by commit time.
