@@ -352,6 +352,10 @@ impl Session {
                     "the archive has volumes of key epoch {key_epoch}, expected only epochs below {own_epoch}; certify a later key and recover with it"
                 )));
             }
+            // An unfinished adoption has begun no history. It only copied a part of an earlier one.
+            if volume.is_adopted {
+                continue;
+            }
             let has_part = |part: Part| volume.lengths[part as usize] == 0 || parts.contains(&part);
             ranked.push((Part::ALL.into_iter().all(has_part), volume.write_time, *id));
             position = Some((key_epoch, id.number));
@@ -391,6 +395,10 @@ impl Session {
     ) -> Result<(LaterVolume, Option<Listing>)> {
         let Some(manifest) = recoverer.tolerate(self.retry_manifest_read(id, recoverer).await)?
         else {
+            // A recovery may have begun the later key epoch, and generations that only the manifest had.
+            if id.key_epoch != recoverer.min_key_epoch {
+                return Ok(Default::default());
+            }
             return Ok((self.salvage_volume(id, recoverer).await?, None));
         };
         let Manifest {

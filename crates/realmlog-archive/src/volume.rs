@@ -91,7 +91,7 @@ pub struct Volume {
     pub(crate) index_entry_count: u64,
     /// Whether damage kept one of this volume's redactions from erasing an earlier body.
     pub(crate) has_deferred_erasure: bool,
-    /// Whether a recovery has listed the volume, from its manifest.
+    /// Whether a recovery has listed the volume, from its manifest. In a manifest: whether an adoption wrote it.
     pub(crate) is_adopted: bool,
     /// True only for a volume outside the catalog, whose content is then not authenticated.
     #[borsh(skip)]

@@ -255,6 +255,9 @@ impl Node {
         let mut pacer = ImportPacer::default();
         let mut salvage = EvidenceSalvage::new(adoption.begin_evidence_search());
         while let Some(mut volume) = adoption.read_next_volume().await? {
+            if volume.checkpoint.is_none() {
+                self.omit_runs_of_unknown_generations(&mut volume)?;
+            }
             if skip.is_some() {
                 salvage.complete_volume(self, &mut volume).await?;
             }
@@ -286,6 +289,35 @@ impl Node {
             .await?)
     }
 
+    /// Without its manifest, `volume` lacks its realms' generations, and tokens of a lost history would be
+    /// valid again. Within one key epoch, a realm gets its first one by a transfer or after a recovery.
+    fn omit_runs_of_unknown_generations(&self, volume: &mut LaterVolume) -> Result<(), Rejection> {
+        let last_recovery =
+            read_last_recovery(&self.ledgers.governed).map_err(convert_ledger_error)?;
+        let runs = volume.runs.iter().map(|run| &run.run);
+        let transfers = runs.filter(|run| run.commits.iter().any(|it| it.handoff.is_some()));
+        let transferred_realms = HashSet::from_iter(transfers.map(|run| run.realm));
+        volume.runs.retain(|run| {
+            !self.get_generation(&run.run.realm).is_original()
+                || (last_recovery.is_none() && !transferred_realms.contains(&run.run.realm))
+        });
+        Ok(())
+    }
+
+    /// Lists, for each own key, the checkpoint with the longest log that an admission in `runs` names.
+    fn list_admission_checkpoints(
+        &self,
+        runs: &[realmlog_archive::ArchivedRun],
+    ) -> Vec<AuthorityCheckpoint> {
+        let entries = runs.iter().flat_map(|run| &run.run.commits).flat_map(|it| &it.entries);
+        let mut checkpoints = Vec::from_iter(entries.map(|entry| entry.admission.checkpoint));
+        checkpoints.retain(|checkpoint| checkpoint.organization == self.organization);
+        checkpoints
+            .sort_by_key(|it| (it.station_certificate, std::cmp::Reverse(it.revocation_count)));
+        checkpoints.dedup_by_key(|it| it.station_certificate);
+        checkpoints
+    }
+
     async fn import_volume(
         &self,
         volume: LaterVolume,
@@ -310,16 +342,18 @@ impl Node {
             }
             (result, _) => result,
         };
-        let revoked_grants =
-            checkpoint.map_or(Vec::new(), |it| list_revoked_grants(&it, &evidence));
+        let checkpoints =
+            checkpoint.map_or_else(|| self.list_admission_checkpoints(&runs), |it| vec![it]);
+        let revocations = Vec::from_iter(
+            checkpoints.into_iter().map(|it| (it, list_revoked_grants(&it, &evidence))),
+        );
         for evidence in split_by_size(self.select_importable_evidence(evidence)?) {
             self.replicate(Proposal::from_evidence(evidence), Vec::new(), Priority::Normal).await?;
         }
         // Before the revocations, which may include the administrator who has enrolled a person.
         self.recover_grants(grants).await?;
-        if let Some(checkpoint) = checkpoint
-            && let Err(rejection) = self.recover_checkpoint(&checkpoint).await
-        {
+        for (checkpoint, revoked_grants) in revocations {
+            let Err(rejection) = self.recover_checkpoint(&checkpoint).await else { continue };
             tolerate(Err(rejection))?;
             // The manifest's signature authenticates the entries after a gap in the revocation log.
             for grants in split_by_size(revoked_grants) {

@@ -1,0 +1,25 @@
+"""Set-up of the cases that recover over a manifest with one flipped bit."""
+
+from support import *
+
+
+def create_tables(storage_settings=""):
+    return f'[storage]\nmin_local_history = "1s"\n{storage_settings}' + create_archive_table("archive", "1s")
+
+
+def list_manifests():
+    return set(Path("archive").rglob("*.manifest"))
+
+
+def archive_post(realm, text, context="alpha"):
+    """Return the receipt of a new post and the path of its volume's manifest."""
+    receipt = run_json("post", realm, text, "-c", context, "--retry-timeout", "60s")
+    path = wait_until(lambda: find_files_with("archive", text), 60, f"{text} is archived")[0].with_suffix(".manifest")
+    wait_until(path.exists, 60, f"{path} exists")
+    return receipt, path
+
+
+def flip_bit(path, offset=10):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
