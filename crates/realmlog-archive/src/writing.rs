@@ -46,6 +46,7 @@ pub struct Round {
     /// The failure that has ended the round's volumes. The round goes on with its erasures.
     write_error: Option<ArchiveError>,
     omits_damaged_runs: bool,
+    is_in_adoption: bool,
     archives_closed_redactions: bool,
     /// The indexes of the redactions that this round has yet to write, in each closed realm that it has met.
     unwritten_redactions: BTreeMap<RealmId, Range<u64>>,
@@ -68,6 +69,7 @@ impl Round {
             erasure_error: None,
             write_error: None,
             omits_damaged_runs: false,
+            is_in_adoption: false,
             archives_closed_redactions: false,
             unwritten_redactions: BTreeMap::new(),
             unfinished_tasks: Vec::new(),
@@ -92,6 +94,11 @@ impl Round {
     /// Lets an index leave out a run that cannot be repaired. Version 0.2.0 would not notice the omission.
     pub fn allow_run_omission(&mut self) {
         self.omits_damaged_runs = true;
+    }
+
+    /// Marks the round's volumes as written during an adoption.
+    pub fn mark_as_adoption(&mut self) {
+        self.is_in_adoption = true;
     }
 
     /// Lets manifests hold the redactions of closed realms. Version 0.2.0 cannot read those.
@@ -301,6 +308,7 @@ pub(crate) struct VolumeBuilder<'a> {
     last_commit_time: Timestamp,
     index_seed: Hash,
     keeps_basis_window: bool,
+    is_in_adoption: bool,
     omits_damaged_runs: bool,
     objects: [Vec<u8>; 3],
     blocks: Vec<BlockDescriptor>,
@@ -333,6 +341,7 @@ impl<'a> VolumeBuilder<'a> {
         Self {
             keeps_basis_window: session.governed.can_keep_basis_window(),
             omits_damaged_runs: round.omits_damaged_runs,
+            is_in_adoption: round.is_in_adoption,
             session,
             signer,
             last_commit_time: 0,
@@ -543,7 +552,7 @@ impl<'a> VolumeBuilder<'a> {
             (*realm, (signer.read_generation)(&session.governed, realm))
         });
         let manifest = Manifest {
-            volume: Volume { key: [0; 32], ..volume.clone() },
+            volume: Volume { key: [0; 32], is_adopted: self.is_in_adoption, ..volume.clone() },
             key_check: volume.compute_key_check(),
             previous: session.read_last_volume()?.map(|last| last.id),
             index_seed,

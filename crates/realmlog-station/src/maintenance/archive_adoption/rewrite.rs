@@ -63,7 +63,9 @@ impl Node {
         if !self.has_record(key)? {
             self.put_record(key, &[]).await?;
         }
-        self.create_round().await
+        let mut round = self.create_round().await?;
+        round.mark_as_adoption();
+        Ok(round)
     }
 
     async fn list_rewritten_volume(
