@@ -11,4 +11,6 @@ A member that lies counts as a non-member once the consortium has withdrawn it.
 
 **Cost.** One new command of the state machine. An honest organization whose claim is dismissed diverges.
 
+**Known from reading, without a test.** A realm that opens after awaited commits asks only its members for bodies, so it can lose those that only a former station without members holds.
+
 **Test.** `peers/retired_key_keeps_realm_closed`.

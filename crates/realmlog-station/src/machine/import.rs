@@ -11,9 +11,9 @@ use realmlog_protocol::{
 use super::{Failure, Machine, MarkKind, RecordKey, StationState};
 
 impl RecordKey {
-    /// The record that an import of `realm` has begun after its release with `commit_count` commits.
-    pub fn for_released_realm(realm: RealmId, commit_count: u64) -> Self {
-        Self::Annotation(Domain::StateKey.hash(&("released realm", realm, commit_count)))
+    /// The commit count with which `realm` had been released when its last import began.
+    pub fn for_released_realm(realm: RealmId) -> Self {
+        Self::Annotation(Domain::StateKey.hash(&("released realm", realm)))
     }
 }
 
@@ -112,7 +112,9 @@ impl Machine {
             state.has_machine_version(&self.ledger, StationState::INTEGRITY_VERSION)?;
         drop(state);
         match commit_count.filter(|_| is_enabled && self.ledger.get_head(&realm).is_none()) {
-            Some(count) => RecordKey::for_released_realm(realm, count).write_value(batch, &[]),
+            Some(count) => {
+                RecordKey::for_released_realm(realm).write_value(batch, &count.to_le_bytes())
+            }
             None => Ok(()),
         }
     }
@@ -167,6 +169,9 @@ impl Machine {
         if self.ledger.get_head(&realm).is_none() {
             return Ok(());
         }
+        // A returning realm must still be imported beyond the tenure that the station has released.
+        let released_count = RecordKey::for_released_realm(realm).read_value(&self.ledger)?;
+        let last_number = last_number.max(released_count.map_or(0, |mut value| value.get_u64_le()));
         if let Some(min_number) = self.shared.state.write().incomplete_realms.get_mut(&realm) {
             *min_number = last_number.min(*min_number);
         }

@@ -46,7 +46,9 @@ impl Node {
         let commit_count = self.read_state().incomplete_realms.get(realm).copied();
         !MarkKind::Awaited.has_mark(&self.ledgers.governed, realm)
             && commit_count.is_some_and(|count| {
-                self.is_recorded(RecordKey::for_released_realm(*realm, count)) == Ok(true)
+                let value =
+                    RecordKey::for_released_realm(*realm).read_value(&self.ledgers.governed);
+                matches!(value, Ok(Some(value)) if value[..] == count.to_le_bytes())
             })
     }
 

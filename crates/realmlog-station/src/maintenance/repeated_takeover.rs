@@ -31,7 +31,13 @@ impl Node {
         let governed_head = self.ledgers.governed.get_head(&realm);
         let has_ended_tenure = governed_head.is_some_and(|head| head.station == self.organization)
             && !self.is_importing_released_realm(&realm);
-        if has_ended_tenure && self.find_awaited_number(realm)? < Some(last_number) {
+        // A realm that the operator has reopened can take a conflicting commit at any time, after which
+        // no import would end the wait. The first imported page closes it instead.
+        let is_operational = self.shared_state.mode.borrow().is_operational;
+        let is_reopened = is_operational
+            && self.read_state().check_realm_complete(&self.ledgers.governed, &realm).is_ok();
+        if has_ended_tenure && !is_reopened && self.find_awaited_number(realm)? < Some(last_number)
+        {
             require!(
                 self.has_machine_version(StationState::ARCHIVE_VERSION)?,
                 StationUnavailable,
@@ -49,7 +55,6 @@ impl Node {
             && self.judge_acceptance_key(&action)?.is_some_and(|(key_epoch, standing)| {
                 key_epoch >= min_key_epoch && standing != KeyStanding::Conflicting
             });
-        let is_operational = self.shared_state.mode.borrow().is_operational;
         if (is_reported || !is_operational)
             && self.record_signature(SignedLeaf::Acceptance(leaf)).await?
         {
