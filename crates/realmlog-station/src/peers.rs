@@ -56,7 +56,7 @@ pub trait PeerServices: Send + Sync + 'static {
     ) -> BoxFuture<'static, Option<Vec<Option<Body>>>>;
 
     /// Like [`Self::request_bodies`], for a realm whose head is `transfer` to this station. The answer
-    /// ends before a body that `node` stores and cannot send yet.
+    /// ends before a body that `node` stores and cannot send yet, and so can be empty.
     fn request_stored_bodies(
         &self,
         node: NodeId,

@@ -29,7 +29,8 @@ impl Context {
     }
 
     /// Like [`Self::request_bodies`], for the realm that `transfer` has moved to this station. An item is
-    /// `None` only if `node` lacks that body, or withholds it as expired.
+    /// `None` only if `node` lacks that body, or withholds it as expired. The list is empty if `node`
+    /// runs and cannot send the first body.
     pub async fn request_stored_bodies(
         &self,
         node: NodeId,
@@ -44,7 +45,10 @@ impl Context {
             Err(TransportError::NoResponse) => {
                 self.request_bodies(link, transfer.realm, cursors).await
             }
-            response => extract_bodies(decode_response(&response?)?, cursors.len()),
+            response => match decode_response(&response?)? {
+                Response::Bodies(bodies) if bodies.is_empty() => Ok(bodies),
+                response => extract_bodies(response, cursors.len()),
+            },
         }
     }
 
@@ -103,10 +107,12 @@ impl Context {
                 result => result,
             };
         let body = read_body(caller)?;
-        // Any other caller must not learn which commits the mirror has.
+        // Any other caller must not learn which commits this node has.
         let is_withheld = body.is_none()
-            && mirror.get_commit_count(realm) <= transfer.number
-            && mirror.has_current_organization(realm, caller)
+            && self.ledgers.select_ledger(realm).is_some_and(|ledger| {
+                ledger.get_commit_count(realm) <= transfer.number
+                    && ledger.has_current_organization(realm, caller)
+            })
             && read_body(&self.organization)?.is_some();
         if is_withheld { Err(FederationError::Unavailable) } else { Ok(body) }
     }

@@ -4,7 +4,8 @@
 use bytes::Bytes;
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
-    Body, CommitRun, Cursor, Domain, Event, Hash, RealmId, Rejection, Signed, reject, require,
+    Body, CommitRun, Cursor, Domain, ErrorCode, Event, Hash, RealmId, Rejection, Signed, reject,
+    require,
 };
 use realmlog_transport::NodeId;
 
@@ -105,7 +106,8 @@ impl Node {
     }
 
     /// Fills `absent` from the nodes of the members and of the former station: any one of them can
-    /// alone hold a body. Fails if a body remains that a member's node may hold.
+    /// alone hold a body. Fails if a body remains that a member's node may hold, or
+    /// that a running node withholds.
     async fn fetch_from_members(
         &self,
         mirror_head: &RealmHead,
@@ -124,12 +126,21 @@ impl Node {
                 continue;
             }
             match self.fetch_from_node(node, mirror_head, &mut absent).await {
-                Err(_) if Some(node.organization) == former_station => lost_nodes.push(node),
+                Err(Rejection { code: ErrorCode::StationUnavailable, .. })
+                    if Some(node.organization) == former_station =>
+                {
+                    lost_nodes.push(node)
+                }
                 node_result => result = result.and(node_result),
             }
             absent.retain(|(.., body)| body.is_none());
         }
-        if absent.is_empty() { Ok(()) } else { result }
+        match result {
+            Err(Rejection { message, .. }) if !absent.is_empty() => {
+                Err(reject!(StationUnavailable, "{message}"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Fills `absent` with the bodies that `node` holds. Fails if it may hold further ones.
@@ -144,12 +155,20 @@ impl Node {
         let mut index = 0;
         while index < absent.len() {
             let cursors = absent[index..].iter().map(|(cursor, ..)| *cursor).collect();
-            let answers = peers.request_stored_bodies(node, *mirror_head, cursors).await.ok_or_else(|| {
-                reject!(
-                    StationUnavailable,
-                    "{node} may hold bodies of realm {realm}, and is unreachable or has not applied its transfer"
-                )
-            })?;
+            let answers = peers
+                .request_stored_bodies(node, *mirror_head, cursors)
+                .await
+                .ok_or_else(|| {
+                    reject!(
+                        StationUnavailable,
+                        "{node} may hold bodies of realm {realm}, and is unreachable or behind"
+                    )
+                })?;
+            require!(
+                !answers.is_empty(),
+                ReplicaBehind,
+                "{node} holds bodies of realm {realm}, and cannot read them or has not applied its transfer"
+            );
             for ((_, event, body), answer) in absent[index..].iter_mut().zip(answers) {
                 **body = answer.filter(|answer| event.check_body(Some(answer)).is_ok());
                 index += 1;
