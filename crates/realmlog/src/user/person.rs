@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use realmlog_client::files::{load_bundle, save_bundle};
 use realmlog_client::{Author, Client, GrantQuery, GrantRequest, GrantView, verify_grant};
@@ -202,6 +202,12 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
             (select_current_grant(&grants)?, Vec::from_iter(grants.iter().map(|view| view.id)))
         }
     };
+    if arguments.previous_bundle.is_some() && !arguments.keep_old_keys {
+        // The root key can issue a grant with a credential that has ended, but cannot list any.
+        client.list_person_grants(Some(current.person)).await.context(
+            "cannot list the keys to revoke; use a live credential, or pass --keep-old-keys",
+        )?;
+    }
     let mut request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;
     if let Some(lifetime) = arguments.lifetime {
         request = request.with_lifetime(lifetime);

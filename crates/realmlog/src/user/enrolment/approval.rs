@@ -92,9 +92,7 @@ async fn find_conflict(
             )
         }));
     }
-    // The station itself refuses a repetition of a revoked grant.
-    let attempt = entry.approval_attempt.filter(|attempt| attempt.grant_id != grant.compute_id());
-    let Some(attempt) = attempt else { return Ok(None) };
+    let Some(attempt) = entry.approval_attempt else { return Ok(None) };
     match client.find_last_person_grant(attempt.person).await {
         // An earlier release lacks the route.
         Err(error) if error.code() == ErrorCode::NotFound => Ok(None),
