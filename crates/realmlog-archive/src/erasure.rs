@@ -131,6 +131,19 @@ impl Session {
         damage.into_result()
     }
 
+    /// Erases the bodies that version 0.1 failed to redact, and that the ledger has redacted since.
+    pub async fn erase_legacy_bodies(&self) -> Result<()> {
+        let erasures = self.governed.list_legacy_erasures().into_iter();
+        let redactions = Vec::from_iter(erasures.map(|(realm, circle, message)| Redaction {
+            realm,
+            circle,
+            message,
+        }));
+        self.erase_messages(&redactions).await?;
+        redactions.iter().for_each(|it| self.governed.finish_legacy_erasure(&it.message));
+        Ok(())
+    }
+
     async fn repeat_redactions(&self, number: u64) -> Result<CatalogUpdate> {
         let (volume, mut redactions) = (self.read_volume(number)?, Vec::new());
         let objects = [self.read_part(&volume, Part::Commits).await?, None, None];

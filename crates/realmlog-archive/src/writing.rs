@@ -175,6 +175,9 @@ impl Session {
         if update.is_none() {
             update = self.run_next_erasure(round, &damage).await?;
         }
+        if update.is_none() {
+            self.tolerate_failure(&damage, self.erase_legacy_bodies().await).await?;
+        }
         round.erasure_error = round.erasure_error.take().or(damage.into_result().err());
         match &round.write_error {
             Some(error) if update.is_none() => Err(error.clone()),

@@ -6,19 +6,49 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use realmlog_protocol::{Action, decode, encode};
+use realmlog_protocol::{Action, CircleId, MessageReference, RealmId, decode, encode};
 use realmlog_store::{Result, filter_local};
 
+use crate::Ledger;
 use crate::content::Content;
 use crate::realm_reader::RealmReader;
 
 /// The realm metadata that holds the location of commit 0 and the commits that remain to be checked.
 /// The name stays without values, which marks a ledger that has none.
 const METADATA_NAME: &str = "legacy_redactions";
+/// The metadata that holds a [`LegacyErasure`] under the id of each event whose body the pass has
+/// redacted in a governed ledger, until this node has erased that body in the archive.
+const ERASURES_METADATA_NAME: &str = "legacy_erasures";
 /// Bounds the time for which one pass delays the other maintenance.
 const MAX_PASS_DURATION: Duration = Duration::from_secs(1);
 
+/// The realm, circle and message of a redacted body, and the number of its commit.
+type LegacyErasure = (RealmId, CircleId, MessageReference, u64);
+
+impl Ledger {
+    /// Lists the archived messages that may have been archived before the pass redacted them.
+    pub fn list_legacy_erasures(&self) -> Vec<(RealmId, CircleId, MessageReference)> {
+        let values = self.list_realm_metadata(ERASURES_METADATA_NAME).into_iter();
+        values
+            .filter_map(|(_, value)| {
+                let (realm, circle, message, number): LegacyErasure = decode(&value).ok()?;
+                (number < self.count_remote_commits(&realm)).then_some((realm, circle, message))
+            })
+            .collect()
+    }
+
+    /// Removes `message` from [`Self::list_legacy_erasures`]. The next checkpoint saves the removal.
+    pub fn finish_legacy_erasure(&self, message: &MessageReference) {
+        self.shared.lock_content().set_legacy_erasure(message, None);
+    }
+}
+
 impl Content {
+    fn set_legacy_erasure(&self, message: &MessageReference, erasure: Option<LegacyErasure>) {
+        let (key, value) = (RealmId(message.post.0), erasure.map(|it| encode(&it).into()));
+        self.state.lock().set_metadata(key, ERASURES_METADATA_NAME.to_owned(), value);
+    }
+
     /// Queues the commits of each realm with redactions, unless this version has written the checkpoint.
     pub fn queue_legacy_redactions(&self) {
         let views = self.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
@@ -74,6 +104,11 @@ impl Content {
                     let result = self.update_realm(&head.realm, |realm| {
                         if realm.summary.view.start_location != start_location {
                             return Ok(());
+                        }
+                        if self.kind == crate::LedgerKind::Governed {
+                            let number = post.position.commit_number;
+                            let erasure = (head.realm, event.circle, *message, number);
+                            self.set_legacy_erasure(message, Some(erasure));
                         }
                         self.redact_post(realm, &post, message.post, entry.chunk_location)
                     });
