@@ -389,6 +389,34 @@ def transfer_realm(realm, target_node, owner_context):
     run_cli("realm", "transfer", path, "-c", owner_context)
 
 
+def create_forked_transfer(transfer_count, post_count=1):
+    """Return the realm and beta's node, which has reported after `post_count` posts at the recovered alpha."""
+    (node,), (member,) = create_organization("alpha"), create_organization("beta")
+    realm = create_realm("project", "alpha")
+    node.run_command("station", "backup", "alpha.backup")
+    invite_person("beta", "project", "alpha")
+    for target in [] if IS_CONTROL else [member, node][:transfer_count]:
+        transfer_realm(realm, target, "alpha")
+        for _ in range(post_count):
+            retry_cli("post", realm, "after a transfer", "-c", "beta")
+    retry_cli("post", realm, "lost", "-c", "beta")
+
+    member.stop_server()
+    restore_backup(node, "alpha.backup")
+    recover_station(node, "alpha", "--wait", 2, "--skip-unreachable", "--reopen-all")
+    for _ in range(post_count):
+        retry_cli("post", realm, "after the recovery", "-c", "alpha")
+    member.start_server()
+    wait_until(lambda: node.get_operator_json("/station/status")["recovery"] is None, 60, "beta's report")
+    return realm, member
+
+
+def wait_for_realm_finding(node, text):
+    """Return whether `doctor` at `node` reports `text` for the realms within 20 s, and its line."""
+    has_text = wait_until(lambda: text in (get_doctor_line(node, "realms") or ""), 20, interval_seconds=1)
+    return has_text, get_doctor_line(node, "realms")
+
+
 def set_clock_offset(node, offset):
     Path("clock-offset.new").write_text(offset + "\n")
     os.replace("clock-offset.new", f"{node.directory}.clock-offset")

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use realmlog_core::{SignaturePolicy, VerifiedStation, Verifier};
-use realmlog_ledger::{HistoryRequest, LedgerBatch};
+use realmlog_ledger::{HistoryRequest, Ledger, LedgerBatch};
 use realmlog_protocol::{CommitRun, Hash, RealmId};
 
 use super::incidents::{Incident, Verdict};
@@ -20,6 +20,7 @@ struct VerifiedChain {
     hashes: Vec<Hash>,
     /// False for a retired key, and for a former station once its successor's commit is applied.
     can_stop_realm: bool,
+    is_retired: bool,
 }
 
 impl VerifiedChain {
@@ -29,6 +30,35 @@ impl VerifiedChain {
 
     fn get_hash(&self, number: u64) -> Option<Hash> {
         self.hashes.get(usize::try_from(number.checked_sub(self.first_number)?).ok()?).copied()
+    }
+}
+
+/// A proof whose `chains` differ at `commit_number`.
+struct VerifiedFork<'a> {
+    proof: &'a [CertifiedHeaders; 2],
+    chains: [VerifiedChain; 2],
+    commit_number: u64,
+}
+
+impl VerifiedFork<'_> {
+    /// Returns the chain of a current key if a retired one has certified the other, as after a recovery.
+    fn find_recovered_chain(&self) -> Option<&VerifiedChain> {
+        let has_retired_chain = self.chains.iter().any(|chain| chain.is_retired);
+        self.chains.iter().find(|chain| has_retired_chain && !chain.is_retired)
+    }
+
+    fn build_incident(&self, verdict: Verdict, current: &VerifiedChain) -> Incident {
+        let commit_number = self.commit_number;
+        Incident {
+            verdict,
+            commit_number,
+            reason: format!(
+                "the station certified two different commits at number {commit_number}"
+            ),
+            station: current.certifier.organization,
+            key_epoch: current.certifier.key_epoch,
+            proof: Some(Arc::new(MisbehaviourProof::Fork(self.proof.clone()))),
+        }
     }
 }
 
@@ -116,36 +146,54 @@ impl Context {
         realm: RealmId,
         proof: &[CertifiedHeaders; 2],
     ) -> Result<()> {
-        let [Some(first), Some(second)] =
-            proof.each_ref().map(|chain| self.verify_chain(&realm, chain))
-        else {
+        let Some(fork) = self.verify_fork(&self.ledgers.mirror, &realm, proof) else {
             return Ok(());
         };
-        let commit_number = first.get_last_number().min(second.get_last_number());
-        if first
-            .get_hash(commit_number)
-            .zip(second.get_hash(commit_number))
-            .is_none_or(|(left, right)| left == right)
-        {
-            return Ok(());
-        }
+        let [first, second] = &fork.chains;
         let (verdict, current) = match (first.can_stop_realm, second.can_stop_realm) {
-            (true, true) => (Verdict::Quarantined, &second),
-            (true, false) => (self.judge_divergence(&realm, &first)?, &first),
-            (false, true) => (self.judge_divergence(&realm, &second)?, &second),
-            (false, false) => return Ok(()),
+            (true, true) => (Verdict::Quarantined, second),
+            (true, false) => (self.judge_divergence(&realm, first)?, first),
+            (false, true) => (self.judge_divergence(&realm, second)?, second),
+            (false, false) => match fork.find_recovered_chain() {
+                Some(current) => (Verdict::MemberDiverged, current),
+                None => return Ok(()),
+            },
         };
-        let incident = Incident {
-            verdict,
-            commit_number,
-            reason: format!(
-                "the station certified two different commits at number {commit_number}"
-            ),
-            station: current.certifier.organization,
-            key_epoch: current.certifier.key_epoch,
-            proof: Some(Arc::new(MisbehaviourProof::Fork(proof.clone()))),
-        };
-        self.record_incident(batch, realm, incident)
+        self.record_incident(batch, realm, fork.build_incident(verdict, current))
+    }
+
+    /// Returns whether `proof` shows that a former station has forked the governed `realm`, and
+    /// records it if so. The realm continues, because a former station cannot stop it.
+    pub(super) fn judge_governed_fork(
+        self: &Arc<Self>,
+        realm: RealmId,
+        proof: &[CertifiedHeaders; 2],
+    ) -> Result<bool> {
+        if let Some(fork) = self.verify_fork(&self.ledgers.governed, &realm, proof)
+            && let Some(current) = fork.find_recovered_chain()
+            && current.certifier.organization != self.organization
+        {
+            let incident = fork.build_incident(Verdict::MemberDiverged, current);
+            let mut batch = self.ledgers.mirror.begin_batch();
+            self.record_incident(&mut batch, realm, incident)?;
+            batch.finish()?;
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// Checks `proof` against the tenures that `ledger` has for `realm`.
+    fn verify_fork<'a>(
+        &self,
+        ledger: &Ledger,
+        realm: &RealmId,
+        proof: &'a [CertifiedHeaders; 2],
+    ) -> Option<VerifiedFork<'a>> {
+        let [first, second] = proof.each_ref().map(|chain| self.verify_chain(ledger, realm, chain));
+        let (first, second) = (first?, second?);
+        let commit_number = first.get_last_number().min(second.get_last_number());
+        (first.get_hash(commit_number)? != second.get_hash(commit_number)?)
+            .then_some(VerifiedFork { proof, chains: [first, second], commit_number })
     }
 
     fn judge_divergence(&self, realm: &RealmId, current: &VerifiedChain) -> Result<Verdict> {
@@ -155,7 +203,12 @@ impl Context {
         Ok(if is_diverged { Verdict::Diverged } else { Verdict::MemberDiverged })
     }
 
-    fn verify_chain(&self, realm: &RealmId, chain: &CertifiedHeaders) -> Option<VerifiedChain> {
+    fn verify_chain(
+        &self,
+        ledger: &Ledger,
+        realm: &RealmId,
+        chain: &CertifiedHeaders,
+    ) -> Option<VerifiedChain> {
         let (first, last) = (chain.headers.first()?, chain.headers.last()?);
         let mut hashes = vec![first.previous_hash];
         for (offset, header) in (0..).zip(&chain.headers) {
@@ -166,22 +219,26 @@ impl Context {
         self.load_local_evidence(&chain.certificate.station_certificate).ok()?;
         let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
         let certifier = verifier.verify_certificate(*hashes.last()?, &chain.certificate).ok()?;
-        let is_in_current_tenure = self.ledgers.mirror.read_state(realm, |state| {
+        let is_current_station = ledger.read_state(realm, |state| {
             let head_number = state.get_head()?.header.number;
             let (tenure_start, _) =
                 state.list_tenures().iter().rfind(|(start, _)| *start <= head_number)?;
+            // A station to which the realm has returned also answers for its earlier tenures.
+            let is_next_station =
+                state.find_station_at(head_number + 1) == Some(certifier.organization);
             (state.find_station_at(last.number) == Some(certifier.organization))
-                .then_some(last.number >= *tenure_start)
+                .then_some(last.number >= *tenure_start || is_next_station)
         })??;
         if first.number == 0 {
             hashes.remove(0);
         }
-        let can_stop_realm = is_in_current_tenure && !self.key_epochs.is_retired(&certifier);
+        let is_retired = self.key_epochs.is_retired(&certifier);
         Some(VerifiedChain {
             certifier,
             first_number: first.number.saturating_sub(1),
             hashes,
-            can_stop_realm,
+            can_stop_realm: is_current_station && !is_retired,
+            is_retired,
         })
     }
 }

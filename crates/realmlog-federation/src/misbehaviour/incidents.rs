@@ -23,7 +23,8 @@ const MAX_QUEUED_BYTES_BEFORE_PROOF: usize = 1 << 20;
 /// What a proof means for this node, from the mildest to the most severe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum Verdict {
-    /// Another member applied a commit that the current key epoch does not continue.
+    /// Another member applied a commit that the current key epoch does not continue, or a former
+    /// station has certified another history after a recovery.
     MemberDiverged,
     Quarantined,
     /// No `Resume` can lift this, because it would undo an applied commit.
@@ -218,7 +219,16 @@ impl Context {
     async fn send_records(self: Arc<Self>, link: Link, realms: Vec<RealmId>) {
         let Some(session) = self.transport.get_session(link) else { return };
         for realm in realms {
-            let record = self.incidents.get_record(&realm);
+            let mut record = self.incidents.get_record(&realm);
+            // A former station's fork would stop a member that is still replaying that tenure.
+            record.incident.take_if(|incident| {
+                incident.verdict == Verdict::MemberDiverged
+                    && self.get_link_organization(link) != self.organization
+                    && self
+                        .ledgers
+                        .get_head(&realm)
+                        .is_some_and(|head| head.station != incident.station)
+            });
             for message in self.build_messages(&record) {
                 if session.wait_until_queue_below(MAX_QUEUED_BYTES_BEFORE_PROOF).await.is_err() {
                     return;

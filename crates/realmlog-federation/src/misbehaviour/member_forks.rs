@@ -4,7 +4,8 @@
 
 use std::sync::Arc;
 
-use realmlog_protocol::RealmId;
+use realmlog_core::VerifiedRun;
+use realmlog_protocol::{CommitHeader, RealmId};
 use realmlog_transport::Link;
 
 use super::incidents::{Incident, Verdict};
@@ -23,25 +24,22 @@ impl Context {
         origin: Origin,
         last_number: u64,
     ) -> Result<bool> {
-        let governed = self.ledgers.governed.clone();
+        let governed = &self.ledgers.governed;
         let Some(head) = governed.get_head(&realm) else { return Ok(false) };
+        let is_own_commit = |number| {
+            governed.read_membership(&realm, |state| state.find_station_at(number))
+                == Some(Some(self.organization))
+        };
         // Hashes chain, so the highest common position decides.
         let number = head.number.min(last_number);
-        let station = governed.read_membership(&realm, |state| state.find_station_at(number));
-        if station != Some(Some(self.organization)) || self.certify_commits(&[]).is_none() {
+        if !is_own_commit(number) || self.certify_commits(&[]).is_none() {
             return Ok(false);
         }
-        let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
-        let run = match self.clone().fetch_page(origin, request).await {
-            Err(FederationError::Dropped | FederationError::NotFound) => return Ok(false),
-            page => page?.run,
+        let Some((header, run)) = self.find_own_conflict(realm, origin, number).await? else {
+            return Ok(false);
         };
-        let header = run_remote_read(move || governed.read_commit_header(&realm, number)).await;
-        let Some(header) = header.ok_or(FederationError::ShuttingDown)?? else { return Ok(false) };
-        if run.commits[0].get_hash() == header.compute_hash()
-            || run.certifier.organization != self.organization
-            || self.key_epochs.is_conflicting(&run.certifier)
-        {
+        let number = header.number;
+        if !is_own_commit(number) || self.key_epochs.is_conflicting(&run.certifier) {
             return Ok(false);
         }
         let certificate = self.certify_commits(&[header.compute_hash()]);
@@ -70,5 +68,48 @@ impl Context {
         self.record_incident(&mut batch, realm, incident)?;
         batch.finish()?;
         Ok(true)
+    }
+
+    /// Returns a governed header up to `last_number`, and a run at `origin` that begins with another
+    /// commit at that number and that this organization has certified.
+    async fn find_own_conflict(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        last_number: u64,
+    ) -> Result<Option<(CommitHeader, VerifiedRun)>> {
+        // After a lost transfer another station has certified `last_number` at `origin`. The first
+        // differing commit has the same station in both logs, so a binary search approaches it.
+        let (mut numbers, mut number) = (0..last_number + 1, last_number);
+        while !numbers.is_empty() {
+            match self.fetch_conflict(realm, origin, number).await? {
+                Some((header, run)) if run.certifier.organization == self.organization => {
+                    return Ok(Some((header, run)));
+                }
+                Some(_) => numbers.end = number,
+                None => numbers.start = number + 1,
+            }
+            number = numbers.start.midpoint(numbers.end);
+        }
+        Ok(None)
+    }
+
+    /// Returns the governed header `number` and the run from that number at `origin`, if they differ.
+    async fn fetch_conflict(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        number: u64,
+    ) -> Result<Option<(CommitHeader, VerifiedRun)>> {
+        let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
+        let run = match self.clone().fetch_page(origin, request).await {
+            Err(FederationError::Dropped | FederationError::NotFound) => return Ok(None),
+            page => page?.run,
+        };
+        let governed = self.ledgers.governed.clone();
+        let header = run_remote_read(move || governed.read_commit_header(&realm, number)).await;
+        let header = header.ok_or(FederationError::ShuttingDown)??;
+        let header = header.filter(|header| run.commits[0].get_hash() != header.compute_hash());
+        Ok(header.map(|header| (header, run)))
     }
 }

@@ -126,6 +126,16 @@ impl Context {
     /// An invalid commit takes the path of any other run.
     async fn check_proof(self: &Arc<Self>, source: Link, proof: &MisbehaviourProof) -> Result<()> {
         let Some(realm) = proof.get_realm() else { return Ok(()) };
+        if let MisbehaviourProof::Fork(chains) = proof
+            && let Some(head) = self.ledgers.governed.get_head(&realm)
+            && head.station == self.organization
+        {
+            let ids = chains.each_ref().map(|chain| chain.certificate.station_certificate);
+            self.resolve_certificates(source, realm, &ids, &[]).await?;
+            if self.judge_governed_fork(realm, chains)? {
+                return Ok(());
+            }
+        }
         if self.incidents.get_condition(&realm).is_some()
             || !self.is_accepting_commits(&realm, source.into())
         {

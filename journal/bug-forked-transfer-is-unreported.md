@@ -1,0 +1,15 @@
+# A fork whose lost commits held a transfer went unreported
+
+**Found by** a model acting as tester.
+
+**Symptom.** A member joined after the backup and took the realm over. The former station recovered with `--skip-unreachable --reopen-all` and committed. After the member's return both stations confirmed commits, and the member's `doctor` passed. If the realm had returned before the loss, the member did not diverge either, and the recovery could wait for its report indefinitely.
+
+**Cause.** A station ignored every proof about a realm that it governs. A mirror ignored a conflict in an earlier tenure, even one of the present station. The recovered station compared only the highest common commit, which another station may have certified at the member.
+
+**Fix.** The recovered station searches for a conflicting commit of its own. The present station's current key stops a member in any of its tenures. A conflict between a former station's retired and current keys is stored, and `doctor` warns. That proof goes only to siblings, because it would stop a member that is replaying the tenure.
+
+**Tests.** `known/forked_transfer_is_unreported`, `known/forked_return_is_unreported`.
+
+**Open.** If the member still governs the realm, both stations go on confirming commits, and both warn (`known/forked_transfer_has_two_stations`).
+The member cannot stop: it receives the same messages from a dishonest former station, which must not be able to stop a realm.
+The recovered station could stop. It would have to verify the member's log from the fork through the transfer, since a retired key alone must not stop a realm, and replicate that verdict. This has not been attempted.
