@@ -331,7 +331,9 @@ impl Station {
     pub fn has_all_known_realms(&self) -> bool {
         let node = &self.node;
         let is_recovering = node.read_state().recovery.is_some();
-        let has_closed_realm = is_recovering && !self.list_unreadable_realms().is_empty();
+        let has_closed_realm = is_recovering
+            && !(self.list_unreadable_realms().is_empty()
+                && node.list_realms_awaiting_commits().is_empty());
         let state = node.read_gate.state.read();
         !has_closed_realm
             && (state.floors.get_header().is_complete || state.reports.has_all_known_realms)

@@ -211,6 +211,29 @@ async fn genesis_of_a_dropped_realm_does_not_commit_again() {
 }
 
 #[tokio::test]
+async fn recovering_station_lacks_an_awaited_realm_without_a_head() {
+    let cluster = Cluster::start(1).await;
+    let (node, peers) = (cluster.wait_for_leader().await, Arc::<UnreachablePeers>::default());
+    let genesis = build_genesis(&cluster.add_signer(None).await, RULES_VERSION);
+    let (station, realm) = (&node.station, RealmId(genesis.event.compute_id().0));
+    let partners = [1, 2].map(|seed| start_partner(&cluster, seed, encode(&Vec::<u8>::new())));
+    for partner in &partners {
+        let entry = partner.directory().get_own_organization().entry.clone();
+        node.transport.directory().insert_entry(entry).unwrap();
+    }
+    commit_key(&cluster, 1, true).await;
+    station.set_peer_services(peers.clone());
+    station.skip_unreachable_organizations().await.unwrap();
+    wait_for("all known realms", async || station.has_all_known_realms().then_some(())).await;
+
+    peers.reports.lock().unwrap().insert(partners[0].local_node().organization, vec![(realm, 9)]);
+    let is_awaited = || station.get_status().realms_awaiting_commits == [realm];
+    wait_for("the report", async || is_awaited().then_some(())).await;
+
+    assert!(!station.has_all_known_realms());
+}
+
+#[tokio::test]
 async fn run_that_exceeds_a_proposal_is_imported_with_all_its_bodies() {
     const POST_COUNT: u64 = 12;
     let cluster = Cluster::start(1).await;
