@@ -10,7 +10,6 @@
 
 **Cost.** In the excluded situations, a damaged manifest again costs its volume's commits.
 
-**Still open.** No fix was attempted for these two.
+**Still open.** No fix was attempted.
 
 - `known/salvage_forgets_closed_redaction`: a closed realm's redaction is in one manifest only, and is given up with it.
-- `known/legacy_erasure_stays_in_archive`: a value that was erased under 0.1 can be archived before the upgraded node has repeated its redaction. It stays there until `archive verify`.
