@@ -12,4 +12,4 @@
 
 **Cost.** While the station is unreachable, a removed member's client that names a commit retries, where it used to stop with `not_realm_member`.
 
-**Open.** A realm that is stopped on the node, or that its organization has left, keeps the old answers: no retry could confirm its head, so the client would retry for ever. That has no test.
+**Open.** A realm that is stopped on the node, or that its organization has left, keeps the old answers: no retry could confirm its head, so the client would retry for ever. `client-leads/left_realm_shows_last_commit` shows it, and is expected to fail.

@@ -14,4 +14,7 @@
 
 **Values that do not fit twice.** `archive/recovery_needs_records_twice` still stalled at 95%. A tester (a model) then showed the same stall in a replay from a member (`archive/recovery_replay_waits_for_room`),
 and that an idle realm's copy filled the budget after the recovery (`archive/recovery_copy_fills_budget`). A mirror that is short of room now drops the current values of its own station's realm too,
-in the commits that the governed ledger holds. A copy of commits younger than `min_local_history` still waits for that age. The mirror marks such a copy like an abandoned one. So if the lost commits have transferred the realm away, it is replayed from the new station after the release.
+in the commits that the governed ledger holds. The mirror marks such a copy like an abandoned one. So if the lost commits have transferred the realm away, it is replayed from the new station after the release.
+
+**Open.** A copy of commits younger than `min_local_history` still waits for that age, at 95% of the budget. `station recover` meanwhile says that the running member has not reported, and suggests `--skip-unreachable`.
+`archive/recovery_copy_waits_for_history_age` is expected to fail.

@@ -7,8 +7,8 @@ STORAGE_TABLE = '[storage]\ndisk_budget = "{} MiB"\nmin_local_history = "2s"\n'
 EXPECTED = "the station recovers, and serves the post after its backup within 60 s"
 
 
-def recover_records(record_count):
-    (node,) = create_organization("alpha", tables=STORAGE_TABLE.format(BUDGET_MIB))
+def recover_records(record_count, station_table=None):
+    (node,) = create_organization("alpha", tables=station_table or STORAGE_TABLE.format(BUDGET_MIB))
     (member,) = create_organization("beta", tables=STORAGE_TABLE.format(record_count + 14))
     realm_id = run_json("realm", "create", "project", "-c", "alpha")["realm"]
     invite_person("beta", "project", "alpha")

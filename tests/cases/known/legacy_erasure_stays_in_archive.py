@@ -5,31 +5,13 @@ upgraded node has hidden the value. `--via-release` runs version 0.2.0 with the 
 """
 
 import support
+from legacy_erasure import MARKER, erase_value
 from manifest_damage import archive_post, create_tables
 from support import *
 
-MARKER = "ERASED-RECORD-VALUE"
-
 
 def run_scenario():
-    support.BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
-    (node,) = create_organization("alpha", tables="[storage]\ncheckpoint_interval_seconds = 1\n")
-    support.BINARY = BINARY
-    (other,) = create_organization("beta")
-    realm = create_realm("shared", "beta")
-    retry_cli("invite", get_person_reference("alpha"), realm, "-c", "beta")
-    put_id = run_json("record", "put", realm, "key", MARKER, "-c", "beta")["event_id"]
-    run_cli("record", "put", realm, "key", "replacement", "--expect", "any", "-c", "beta")
-    wait_until(lambda: find_files_with(node.directory / "data", MARKER), 30, "alpha stores the value")
-    support.BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
-    retry_cli("station", "accept-transfer", realm, "--output", "acceptance.json", "--config", node.directory)
-    support.BINARY = BINARY
-    run_cli("record", "erase", realm, "key", "-c", "beta")
-    run_cli("realm", "transfer", "acceptance.json", "-c", "beta")
-    retry_cli("post", realm, "at alpha", "-c", "beta")
-    time.sleep(12)
-    other.stop_server()
-
+    node, realm, put_id = erase_value(os.environ["REALMLOG_PREVIOUS_BINARY"])
     if "--via-release" in sys.argv:
         support.BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
         node.restart_server(create_tables())
