@@ -12,5 +12,5 @@
 
 **Cost.** None.
 
-**Still open**, without a test. A message that has not yet expired at the recovery gets a whole new period in the local files, as does one of the last 10 s before the backup.
+**Still open.** `known/recovery_restarts_retention`: a message that has not yet expired at the recovery gets a whole new period in the local files, as does one of the last 10 s before the backup.
 Ages belong to positions in an append-only log, so an older body behind a younger one needs an erasure by commit time.

@@ -10,5 +10,5 @@
 
 **Cost.** One new peer request, `RemovalStation`.
 
-**What remains.** A lost tenure gets no generation if no report shows its transfer, and the former station's clock is also ahead by more than the time from that transfer to the recovery.
-A left realm is not fetched while the station that ordered the removal is down, or the present one runs 0.2.0.
+**What remains.** A lost tenure gets no generation if no report shows its transfer, and the former station's clock is also ahead by more than the time from that transfer to the recovery: `known/fast_clock_hides_lost_tenure`.
+A left realm is not fetched while the station that ordered the removal is down (`operator/left_realm_needs_former_station`), or the present one runs 0.2.0.
