@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_ledger::{Ledger, RealmHead};
-use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
+use realmlog_protocol::{Hash, OrganizationId, RealmId, decode, encode};
 use realmlog_store::disk::WriteClass;
 use realmlog_transport::{Channel, Link, Priority};
 use tokio::time::sleep;
@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::error::Result;
 use crate::wire::{CommitReference, MAX_PAGE_BYTES};
 
-/// The request is a commit of the caller's tenure, and the response whether the log continues after it.
+/// The request is the caller's transfer and its hash, and the response whether the log continues after it.
 const SUCCESSOR_CHANNEL: Channel = Channel::new(45, Priority::Normal);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A mirror without room that does not advance for this long cannot drop enough.
@@ -34,13 +34,23 @@ impl Context {
         });
     }
 
-    fn has_later_commit(&self, caller: &OrganizationId, commit: CommitReference) -> bool {
+    fn has_later_commit(
+        &self,
+        caller: &OrganizationId,
+        (commit, hash): (CommitReference, Hash),
+    ) -> bool {
         let CommitReference { realm, number } = commit;
+        // After a fork, this node's log can continue after another commit with that number.
+        let has_transfer = || {
+            let transfers = self.ledgers.list_transfers(&realm, number..=number);
+            transfers.is_ok_and(|transfers| transfers.iter().any(|transfer| transfer.hash == hash))
+        };
         self.ledgers.select_ledger(&realm).is_some_and(|ledger| {
             ledger.get_head(&realm).is_some_and(|head| head.number > number)
                 && ledger.get_last_visible_commit(&realm, caller) >= Some(number)
                 && ledger.read_membership(&realm, |state| state.find_station_at(number))
                     == Some(Some(*caller))
+                && has_transfer()
         })
     }
 
@@ -95,14 +105,16 @@ impl Context {
 
     /// Returns whether the station may release the realm whose governed head is its `transfer`.
     pub async fn prepare_release(self: &Arc<Self>, transfer: RealmHead) -> Result<bool> {
-        let RealmHead { realm, number, station, .. } = transfer;
+        let RealmHead { realm, number, station, commit_hash, .. } = transfer;
         let is_member = self.ledgers.governed.has_current_organization(&realm, &self.organization);
         if is_member && !self.is_copy_stalled(&realm).await {
             return Ok(false);
         }
         self.register_peer(station);
-        let (link, request) =
-            (Link::Organization(station), encode(&CommitReference { realm, number }));
+        let (link, request) = (
+            Link::Organization(station),
+            encode(&(CommitReference { realm, number }, commit_hash)),
+        );
         let response = self.transport.call(link, SUCCESSOR_CHANNEL, &request, CALL_TIMEOUT).await?;
         let has_later_commit: bool = decode(&response)?;
         if is_member || !has_later_commit {

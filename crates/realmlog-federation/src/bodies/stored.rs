@@ -107,7 +107,15 @@ impl Context {
                 result => result,
             };
         let body = read_body(caller)?;
-        // Any other caller must not learn which commits this node has.
+        // This node of the station may have missed the caller's invitation too. Its answer to a
+        // caller without a member must not depend on the commits and bodies that it has.
+        let governed = &self.ledgers.governed;
+        if body.is_none()
+            && governed.get_head(realm).is_some_and(|head| head.station == self.organization)
+            && !governed.has_current_organization(realm, caller)
+        {
+            return Err(FederationError::Unavailable);
+        }
         let is_withheld = body.is_none()
             && self.ledgers.select_ledger(realm).is_some_and(|ledger| {
                 ledger.get_commit_count(realm) <= transfer.number
