@@ -57,14 +57,25 @@ pub async fn hand_over_circles(
 }
 
 /// Makes `member` an owner of the root circle of `realm`, whether or not they are in it.
+/// Fails with `last_owner` if `member` has no key.
 pub async fn appoint_owner(person: &Client, realm: RealmId, member: Identity) -> Result<()> {
     let (circle, role) = (realm.get_root_circle(), Role::Owner);
+    require_owner_key(person, member).await?;
     match person.send(realm, circle, Action::MemberAdd { member, role }, "").await {
         Err(error) if error.code() == ErrorCode::AlreadyMember => {
-            person.send(realm, circle, Action::MemberSetRole { member, role }, "").await.map(drop)
+            person.send(realm, circle, Action::MemberSetRole { member, role }, "").await?
         }
-        result => result.map(drop),
+        result => result?,
+    };
+    // The offboarding of `member` may have left the realm before that commit.
+    require_owner_key(person, member).await
+}
+
+async fn require_owner_key(person: &Client, new_owner: Identity) -> Result<()> {
+    if has_key(person, new_owner).await? {
+        return Ok(());
     }
+    Err(ClientError::Refused(reject!(LastOwner, "the new owner no longer has a live grant")))
 }
 
 /// Returns whether one of `members` other than `person` has `min_role` and a key.

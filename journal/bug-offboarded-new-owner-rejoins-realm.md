@@ -1,0 +1,15 @@
+# An offboarded person became a realm's only owner
+
+**Found by** a model acting as tester.
+
+**Symptom.** `person offboard S` ran while `person offboard O --new-owner S` was past its first check. Both reported `has_left_all_realms`, and S was the realm's only owner, without a key.
+
+**Cause.** The new owner's key was checked again only for child circles.
+
+**Fix.** `appoint_owner` checks it before and after its commit. Without a key, O stays in the realm and the command reports `last_owner`.
+
+**Test.** `clients/offboarded_new_owner_rejoins_realm`.
+
+**Cost.** Two more reads per realm that gets a new owner.
+
+**Not covered.** If S leaves between the first check and the commit, S is a member again, without a key. O then remains an owner too.
