@@ -6,7 +6,7 @@
 
 **Cause.** A station ignored every proof about a realm that it governs. A mirror ignored a conflict in an earlier tenure, even one of the present station. The recovered station compared only the highest common commit, which another station may have certified at the member.
 
-**Fix.** The recovered station searches for a conflicting commit of its own. The present station's current key stops a member in any of its tenures. A conflict between a former station's retired and current keys is stored, and `doctor` warns. That proof goes only to siblings, because it would stop a member that is replaying the tenure.
+**Fix.** The recovered station searches for a conflicting commit of its own. The present station's current key stops a member in any of its tenures. A conflict between a former station's retired and current keys is stored, and `doctor` warns. That proof is not forwarded, because it would stop a member or sibling that is replaying the tenure.
 
 **Tests.** `known/forked_transfer_is_unreported`, `known/forked_return_is_unreported`.
 

@@ -220,10 +220,9 @@ impl Context {
         let Some(session) = self.transport.get_session(link) else { return };
         for realm in realms {
             let mut record = self.incidents.get_record(&realm);
-            // A former station's fork would stop a member that is still replaying that tenure.
+            // A former station's fork would stop a member or sibling that is replaying that tenure.
             record.incident.take_if(|incident| {
                 incident.verdict == Verdict::MemberDiverged
-                    && self.get_link_organization(link) != self.organization
                     && self
                         .ledgers
                         .get_head(&realm)

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use realmlog_core::testing::TestRealm;
 use realmlog_core::{SignaturePolicy, Verifier};
-use realmlog_federation::wire::{PageRequest, Request, Response, decode_page};
+use realmlog_federation::wire::{
+    CertifiedHeaders, Message, MisbehaviourProof, PageRequest, Request, Response, decode_page,
+};
 use realmlog_ledger::BodyStatus;
 use realmlog_protocol::{Action, CertifiedRun, CircleId, Event, Signable, Transfer};
 use realmlog_transport::{LinkFaults, LinkRule};
@@ -347,4 +349,48 @@ async fn a_station_that_has_a_commit_only_in_its_mirror_makes_no_body_gone() {
     let member = consortium.get_gateway(1);
     assert!(member.federation.complete_bodies(realm.id).await.is_err());
     assert_eq!(member.read_body(&realm, 2), BodyStatus::Unavailable);
+}
+
+fn extract_headers(CertifiedRun { run, certificate }: CertifiedRun) -> CertifiedHeaders {
+    let mut previous_hash = run.previous_hash;
+    let headers = (run.first_number..).zip(&run.commits).map(|(number, commit)| {
+        let header = commit.compute_header(run.realm, number, previous_hash);
+        previous_hash = header.compute_hash();
+        header
+    });
+    CertifiedHeaders { headers: headers.collect(), certificate }
+}
+
+#[tokio::test]
+async fn fork_proof_of_former_station_is_withheld_from_replaying_sibling() {
+    let mut consortium = Consortium::start(&[1, 1, 2]);
+    let owner = &consortium.organizations[0];
+    let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    let root = realm.get_root_circle();
+    consortium.add_member(&mut realm, 0, root, 2);
+    let mut fork = realm.clone();
+    consortium.append_posts(&mut fork, 0, 1);
+    append_transfer(&consortium, &mut realm, 1, 1);
+    let first_tenure = consortium.commit_at_station(&mut realm, 0);
+    consortium.wait_for_head(&realm, &[1, 2]).await;
+    realm.handoff = Some(first_tenure.certificate.clone());
+    import_runs(&consortium, 1, vec![first_tenure.clone()]);
+    consortium.append_posts(&mut realm, 0, 1);
+    consortium.commit_at_station(&mut realm, 1);
+    consortium.wait_for_head(&realm, &[2]).await;
+
+    rotate_key(&mut consortium, 0, 2).await;
+    let member = consortium.get_gateway(2);
+    member.store_evidence(&consortium.get_keys(0).evidence);
+    let chains = [first_tenure, fork.take_run(consortium.get_keys(0))].map(extract_headers);
+    consortium.send_message(1, 2, &Message::Proof(MisbehaviourProof::Fork(chains).into())).await;
+    wait_until("the proof is stored", || !member.federation.list_proofs().is_empty()).await;
+
+    consortium.restart_node(2, 1, false).await;
+    consortium.wait_for_head(&realm, &[2]).await;
+    // Proofs have a lower priority than commits.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let sibling = &consortium.organizations[2].nodes[1];
+    assert_eq!(sibling.get_condition(&realm), None);
+    assert!(sibling.federation.list_proofs().is_empty());
 }

@@ -1,0 +1,15 @@
+# A sibling's proof of a former station's fork stopped a replaying node
+
+**Found by** a model that reviewed the fix in [bug-forked-transfer-is-unreported.md](bug-forked-transfer-is-unreported.md), which caused it.
+
+**Symptom.** A former station forked a transferred realm. A member's node with a new disk then reported the realm as `diverged`, and refused posts once it was the leader.
+
+**Cause.** The proof was withheld from other organizations, but sent to siblings. A replaying sibling's mirror still names the former station as the current one.
+
+**Fix.** That part is undone: siblings do not get the proof either.
+
+**Test.** `known/fork_proof_stops_replaying_sibling` (slow).
+
+**Cost.** At the new station and at members, `doctor` warns of such a fork only on nodes that received the proof as leaders.
+
+**Not covered.** From reading, not reproduced: the former station itself can still send the proof to a leader that is replaying its tenure.
