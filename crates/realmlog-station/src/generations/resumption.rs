@@ -251,20 +251,14 @@ impl Node {
         peers: &BTreeSet<OrganizationId>,
         is_affected: impl Fn(&OrganizationId, &RealmId) -> bool + Copy,
     ) -> Result<Vec<GenerationEntry>, Rejection> {
-        // In a recovery without marks, an unreported member would close realms that are open.
-        let can_revert_report = !self.shared_state.mode.borrow().is_operational
-            || MarkKind::Open
-                .has_mark(&self.ledgers.governed, &self.organization.derive_control_realm());
         let exchange = |peer: OrganizationId| async move {
             let mut realms = self.ledgers.governed.list_realms_of_organization(&peer);
             realms.retain(|realm| is_affected(&peer, realm));
             let mut result = self.deliver_generations(peer, &realms).await;
             if let Ok(entries) = &mut result {
                 entries.retain(|entry| realms.binary_search(&entry.realm).is_ok());
-            } else if can_revert_report {
-                self.record_reverted_report(peer);
-                let progress = RecoveryProgress::OrganizationLost(peer);
-                self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await?;
+            } else {
+                self.revert_report(peer).await?;
             }
             result
         };
@@ -272,5 +266,19 @@ impl Node {
         let exchanges = stream::iter(peers).map(exchange).buffer_unordered(MAX_CONCURRENT_PEERS);
         let results: Vec<_> = exchanges.collect().await;
         Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    /// Counts `peer` as unreported again. Returns `false` if the recovery does not allow that.
+    pub async fn revert_report(&self, peer: OrganizationId) -> Result<bool, Rejection> {
+        // In a recovery without marks, an unreported member would close realms that are open.
+        let can_revert_report = !self.shared_state.mode.borrow().is_operational
+            || MarkKind::Open
+                .has_mark(&self.ledgers.governed, &self.organization.derive_control_realm());
+        if can_revert_report {
+            self.record_reverted_report(peer);
+            let progress = RecoveryProgress::OrganizationLost(peer);
+            self.replicate_command(Command::AdvanceRecovery(progress), Priority::High).await?;
+        }
+        Ok(can_revert_report)
     }
 }

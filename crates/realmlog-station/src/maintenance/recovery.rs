@@ -18,8 +18,8 @@ use super::repeat_on_change;
 use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
-    Command, MAX_REPLACED_CHECKPOINTS, Proposal, RecordKey, RecoveryProgress, SignedCheckpoint,
-    StationState, read_last_recovery, read_replaced_checkpoints,
+    Command, MAX_REPLACED_CHECKPOINTS, MarkKind, Proposal, RecordKey, RecoveryProgress,
+    SignedCheckpoint, StationState, read_last_recovery, read_replaced_checkpoints,
 };
 use crate::node::Node;
 
@@ -224,6 +224,12 @@ impl Node {
                 self.recover_bodies(node).await?;
             }
             self.recover_closed_redactions(node, &realms).await?;
+        }
+        // This report can open a realm whose commits another member had dropped.
+        for realm in MarkKind::Awaited.list_realms(&self.ledgers.governed) {
+            if !self.read_state().incomplete_realms.contains_key(&realm) {
+                self.recover_reported_bodies(realm).await?;
+            }
         }
         self.set_absent_nodes(peer, absent_nodes.clone());
         if let Some(node) = absent_nodes.first() {
