@@ -27,6 +27,11 @@ impl Archive {
         self.run_job(async |session| session.check_location().await).await
     }
 
+    /// Fails if the whole store is unreachable or has no volume.
+    pub async fn require_volumes(self: &Arc<Self>) -> Result<()> {
+        self.run_job(async |session| session.archive.objects.require_volumes().await).await
+    }
+
     /// Fails unless the node `node_index`, which is this one, can write to the station's archive.
     pub async fn check_write_access(self: &Arc<Self>, node_index: u64) -> Result<()> {
         self.run_job(async move |session| {

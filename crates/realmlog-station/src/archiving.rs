@@ -43,6 +43,7 @@ impl Station {
             write_rounds(&self.node, &archive),
             recheck_damaged_volumes(&archive),
             self.repeat_unlisted_erasure(&archive),
+            self.node.maintenance.archive_gaps.poll_outage_end(&archive),
         );
     }
 

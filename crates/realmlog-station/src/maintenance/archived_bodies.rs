@@ -23,6 +23,7 @@ use crate::node::Node;
 /// The size at which a supplement is written, counting 1 KiB per body for its commit.
 const SUPPLEMENT_BYTES: usize = 4 << 20;
 const MAX_BODIES_PER_REQUEST: usize = 256;
+const OUTAGE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What a search of each realm's archived commits has found. So they are read once, and not once per peer.
 #[derive(Default)]
@@ -50,6 +51,16 @@ impl ArchiveGaps {
 
     pub fn has_outage_lasted(&self, timeout: Duration) -> bool {
         self.outage_start_time.lock().is_some_and(|time| time.elapsed() >= timeout)
+    }
+
+    /// Resets `outage_start_time` when the store answers, since no search runs while its peer is down.
+    pub async fn poll_outage_end(&self, archive: &Arc<Archive>) {
+        loop {
+            tokio::time::sleep(OUTAGE_PROBE_INTERVAL).await;
+            if self.has_outage_lasted(Duration::ZERO) && archive.require_volumes().await.is_ok() {
+                self.outage_start_time.lock().take();
+            }
+        }
     }
 
     pub fn get_error(&self) -> Option<String> {

@@ -50,7 +50,7 @@ pub(crate) struct Maintenance {
     pub round_lock: Mutex<()>,
     pub round_failures: archive_access::RoundFailures,
     adoption: archive_adoption::AdoptionProgress,
-    archive_gaps: archived_bodies::ArchiveGaps,
+    pub archive_gaps: archived_bodies::ArchiveGaps,
     incomplete_grants: archived_grants::IncompleteGrants,
     /// Why the last attempt to take over each transferred realm failed.
     transfer_failures: parking_lot::Mutex<HashMap<RealmId, Rejection>>,
