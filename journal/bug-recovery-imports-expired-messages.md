@@ -6,9 +6,9 @@
 
 **Cause.** The import of commits took all the bodies that a member had kept, and the ledger counts a body's age from its storage. The adoption of the archive had the same mistake.
 
-**Fix.** Both imports omit the messages whose commit is past retention.
+**Fix.** With an archive, both imports omit the messages whose commit is past retention. Without one, that [lost messages](bug-recovery-expires-messages-early.md) and was undone, so the bug is open there.
 
-**Test.** `archive/recovery_imports_expired_messages`.
+**Test.** `archive/recovery_imports_expired_messages` has no archive, and is expected to fail. The fix with an archive has no test of its own.
 
 **Cost.** None.
 

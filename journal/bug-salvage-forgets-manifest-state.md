@@ -12,4 +12,5 @@
 
 **Still open.** No fix was attempted.
 
+- `known/salvage_omits_commits_after_key_change`, found by a tester (a model): the realm's commits in all later intact volumes are lost too, since they cannot follow the gap. A lossless recovery before the backup also triggers it (`--earlier-recovery`). The objects stay in the store. A later intact manifest of the realm could show that it has no generation.
 - `known/salvage_forgets_closed_redaction`: a closed realm's redaction is in one manifest only, and is given up with it.
