@@ -11,6 +11,6 @@ A member that lies counts as a non-member once the consortium has withdrawn it.
 
 **Cost.** One new command of the state machine. An honest organization whose claim is dismissed diverges.
 
-**Known from reading, without a test.** A realm that opens after awaited commits asks only its members for bodies, so it can lose those that only a former station without members holds.
+**Known from reading, without a test.** A realm that opens after awaited commits asks only its members for bodies, so it can lose those that only a former station without members holds. [An attempt to show it](bug-recovery-omits-former-station-bodies.md) found that loss in an ordinary report instead.
 
 **Test.** `peers/retired_key_keeps_realm_closed`.
