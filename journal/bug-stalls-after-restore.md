@@ -4,11 +4,10 @@
 
 | Case | How it showed | Cause | Fix |
 |---|---|---|---|
-| `operator/takeover_waits_for_stopped_member` | A transfer that was accepted before a recovery and committed after it stayed closed while any member was down | Each such acceptance counted as a tenure that may be lost, which needs a generation at every member | The transfer is an ordinary one if the former station is not unreported, no report has shown the transfer, and its commit is later than the recovery |
+| `operator/takeover_waits_for_stopped_member` | A transfer that was accepted before a recovery and committed after it stayed closed while any member was down | Each such acceptance counted as a tenure that may be lost, which needs a generation at every member | The transfer is an ordinary one if the former station is not unreported, no report has shown the transfer, and its commit is [later than the recovery](bug-fast-clock-hides-lost-tenure.md) |
 | `operator/left_realm_stalls_after_restore` | An organization left a realm, the realm was transferred, and the organization was restored. Its realm lists stayed incomplete, and no offboarding finished | Only the new station announces the head, and only the former one can certify the removal | The node asks the announcing station which one ordered the removal, and pulls from that |
 | `operator/skipped_peer_delays_realm_names` | After `--skip-unreachable`, realm lists and names failed for 30 s | The list waited for the heads of the skipped organization, and for realms that the recovery keeps closed | It waits for neither, and is marked incomplete |
 
 **Cost.** One new peer request, `RemovalStation`.
 
-**What remains.** A lost tenure gets no generation if no report shows its transfer, and the former station's clock is also ahead by more than the time from that transfer to the recovery: `known/fast_clock_hides_lost_tenure`.
-A left realm is not fetched while the station that ordered the removal is down (`operator/left_realm_needs_former_station`), or the present one runs 0.2.0.
+**What remains.** A left realm is not fetched while the station that ordered the removal is down (`operator/left_realm_needs_former_station`), or the present one runs 0.2.0.

@@ -11,6 +11,7 @@ mod dropped_claims;
 mod import_room;
 mod jobs;
 mod key_epochs;
+mod pending_transfers;
 mod recovered_releases;
 mod recovery;
 mod recovery_order;
@@ -87,6 +88,7 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     recovery::register_checkpoint_handler(node);
     versions::register_version_handlers(node);
     transfers::register_mirror_listener(node);
+    pending_transfers::register_pending_transfer_handler(node);
     import_room::register_room_handler(node);
     archive_access::register_access_handler(node);
     tasks.spawn(archive_access::poll_archive_access(node.clone()));

@@ -7,10 +7,12 @@ use realmlog_consensus::Priority;
 use realmlog_ledger::{Ledger, RealmHead};
 use realmlog_protocol::{Domain, KeyStanding, OrganizationId, RealmId, Rejection, require};
 
+use super::pending_transfers::compute_pending_key;
 use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
 use crate::machine::{Command, RecordKey, StationState, read_last_recovery};
 use crate::node::Node;
+use crate::pipeline::find_acceptance;
 
 /// Returns the key of the record that a recovery has found a log that ends in the transfer at `head`.
 fn compute_recovered_key(head: &RealmHead) -> RecordKey {
@@ -72,16 +74,13 @@ impl Node {
     ) -> Result<bool, Rejection> {
         let last_recovery =
             read_last_recovery(&self.ledgers.governed).map_err(convert_ledger_error)?;
-        let (Some((recovery_epoch, recovery_time)), Some(head)) =
-            (last_recovery, ledger.get_head(realm))
+        let (Some((recovery_epoch, _)), Some(head)) = (last_recovery, ledger.get_head(realm))
         else {
             return Ok(false);
         };
         let commit =
             ledger.read_commit_without_bodies(realm, head.number).map_err(convert_ledger_error)?;
-        let Some((commit_time, entry)) =
-            commit.and_then(|mut commit| Some((commit.header.timestamp, commit.entries.pop()?)))
-        else {
+        let Some(entry) = commit.and_then(|mut commit| commit.entries.pop()) else {
             return Ok(false);
         };
         let key = self.judge_acceptance_key(&entry.event.action)?;
@@ -94,9 +93,13 @@ impl Node {
         let is_unreported = self.read_state().recovery.as_ref().is_some_and(|recovery| {
             former_station.is_none_or(|id| !recovery.reported_organizations.contains(&id))
         });
-        // The time covers a former station that was not in the directory, or was recovering too.
+        let Some((former_station, (_, leaf))) = former_station.zip(find_acceptance(&entry.event))
+        else {
+            return Ok(true);
+        };
+        // No report shows the transfer if its former station was not in the directory, or was recovering too.
         Ok(is_unreported
-            || commit_time <= recovery_time
+            || !self.is_recorded(compute_pending_key(former_station, leaf, recovery_epoch))?
             || self.is_recorded(compute_recovered_key(&head))?)
     }
 

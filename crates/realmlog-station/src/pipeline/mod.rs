@@ -32,7 +32,7 @@ use realmlog_transport::TickHold;
 pub(crate) use receipts::Lookup;
 pub(crate) use redaction_rules::MessageRegistry;
 pub(crate) use responses::ResponsePool;
-pub(crate) use retired_acceptances::AcceptanceAnswers;
+pub(crate) use retired_acceptances::{AcceptanceAnswers, find_acceptance};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, yield_now};
 

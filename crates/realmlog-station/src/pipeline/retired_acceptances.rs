@@ -62,7 +62,7 @@ impl AcceptanceAnswers {
     }
 }
 
-fn find_acceptance(event: &Event) -> Option<Question> {
+pub(crate) fn find_acceptance(event: &Event) -> Option<Question> {
     let Action::RealmTransfer(transfer) = &event.action else { return None };
     Some((
         transfer.station,
@@ -90,10 +90,10 @@ pub(super) fn defer_transfers(node: &Arc<Node>, requests: &mut Vec<Request>) {
         // The events are unverified, and the transport keeps dialing each organization that it has called.
         let is_listed =
             |station: &_| node.transport.directory().get_organization(station).is_some();
-        let acceptances =
-            retired.filter_map(find_acceptance).filter(|(station, _)| is_listed(station));
+        let acceptances = retired.filter_map(|event| Some((event.realm, find_acceptance(event)?)));
         acceptances
-            .filter(|question| node.acceptance_answers.get_answer(*question).is_none())
+            .filter(|(_, (station, _))| is_listed(station))
+            .filter(|(_, question)| node.acceptance_answers.get_answer(*question).is_none())
             .collect()
     };
     let is_young = |request: &Request| {
@@ -105,11 +105,14 @@ pub(super) fn defer_transfers(node: &Arc<Node>, requests: &mut Vec<Request>) {
         // A request with further transfers is deferred again.
         let (node, questions) = (node.clone(), list_questions(&request));
         tokio::spawn(async move {
-            let ask_station = async |question @ (station, leaf): Question| {
+            let ask_station = async |(realm, question @ (station, leaf)): (_, Question)| {
                 let (link, payload) = (Link::Organization(station), encode(&leaf));
                 let response =
                     node.transport.call(link, ACCEPTANCE_CHANNEL, &payload, CALL_TIMEOUT).await;
                 let is_recorded = response.is_ok_and(|response| decode(&response) == Ok(true));
+                if is_recorded {
+                    node.announce_pending_transfer(realm, station, leaf).await;
+                }
                 node.acceptance_answers.insert_answer(question, is_recorded);
             };
             let is_last_scan = questions.len() <= MAX_CONCURRENT_QUESTIONS;

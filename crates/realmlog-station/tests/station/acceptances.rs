@@ -7,13 +7,15 @@ use std::time::Duration;
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_protocol::*;
-use realmlog_transport::{Channel, Frame, Link, Priority, Session};
+use realmlog_station::ClientId;
+use realmlog_transport::{Channel, Frame, Link, Priority, Session, Transport};
 
 use crate::harness::*;
 use crate::notices::UnreachablePeers;
 use crate::recovery::commit_key;
 
 const ACCEPTANCE_CHANNEL: Channel = Channel::new(24, Priority::Normal);
+const PENDING_TRANSFER_CHANNEL: Channel = Channel::new(49, Priority::Normal);
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn store_evidence(node: &TestNode, objects: &[EvidenceObject]) {
@@ -59,11 +61,12 @@ pub fn transfer_to_cluster(
     realm.submit_action(owner, former, root, Action::RealmTransfer(transfer)).unwrap();
 }
 
-#[tokio::test]
-async fn station_orders_no_transfer_that_a_retired_key_has_accepted() {
-    let cluster = Cluster::start(1).await;
-    let (node, (owner, head)) = (&cluster.nodes[0], cluster.create_realm().await);
-    let retired = TestOrganization::new(1, &Arc::default());
+/// Lists the organization of `retired` with its next key, which it returns with a transport that has not started.
+fn add_rotated_target(
+    cluster: &Cluster,
+    retired: &TestOrganization,
+) -> (TestOrganization, Transport) {
+    let node = &cluster.nodes[0];
     let mut current = retired.clone();
     current.rotate_station_key();
     store_evidence(node, &current.evidence);
@@ -71,11 +74,34 @@ async fn station_orders_no_transfer_that_a_retired_key_has_accepted() {
     let target = cluster.network.add_organization("target", identity, key, 1).remove(0);
     let entry = target.directory().get_own_organization().entry.clone();
     node.transport.directory().insert_entry(entry).unwrap();
+    (current, target)
+}
+
+/// Starts `target`, and returns its link to `cluster`.
+async fn connect_target(cluster: &Cluster, target: &Transport) -> Link {
+    let node = &cluster.nodes[0];
+    [&node.transport, target].into_iter().for_each(|gateway| gateway.set_gateway(Some(0), 1));
+    cluster.network.start(target);
+    let link = Link::Organization(node.transport.local_node().organization);
+    target.connect(link, CALL_TIMEOUT).await.unwrap();
+    link
+}
+
+fn build_transfer(owner: &TestSigner, head: &CommitHeader, keys: &TestOrganization) -> Submission {
+    let acceptance = keys.sign_leaf(Transfer::hash_acceptance(head.realm, keys.id, 1));
+    let transfer = Box::new(Transfer { station: keys.id, tenure: 1, acceptance });
+    let set_action = |event: &mut Event| event.action = Action::RealmTransfer(transfer);
+    build_event(owner, head, Default::default(), set_action)
+}
+
+#[tokio::test]
+async fn station_orders_no_transfer_that_a_retired_key_has_accepted() {
+    let cluster = Cluster::start(1).await;
+    let (node, (owner, head)) = (&cluster.nodes[0], cluster.create_realm().await);
+    let retired = TestOrganization::new(1, &Arc::default());
+    let (current, target) = add_rotated_target(&cluster, &retired);
     let submit_transfer = async |keys: &TestOrganization| {
-        let acceptance = keys.sign_leaf(Transfer::hash_acceptance(head.realm, keys.id, 1));
-        let transfer = Box::new(Transfer { station: keys.id, tenure: 1, acceptance });
-        let set_action = |event: &mut Event| event.action = Action::RealmTransfer(transfer);
-        node.submit_event(&build_event(&owner, &head, Default::default(), set_action)).await
+        node.submit_event(&build_transfer(&owner, &head, keys)).await
     };
 
     assert_eq!(expect_refusal(submit_transfer(&retired).await), ErrorCode::InvalidTransfer);
@@ -88,10 +114,7 @@ async fn station_orders_no_transfer_that_a_retired_key_has_accepted() {
         }
     };
     target.register(ACCEPTANCE_CHANNEL, Arc::new(deny_acceptances));
-    [&node.transport, &target].into_iter().for_each(|gateway| gateway.set_gateway(Some(0), 1));
-    cluster.network.start(&target);
-    let link = Link::Organization(node.transport.local_node().organization);
-    target.connect(link, CALL_TIMEOUT).await.unwrap();
+    let link = connect_target(&cluster, &target).await;
     wait_for("a refusal after the target's denial", async || {
         assert_eq!(expect_refusal(submit_transfer(&retired).await), ErrorCode::InvalidTransfer);
         (question_count.load(Ordering::Relaxed) > 0).then_some(())
@@ -156,4 +179,43 @@ async fn retired_key_makes_its_station_take_over_only_what_the_operator_has_acce
     wait_for_cause(forged, "the acceptance's key 0.0 is a retired key epoch").await;
     node.station.accept_transfer(forged).await.unwrap();
     wait_for_cause(forged, "has not sent all bodies").await;
+}
+
+#[tokio::test]
+async fn station_announces_only_a_transfer_that_has_not_committed() {
+    let cluster = Cluster::start(1).await;
+    let (node, retired) = (&cluster.nodes[0], TestOrganization::new(1, &Arc::default()));
+    let (current, target) = add_rotated_target(&cluster, &retired);
+    let calls = Arc::new(parking_lot::Mutex::new(Vec::new()));
+    for channel in [ACCEPTANCE_CHANNEL, PENDING_TRANSFER_CHANNEL] {
+        let calls = calls.clone();
+        let confirm_calls = move |_: &Session, frames: Vec<Frame>| {
+            for Frame { payload, responder } in frames {
+                calls.lock().push((channel, decode::<Hash>(&payload).unwrap()));
+                responder.unwrap().respond(&encode(&true));
+            }
+        };
+        target.register(channel, Arc::new(confirm_calls));
+    }
+    connect_target(&cluster, &target).await;
+
+    for has_committed in [true, false] {
+        // A call can fail while the two gateways' sessions replace each other.
+        let channels = wait_for("the calls about a transfer", async || {
+            let (owner, head) = cluster.create_realm().await;
+            let leaf = Transfer::hash_acceptance(head.realm, current.id, 1);
+            if has_committed {
+                expect_receipt(node.submit_event(&build_transfer(&owner, &head, &current)).await);
+            }
+            // The target answers no event that is forwarded to it.
+            let events = vec![build_transfer(&owner, &head, &retired)];
+            let submission = node.station.submit(ClientId::generate(), events);
+            _ = tokio::time::timeout(Duration::from_secs(2), submission).await;
+            let calls = calls.lock().clone().into_iter().filter(|(_, hash)| *hash == leaf);
+            let channels = Vec::from_iter(calls.map(|(channel, _)| channel));
+            (channels.len() > usize::from(!has_committed)).then_some(channels)
+        })
+        .await;
+        assert_eq!(channels.contains(&PENDING_TRANSFER_CHANNEL), !has_committed);
+    }
 }
