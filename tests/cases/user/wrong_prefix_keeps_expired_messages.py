@@ -4,7 +4,7 @@ The leader writes the retention tombstone below its own prefix without checking 
 there, and the catalog records the volume as expired. Correcting node.toml and copying the stray objects
 back as docs/archive.md describes (without overwriting) makes `doctor` and `archive verify` pass.
 
-Needs `minio` in PATH or in MINIO_BINARY. With --control the prefix is always right.
+Needs `minio` in PATH or in MINIO_BINARY. With --control all nodes have the right prefix.
 """
 
 import contextlib
@@ -46,6 +46,17 @@ def start_minio():
     return port
 
 
+def elect_last_node(nodes, realm):
+    """Hold an election between the last two of the three `nodes`, in which the last one has the longer log."""
+    nodes[1].stop_server()
+    run_cli("post", realm, "without node 1")
+    nodes[0].stop_server()
+    nodes[1].start_server()
+    wait_until(nodes[2].is_leader, 60, "the election of node 2")
+    nodes[0].start_server()
+    nodes[0].wait_until_ready()
+
+
 def run_scenario():
     port = start_minio()
 
@@ -59,8 +70,8 @@ def run_scenario():
     def count_plaintext_objects():
         return len(list_files_containing("minio/bucket/history", SECRET.encode()))
 
-    # A single node cannot hand over leadership, and the message expires only after the restart.
-    nodes = create_organization("alpha", 1, format_settings("history", retention="1h"))
+    # Only the leader's retention applies, so the message expires once node 2 leads.
+    nodes = create_organization("alpha", 3, format_settings("history", retention="1h"))
     realm = create_realm("project", "alpha")
     event_id = run_cli_json("post", realm, SECRET)["event_id"]
     wait_until(count_plaintext_objects, 60, "the post in the archive")
@@ -68,14 +79,17 @@ def run_scenario():
     run_cli("post", realm, "in the next volume")
     wait_until(lambda: list_files_containing("minio/bucket/history", b"in the next volume"), 60, "the next volume")
 
-    nodes[0].write_settings(format_settings("history" if IS_CONTROL else "histroy"))
-    nodes[0].restart_server()
+    nodes[2].write_settings(format_settings("history" if IS_CONTROL else "histroy"))
+    nodes[2].restart_server()
+    elect_last_node(nodes, realm)
+    assert IS_CONTROL or count_plaintext_objects(), "the message expired before node 2 became the leader"
     run_cli("post", realm, "a later message")
     # The retention period and four intervals.
     time.sleep(13)
 
-    nodes[0].write_settings(format_settings("history"))
-    nodes[0].restart_server()
+    for node in nodes:
+        node.write_settings(format_settings("history"))
+        node.restart_server()
     subprocess.run(["cp", "-a", "--no-clobber", "minio/bucket/histroy/.", "minio/bucket/history"], capture_output=True)
     wait_until(lambda: not count_plaintext_objects(), 30)
     object_count = count_plaintext_objects()
