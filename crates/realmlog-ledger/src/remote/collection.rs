@@ -59,8 +59,9 @@ pub(super) enum Collection {
         locations: Range<u64>,
         packed_end: u64,
     },
-    /// With the location from which the packs have not been swept.
-    Sweeping(u64),
+    /// With the locations that have not been swept. Later packs have only marked parts, and each
+    /// release adds one, so a sweep that included them would not end before the releases do.
+    Sweeping(Range<u64>),
 }
 
 impl Default for Collection {
@@ -132,12 +133,12 @@ impl Shared {
                 *collection =
                     Collection::Marking { locations, packed_end: store.get_compacted_end() };
             }
-            Collection::Marking { locations, .. } if locations.is_empty() => {
+            Collection::Marking { locations, packed_end } if locations.is_empty() => {
                 content.change_evidence_marks(|marks| {
                     marks.get_or_insert_default().is_complete = true
                 });
                 backoff.unswept_bytes = packed_bytes;
-                *collection = Collection::Sweeping(0);
+                *collection = Collection::Sweeping(0..*packed_end);
             }
             Collection::Marking { locations, packed_end } => {
                 let (mut reader, mut remaining) = (store.create_reader(), locations.clone());
@@ -151,10 +152,11 @@ impl Shared {
                 ids.chunks(1_024).for_each(|ids| content.stored_evidence.lock().mark_ids(ids));
                 *locations = remaining;
             }
-            Collection::Sweeping(location) => {
-                match packs.find(|span| span.get_record_locations().end > *location) {
+            Collection::Sweeping(locations) => {
+                let next = packs.find(|span| span.get_record_locations().end > locations.start);
+                match next.filter(|_| !locations.is_empty()) {
                     Some(span) => {
-                        *location = span.get_record_locations().end;
+                        locations.start = span.get_record_locations().end;
                         self.sweep_span(content, span, is_short, now)?;
                     }
                     None => {

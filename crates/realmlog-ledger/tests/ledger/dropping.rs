@@ -432,3 +432,57 @@ fn page_that_must_not_wait_needs_only_one_fetched_block() {
     assert_eq!(read_page().unwrap().entries, fixture.expected_entries[..7]);
     assert_eq!(source.call_count.load(Ordering::Relaxed), 1);
 }
+
+/// A source without commits, which calls its function whenever a compaction is being planned.
+struct PlanObserver<F>(F);
+
+impl<F: Fn() + Send + Sync + 'static> RemoteHistory for PlanObserver<F> {
+    fn read_commits(&self, _: &RealmId, _: u64) -> Result<Vec<RemoteCommit>, String> {
+        Err("the source has no commits".into())
+    }
+
+    fn find_commits(&self, _: &RealmId, _: RemoteKey) -> Result<Vec<u64>, String> {
+        Err("the source has no commits".into())
+    }
+
+    fn get_policy(&self, _: &RealmId) -> ReleasePolicy {
+        self.0();
+        ReleasePolicy::ReleaseWhenShort
+    }
+}
+
+#[test]
+fn bundles_are_released_while_spans_still_await_their_release() {
+    let mut fixture = Fixture::new();
+    let mirror = fixture.create_mirror(|options| {
+        (options.span_bytes, options.min_local_history) = (1, Duration::ZERO);
+    });
+    let append_spans = |fixture: &mut Fixture, span_count| {
+        for _ in 0..span_count {
+            fixture.commit_posts(1, 1);
+            fixture.synchronize(&mirror, true);
+        }
+    };
+    // The first cycle of the collection ends its marking before these spans have been released.
+    append_spans(&mut fixture, 8);
+    let agents = [(); 50].map(|()| fixture.station.add_agent(&fixture.owner));
+    fixture.store_evidence(&fixture.governed);
+    fixture.store_evidence(&mirror);
+    fixture.commit_action_as(agents[0].clone(), Action::MessagePost, "by an agent");
+    append_spans(&mut fixture, 60);
+    mirror.write_checkpoint("");
+    let (realm, id, ledger) = (fixture.realm.id, agents[0].evidence_id, Arc::downgrade(&mirror));
+    let (sender, receiver) = mpsc::channel();
+    mirror.set_remote_history(Arc::new(PlanObserver(move || {
+        if let Some(ledger) = ledger.upgrade()
+            && ledger.get_evidence(&id).unwrap().is_none()
+        {
+            _ = sender.send(ledger.count_remote_commits(&realm));
+        }
+    })));
+
+    mirror.disk.get_budget().set_usage(85 << 40, 100 << 40);
+
+    let dropped_count = receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+    assert!((11..60).contains(&dropped_count), "released after {dropped_count} commits");
+}
