@@ -59,6 +59,8 @@ pub struct ArchivedRun {
 pub struct LaterVolume {
     /// The station's own checkpoint when it wrote the volume. `None` if the manifest is damaged.
     pub checkpoint: Option<AuthorityCheckpoint>,
+    /// Whether the manifest is damaged and the volume's key epoch follows the restored one.
+    pub has_later_key_epoch: bool,
     /// Dependencies first.
     pub evidence: Vec<EvidenceObject>,
     /// Parents first.
@@ -341,17 +343,14 @@ impl Session {
             if position.is_some_and(|position| position != (id.key_epoch, id.number)) {
                 break;
             }
-            let Some(Manifest { volume, .. }) =
-                recoverer.tolerate(self.read_own_manifest(*id, recoverer).await)?
-            else {
-                continue;
-            };
+            let manifest = recoverer.tolerate(self.read_own_manifest(*id, recoverer).await)?;
             let (key_epoch, own_epoch) = (id.key_epoch, recoverer.identity.certificate.key_epoch);
-            if key_epoch >= own_epoch {
-                return Err(ArchiveError::Conflict(format!(
-                    "the archive has volumes of key epoch {key_epoch}, expected only epochs below {own_epoch}; certify a later key and recover with it"
-                )));
+            if key_epoch >= own_epoch
+                && (manifest.is_some() || self.has_salvageable_commits(*id, recoverer).await?)
+            {
+                return Err(ArchiveError::LaterKeyEpoch { key_epoch, own_epoch });
             }
+            let Some(Manifest { volume, .. }) = manifest else { continue };
             // An unfinished adoption has begun no history. It only copied a part of an earlier one.
             if volume.is_adopted {
                 continue;
@@ -361,6 +360,11 @@ impl Session {
             position = Some((key_epoch, id.number));
         }
         Ok(ranked.into_iter().max().map(|(.., id)| id))
+    }
+
+    async fn has_salvageable_commits(&self, id: VolumeId, recoverer: &Recoverer) -> Result<bool> {
+        let result = recoverer.tolerate(self.read_later_volume(id, recoverer).await)?;
+        Ok(result.is_some_and(|(volume, _)| !volume.runs.is_empty()))
     }
 
     async fn read_own_manifest(&self, id: VolumeId, recoverer: &Recoverer) -> Result<Manifest> {
@@ -383,7 +387,8 @@ impl Session {
             volume.lengths[part as usize] = FirstDamage::default().tolerate(length)?;
         }
         volume.descriptor_offset = volume.lengths[Part::Commits as usize] % DESCRIPTOR_BYTES;
-        let mut later = LaterVolume::default();
+        let has_later_key_epoch = id.key_epoch > recoverer.min_key_epoch;
+        let mut later = LaterVolume { has_later_key_epoch, ..LaterVolume::default() };
         self.read_later_blocks(&volume, None, recoverer, &mut later).await?;
         Ok(later)
     }
@@ -395,10 +400,6 @@ impl Session {
     ) -> Result<(LaterVolume, Option<Listing>)> {
         let Some(manifest) = recoverer.tolerate(self.retry_manifest_read(id, recoverer).await)?
         else {
-            // A recovery may have begun the later key epoch, and generations that only the manifest had.
-            if id.key_epoch != recoverer.min_key_epoch {
-                return Ok(Default::default());
-            }
             return Ok((self.salvage_volume(id, recoverer).await?, None));
         };
         let Manifest {

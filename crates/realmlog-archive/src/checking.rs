@@ -240,8 +240,8 @@ impl Session {
         let verify = async {
             // Lookups in other volumes need the index, whatever else is damaged.
             self.repair_run(volume, &self.catalog.index_seed).await?;
+            self.repair_manifest(volume.id).await?;
             self.check_lengths(volume).await?;
-            self.read_manifest(volume.id).await?;
             self.verify_blocks(volume, None, visit).await
         };
         let result = verify.await;

@@ -323,6 +323,10 @@ impl Session {
             self.write_tombstone(volume).await?;
             replaced_count += 1;
         }
+        // The volume is intact without the copy, and a full store must not fail its verification.
+        if let Err(error) = self.repair_manifest_copy(volume.id).await {
+            tracing::warn!(%error, "cannot write the copy of a manifest");
+        }
         Ok((event_count, replaced_count))
     }
 }

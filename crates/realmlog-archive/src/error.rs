@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 
 use realmlog_ledger::LedgerError;
+use realmlog_protocol::KeyEpoch;
 
 /// The result of an archive operation.
 pub type Result<T, E = ArchiveError> = std::result::Result<T, E>;
@@ -19,6 +20,11 @@ pub enum ArchiveError {
     /// The archive holds a history that this station cannot continue.
     #[error("{0}")]
     Conflict(String),
+    /// The archive holds a history that only a later key can continue. No skip gives it up.
+    #[error(
+        "the archive has volumes of key epoch {key_epoch}, expected only epochs below {own_epoch}; certify a later key and recover with it"
+    )]
+    LaterKeyEpoch { key_epoch: KeyEpoch, own_epoch: KeyEpoch },
     /// The node's own files could not be read, or do not list what was asked for.
     #[error("the archive's catalog cannot be used: {0}")]
     Catalog(String),

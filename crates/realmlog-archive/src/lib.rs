@@ -19,6 +19,7 @@ mod index_repair;
 mod location;
 mod lost_data;
 mod manifest;
+mod manifest_copy;
 mod objects;
 mod reading;
 mod release_check;

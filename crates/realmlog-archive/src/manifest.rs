@@ -14,7 +14,7 @@ use realmlog_protocol::{
 };
 
 use crate::archive::Session;
-use crate::error::{ArchiveError, Result};
+use crate::error::Result;
 use crate::volume::{Part, TAG_BYTES, Volume, VolumeId};
 
 /// About 100,000 ids. An object whose id is evicted is written again at its next use.
@@ -135,12 +135,6 @@ impl Default for ArchivedEvidence {
 }
 
 impl Session {
-    pub async fn read_manifest(&self, id: VolumeId) -> Result<Manifest> {
-        let name = id.get_name(Part::Manifest);
-        let manifest = Manifest::verify(self, id, &self.archive.objects.read_object(&name).await?);
-        manifest.ok_or_else(|| ArchiveError::damaged(&name, "is not signed by this station"))
-    }
-
     /// Returns the objects that the manifest of `volume` needs for `roots`.
     pub fn collect_evidence(
         &self,

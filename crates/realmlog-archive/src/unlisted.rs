@@ -53,6 +53,9 @@ impl Session {
 
     /// Deletes the manifest first, so that no recovery selects a volume that lacks an object.
     async fn delete_attempt(&self, id: VolumeId, parts: BTreeSet<Part>) -> Result<()> {
+        if parts.contains(&Part::Manifest) {
+            self.archive.objects.delete_object(&id.get_manifest_copy_name()).await?;
+        }
         for part in parts.into_iter().rev() {
             self.archive.objects.delete_object(&id.get_name(part)).await?;
         }

@@ -55,7 +55,11 @@ impl VolumeId {
         format!("{directory}/{root_generation}.{counter}-{nonce:032x}.{extension}")
     }
 
-    /// Reverses [`Self::get_name`].
+    pub fn get_manifest_copy_name(&self) -> String {
+        self.get_name(Part::Manifest) + "-copy"
+    }
+
+    /// Reverses [`Self::get_name`]. The manifest's copy counts as the manifest.
     pub fn parse_name(name: &str) -> Option<(Self, Part)> {
         let mut fields = name.split(['/', '.', '-']).skip(1);
         let number = fields.next()?.parse().ok()?;
@@ -63,6 +67,9 @@ impl VolumeId {
             (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
         let nonce = u128::from_str_radix(fields.next()?, 16).ok()?;
         let id = Self { key_epoch: KeyEpoch { root_generation, counter }, number, nonce };
+        if name == id.get_manifest_copy_name() {
+            return Some((id, Part::Manifest));
+        }
         Some((id, Part::ALL.into_iter().find(|part| id.get_name(*part) == name)?))
     }
 

@@ -499,7 +499,7 @@ impl<'a> VolumeBuilder<'a> {
             Ok(_) => *session.archive.unproposed_upload.lock() = None,
             // With a manifest, it stays until the next round has shown that no recovery has begun.
             Err(_) => {
-                let name = id.get_name(Part::Manifest);
+                let name = id.get_manifest_copy_name();
                 if matches!(session.archive.objects.has_object(&name).await, Ok(false)) {
                     drop(session.remove_unproposed_upload(id.key_epoch).await);
                 }
@@ -569,11 +569,7 @@ impl<'a> VolumeBuilder<'a> {
         };
         let bytes = manifest.sign(&signer.signing_key);
         volume.lengths[Part::Manifest as usize] = bytes.len() as u64;
-        session
-            .archive
-            .objects
-            .write_object(&volume.get_name(Part::Manifest), bytes.into())
-            .await?;
+        session.write_manifest(volume.id, bytes.into()).await?;
         Ok(CatalogUpdate::AddVolume {
             volume: Box::new(volume),
             index_seed,

@@ -12,7 +12,7 @@ use realmlog_transport::Link;
 
 use crate::Station;
 use crate::errors::{convert_archive_error, convert_consensus_error, convert_ledger_error};
-use crate::machine::{Command, RecordKey, StationState, read_generation};
+use crate::machine::{Command, RecordKey, StationState, read_assumed_generation};
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -194,6 +194,7 @@ impl Node {
                 state.control.get_checkpoint(),
             )
         };
+        let read_generation = read_assumed_generation;
         let signer = VolumeSigner { signing_key, identity, checkpoint, secret, read_generation };
         let mut round = Round::new(barrier.time_ms, signer);
         if self.has_machine_version(StationState::INTEGRITY_VERSION)? {

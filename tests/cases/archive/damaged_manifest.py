@@ -50,6 +50,7 @@ def recover_without_manifest(writer_binary=BINARY):
     content = bytearray(damaged_path.read_bytes())
     content[len(content) // 2] ^= 1
     damaged_path.write_bytes(content)
+    damaged_path.with_suffix(".manifest-copy").unlink(missing_ok=True)
     node.run_command("station", "restore", "station.backup")
     node.start_server()
     recover_station([node], "alpha", "--skip-archive", "--wait", 5)

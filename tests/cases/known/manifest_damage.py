@@ -23,3 +23,8 @@ def flip_bit(path, offset=10):
     content = bytearray(path.read_bytes())
     content[offset] ^= 1
     path.write_bytes(content)
+
+
+def damage_manifest_and_copy(manifest_path):
+    for suffix in (".manifest", ".manifest-copy"):
+        flip_bit(manifest_path.with_suffix(suffix))

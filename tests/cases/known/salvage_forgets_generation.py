@@ -3,7 +3,7 @@
 READ-11. The salvaged commits come back without their generation. `--control` damages no manifest.
 """
 
-from manifest_damage import archive_post, create_tables, flip_bit, list_manifests
+from manifest_damage import archive_post, create_tables, damage_manifest_and_copy, list_manifests
 from support import *
 
 
@@ -27,7 +27,7 @@ def run_scenario():
     node.kill_server()
     assert path.with_suffix(".manifest") in list_manifests()
     if not IS_CONTROL:
-        flip_bit(path.with_suffix(".manifest"))
+        damage_manifest_and_copy(path.with_suffix(".manifest"))
     restore_backup(node, "alpha.backup")
     recovery = recover_station(node, "alpha", "--skip-archive", "--wait", 3, check=False)
     retry_cli("post", realm, "after the second recovery")

@@ -4,7 +4,7 @@ B-5, AUTH-2, OPS-6. The newest manifest has one flipped bit, and the machine is 
 `--control` damages no manifest.
 """
 
-from manifest_damage import archive_post, create_tables, flip_bit, list_manifests
+from manifest_damage import archive_post, create_tables, damage_manifest_and_copy, list_manifests
 from support import *
 
 
@@ -28,7 +28,7 @@ def run_scenario():
     node.kill_server()
     new_manifests = list_manifests() - old_manifests
     for path in [] if IS_CONTROL else new_manifests:
-        flip_bit(path)
+        damage_manifest_and_copy(path)
     (node.directory / "identity/heads.log").unlink(missing_ok=True)
     restore_backup(node, "alpha.backup")
     recovery = recover_station(node, "alpha", "--skip-archive", "--wait", 3, check=False)

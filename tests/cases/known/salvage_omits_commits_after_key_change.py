@@ -4,7 +4,7 @@ archive.md ("A damaged manifest costs its grants"). The station key is rotated a
 `--earlier-recovery`, a recovery that lost nothing precedes the backup. `--control` has neither, and the same damage.
 """
 
-from manifest_damage import archive_post, create_tables, flip_bit
+from manifest_damage import archive_post, create_tables, damage_manifest_and_copy
 from support import *
 
 HAS_EARLIER_RECOVERY = "--earlier-recovery" in sys.argv
@@ -25,12 +25,15 @@ def run_scenario():
     posts = [archive_post(realm, f"LATER-POST-{index}") for index in range(3)]
 
     node.kill_server()
-    flip_bit(posts[0][1])
+    damage_manifest_and_copy(posts[0][1])
     (node.directory / "identity/heads.log").unlink(missing_ok=True)
     restore_backup(node, "alpha.backup")
     recovery = recover_station(node, "alpha", "--skip-archive", "--wait", 3, check=False)
     statuses = [read_body_status(realm, receipt["event_id"], "alpha") for receipt, _ in posts]
-    return set(statuses) == {"available"}, f"{statuses}; recover: {summarize_result(recovery)}"
+    page = run_cli("events", realm, "--after", posts[0][0]["cursor"], check=False)
+    return set(statuses) == {
+        "available"
+    } and page.returncode == 0, f"{statuses}; {page.stderr=}; recover: {summarize_result(recovery)}"
 
 
-run_case(run_scenario, "the three posts, whose commits and bodies are intact, are available")
+run_case(run_scenario, "the three posts, whose commits and bodies are intact, are available under their cursors")

@@ -3,7 +3,7 @@
 `--control` damages the same manifest, and keeps the key.
 """
 
-from manifest_damage import archive_post, create_tables, flip_bit
+from manifest_damage import archive_post, create_tables, damage_manifest_and_copy
 from support import *
 
 
@@ -20,12 +20,16 @@ def run_scenario():
     archive_post(create_realm("other", "alpha"), "IN-A-LATER-VOLUME")
 
     node.kill_server()
-    flip_bit(manifest_path)
+    damage_manifest_and_copy(manifest_path)
     restore_backup(node, "alpha.backup")
     recovery = recover_station(node, "alpha", "--skip-archive", "--wait", 3, check=False)
     retry_cli("post", realm, "after the recovery", "-c", "alpha")
     body_status = read_body_status(realm, receipt["event_id"], "alpha")
-    return body_status == "available", f"{body_status=}; recover: {summarize_result(recovery)}"
+    page = run_cli("events", realm, "--after", receipt["cursor"], check=False)
+    return (
+        body_status == "available" and page.returncode == 0,
+        f"{body_status=}; {page.stderr=}; recover: {summarize_result(recovery)}",
+    )
 
 
-run_case(run_scenario, "the post in the volume of the damaged manifest is available after the recovery")
+run_case(run_scenario, "the post in the volume of the damaged manifest is available, and its cursor is valid")

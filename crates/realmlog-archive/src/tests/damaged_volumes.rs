@@ -257,3 +257,23 @@ async fn verification_and_body_search_continue_after_a_read_error() {
     let report = archive.verify_volumes(KEY_EPOCH, false, [].into()).await.unwrap();
     assert_eq!((report.damaged_volume_count, report.event_count), (2, 3));
 }
+
+#[tokio::test]
+async fn manifest_and_its_copy_replace_each_other() {
+    let mut fixture = Fixture::new(u64::MAX);
+    fixture.commit_posts(1, BODY_LENGTH);
+    fixture.write_round().await;
+    let path = fixture.get_listed_path(0, Part::Manifest);
+    let (original, id) = (fs::read(&path).unwrap(), read_volume(&fixture.ledger, 0).unwrap().id);
+    let session = fixture.archive.begin_session().unwrap();
+
+    for path in [path.with_extension("manifest-copy"), path] {
+        fs::remove_file(&path).unwrap();
+
+        let attempts = session.list_attempts("000000").await.unwrap();
+        assert!(session.find_manifest(id, &attempts[&id]).await.unwrap().is_some());
+        let report = fixture.archive.verify_volumes(KEY_EPOCH, false, [].into()).await.unwrap();
+        assert_eq!(report.damaged_volume_count, 0);
+        assert!(fs::read(&path).unwrap() == original);
+    }
+}

@@ -20,6 +20,7 @@ use crate::Station;
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
     ANY_REALM, Command, MarkKind, RealmMark, Recovery, RecoveryProgress, StationState,
+    read_assumed_generation,
 };
 use crate::node::Node;
 
@@ -130,6 +131,20 @@ impl Node {
         Ok(())
     }
 
+    /// Proposes nothing if none of `realms` has a mark of `kind`.
+    pub async fn remove_marks(
+        &self,
+        kind: MarkKind,
+        mut realms: Vec<RealmId>,
+    ) -> Result<(), Rejection> {
+        realms.retain(|realm| kind.has_mark(&self.ledgers.governed, realm));
+        for realms in realms.chunks(MAX_MARKS_PER_PROPOSAL) {
+            let command = Command::RemoveRealmMarks(kind, realms.to_vec());
+            self.replicate_command(command, Priority::High).await?;
+        }
+        Ok(())
+    }
+
     /// Prepares the realms that may open once the recovery is `after`, which is `None` at its end.
     async fn open_realms(
         &self,
@@ -171,6 +186,11 @@ impl Node {
         let mut commit_counts: HashMap<_, _> =
             heads.iter().map(|head| (head.realm, head.number + 1)).collect();
         self.remove_intact_realms(&mut commit_counts, deadline).await;
+        // The head logs also prove that an intact realm had no generation.
+        let intact_realms = heads.iter().map(|head| head.realm);
+        let intact_realms =
+            intact_realms.filter(|realm| !commit_counts.contains_key(realm)).collect();
+        self.remove_marks(MarkKind::UnknownGeneration, intact_realms).await?;
 
         let mut realms = BTreeSet::from_iter(heads.iter().map(|head| head.realm));
         if needs_marks && !reopening.includes_all_reported {
@@ -223,7 +243,8 @@ impl Node {
         let remembered = remembered.iter().map(|entry| entry.generation).collect();
         let seed = self.choose_generation_seed(remembered).await?;
         let create_entry = |(realm, first_commit)| {
-            let generation = self.get_generation(&realm).create_successor(first_commit, seed);
+            let generation = read_assumed_generation(&self.ledgers.governed, &realm)
+                .create_successor(first_commit, seed);
             GenerationEntry { realm, generation, is_governed: true }
         };
         self.store_generations(&Vec::from_iter(first_commits.into_iter().map(create_entry)))

@@ -3,7 +3,7 @@
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{Generation, RealmId, Timestamp, decode, encode};
 
-use super::{Machine, RecordKey, RecoveryProgress, StationState};
+use super::{Machine, MarkKind, RealmMark, RecordKey, RecoveryProgress, StationState};
 use crate::generations::HeadLog;
 
 /// The realm metadata of the governed ledger. It outlives a transfer, as clients' tokens do.
@@ -13,6 +13,17 @@ const METADATA_NAME: &str = "generation";
 pub(crate) fn read_generation(governed: &Ledger, realm: &RealmId) -> Generation {
     let value = governed.get_realm_metadata(realm, METADATA_NAME);
     value.and_then(|value| decode(&value).ok()).unwrap_or_default()
+}
+
+/// Like [`read_generation`], but assumes the earliest one that a [`RealmMark::UnknownGeneration`] allows.
+pub(crate) fn read_assumed_generation(governed: &Ledger, realm: &RealmId) -> Generation {
+    let known = read_generation(governed, realm);
+    match MarkKind::UnknownGeneration.read_mark(governed, realm) {
+        Some(RealmMark::UnknownGeneration(first_commit)) if known.is_original() => {
+            known.create_successor(first_commit, realm.0)
+        }
+        _ => known,
+    }
 }
 
 impl Machine {

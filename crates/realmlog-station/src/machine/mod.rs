@@ -24,7 +24,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 pub(crate) use entry_list::{ProposalFormat, decode_parts};
-pub(crate) use generations::read_generation;
+pub(crate) use generations::{read_assumed_generation, read_generation};
 pub(crate) use grouping::GroupedEntries;
 pub(crate) use proposal::{
     Applied, Command, EntryPosition, EntryWithBody, Proposal, ProposalContext, list_entry_evidence,

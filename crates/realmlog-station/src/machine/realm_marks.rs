@@ -25,6 +25,8 @@ pub(crate) enum RealmMark {
     Lost(u64),
     /// Another station's realm had this many commits when it was last transferred.
     Transferred(u64),
+    /// A lost manifest may have held a generation of the realm that starts at or after this commit.
+    UnknownGeneration(u64),
 }
 
 /// The variant of a [`RealmMark`]. A realm has at most one mark of each kind.
@@ -35,6 +37,7 @@ pub(crate) enum MarkKind {
     Awaited,
     Lost,
     Transferred,
+    UnknownGeneration,
 }
 
 impl RealmMark {
@@ -45,6 +48,7 @@ impl RealmMark {
             Self::Awaited(_) => MarkKind::Awaited,
             Self::Lost(_) => MarkKind::Lost,
             Self::Transferred(_) => MarkKind::Transferred,
+            Self::UnknownGeneration(_) => MarkKind::UnknownGeneration,
         }
     }
 }
@@ -73,6 +77,7 @@ impl MarkKind {
             Self::Awaited => "recovery_awaited",
             Self::Lost => "recovery_lost",
             Self::Transferred => "mirror_transferred",
+            Self::UnknownGeneration => "recovery_unknown_generation",
         }
     }
 }

@@ -4,7 +4,9 @@
 
 mod evidence_salvage;
 mod rewrite;
+mod unknown_generations;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,7 +26,9 @@ use self::evidence_salvage::EvidenceSalvage;
 use super::import_room::ImportPacer;
 use crate::errors::{convert_archive_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
-use crate::machine::{ArchiveStep, Command, Proposal, RecordKey, StationState, read_last_recovery};
+use crate::machine::{
+    ArchiveStep, Command, MarkKind, Proposal, RecordKey, StationState, read_last_recovery,
+};
 use crate::node::Node;
 use crate::{AdoptionStatus, Station};
 
@@ -194,6 +198,11 @@ impl Node {
         &self,
         read_timeout_seconds: Option<u32>,
     ) -> Result<(), Rejection> {
+        if let Some(Failure::Archive(error @ ArchiveError::LaterKeyEpoch { .. })) =
+            &self.maintenance.adoption.0.lock().failure
+        {
+            return Err(reject!(InvalidRequest, "{error}"));
+        }
         let timeout = Duration::from_secs(read_timeout_seconds.unwrap_or(0).into());
         let outage_start_time = self.maintenance.adoption.0.lock().outage_start_time;
         let value = read_timeout_seconds.as_ref().map(encode).unwrap_or_default();
@@ -240,9 +249,13 @@ impl Node {
             has_own_volumes: self.has_record(self.get_step_key(ArchiveStep::RewriteStarted)?)?,
             skip: skip.clone(),
         };
-        // Skipped damage must not count toward the duration of a later failure.
-        self.maintenance.adoption.0.lock().failure.take_if(|failure| {
-            skip.is_some() && matches!(failure, Failure::Archive(ArchiveError::Damaged { .. }))
+        // Skipped damage and a replaced key must not count toward the duration of a later failure.
+        self.maintenance.adoption.0.lock().failure.take_if(|failure| match failure {
+            Failure::Archive(ArchiveError::Damaged { .. }) => skip.is_some(),
+            Failure::Archive(ArchiveError::LaterKeyEpoch { own_epoch, .. }) => {
+                *own_epoch != key_epoch
+            }
+            _ => false,
         });
         let mut adoption = archive.begin_adoption(recoverer).await?;
         // The store answers, so a skip must no longer give up the whole archive.
@@ -256,7 +269,7 @@ impl Node {
         let mut salvage = EvidenceSalvage::new(adoption.begin_evidence_search());
         while let Some(mut volume) = adoption.read_next_volume().await? {
             if volume.checkpoint.is_none() {
-                self.omit_runs_of_unknown_generations(&mut volume)?;
+                self.mark_unknown_generations(&volume).await?;
             }
             if skip.is_some() {
                 salvage.complete_volume(self, &mut volume).await?;
@@ -289,21 +302,6 @@ impl Node {
             .await?)
     }
 
-    /// Without its manifest, `volume` lacks its realms' generations, and tokens of a lost history would be
-    /// valid again. Within one key epoch, a realm gets its first one by a transfer or after a recovery.
-    fn omit_runs_of_unknown_generations(&self, volume: &mut LaterVolume) -> Result<(), Rejection> {
-        let last_recovery =
-            read_last_recovery(&self.ledgers.governed).map_err(convert_ledger_error)?;
-        let runs = volume.runs.iter().map(|run| &run.run);
-        let transfers = runs.filter(|run| run.commits.iter().any(|it| it.handoff.is_some()));
-        let transferred_realms = HashSet::from_iter(transfers.map(|run| run.realm));
-        volume.runs.retain(|run| {
-            !self.get_generation(&run.run.realm).is_original()
-                || (last_recovery.is_none() && !transferred_realms.contains(&run.run.realm))
-        });
-        Ok(())
-    }
-
     /// Lists, for each own key, the checkpoint with the longest log that an admission in `runs` names.
     fn list_admission_checkpoints(
         &self,
@@ -324,6 +322,7 @@ impl Node {
         skip: Option<&DamageSkip>,
         pacer: &mut ImportPacer,
     ) -> Result<(), Rejection> {
+        let known_realms = self.list_known_generations(&volume);
         let LaterVolume {
             checkpoint,
             evidence,
@@ -342,6 +341,11 @@ impl Node {
             }
             (result, _) => result,
         };
+        if let (None, Some(skip)) = (checkpoint, skip) {
+            skip.errors.record_error(
+                "the grants and the closed realms' redactions in a lost manifest; repeat those that no member returns",
+            );
+        }
         let checkpoints =
             checkpoint.map_or_else(|| self.list_admission_checkpoints(&runs), |it| vec![it]);
         let revocations = Vec::from_iter(
@@ -368,6 +372,7 @@ impl Node {
         if !generations.is_empty() {
             self.replicate_command(Command::PutGenerations(generations), Priority::High).await?;
         }
+        self.remove_marks(MarkKind::UnknownGeneration, known_realms).await?;
         for (realm, bodies) in late_bodies {
             for bodies in split_by_size(self.select_unexpired_bodies(realm, bodies)?) {
                 self.replicate_command(Command::ImportBodies { realm, bodies }, Priority::Normal)
@@ -390,10 +395,21 @@ impl Node {
         }
         runs.retain(|run| !released_realms.contains(&run.run.realm));
         runs.iter_mut().for_each(|run| self.remove_expired_bodies(&run.run, &mut run.bodies));
+        let end_numbers = BTreeMap::from_iter(
+            runs.iter().map(|it| (it.run.realm, it.run.first_number + it.run.commits.len() as u64)),
+        );
         for runs in split_by_size(runs) {
             pacer.wait_for_room(self).await?;
             let command = Command::ImportArchivedRuns(runs);
             tolerate(self.replicate_command(command, Priority::Normal).await.map(drop))?;
+        }
+        for (realm, end_number) in end_numbers {
+            let commit_count = self.ledgers.governed.get_commit_count(&realm);
+            if let Some(skip) = skip.filter(|_| commit_count < end_number) {
+                skip.errors.record_error(format!(
+                    "the archived commits of realm {realm} from number {commit_count} on, which are lost unless a member holds them"
+                ));
+            }
         }
         for entries in split_by_size(self.select_importable_redactions(closed_redactions, skip)?) {
             require!(
