@@ -12,4 +12,4 @@
 
 **Cost.** About 200 bytes of checkpoint for each such body, until the node has led a round.
 
-**Not covered.** A value that was released from the local files before the repetition reached it.
+Released values had [a bug of their own](bug-released-legacy-erasure.md).

@@ -12,5 +12,4 @@
 
 **Cost.** One read of the local commits of each realm with a redaction, for 1 s in every 10. A value stays readable until the pass has reached its redaction.
 
-**Not covered.** The pass reads only local files. A value that a station's node redacted under 0.1, and archived and released under 0.2, stays in the archive and reads as `available`, and `archive verify` reports no overdue erasure.
-The CLI cannot repeat the redaction: `record erase` prints `erased 0 values`, and `message redact` refuses a `record.put`. `known/released_legacy_erasure_stays_in_archive` is expected to fail.
+Released values had [a bug of their own](bug-released-legacy-erasure.md).

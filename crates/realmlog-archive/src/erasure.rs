@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, stream};
 use realmlog_ledger::{BodyStatus, PrefixMark, RemoteKey};
-use realmlog_protocol::{Action, CircleId, Event, MessageReference, RealmId};
+use realmlog_protocol::{Action, CircleId, Event, EventId, Identity, MessageReference, RealmId};
 
 use crate::archive::Session;
 use crate::block::{BlockDescriptor, BodyRange, erase_body};
@@ -47,17 +47,17 @@ pub(crate) struct Redaction {
 impl Redaction {
     /// Lists the redactions that may have taken effect with `event`.
     pub fn list_for_event(governed: &realmlog_ledger::Ledger, event: &Event) -> Result<Vec<Self>> {
-        let build = |message| Self { realm: event.realm, circle: event.circle, message };
         if let Action::MessageRedact(message) = event.action {
-            return Ok(vec![build(message)]);
+            return Ok(vec![Self { realm: event.realm, circle: event.circle, message }]);
         }
-        // The author only serves to find edits, which a record value does not have.
-        let author = realmlog_protocol::Identity {
-            organization: Default::default(),
-            person: Default::default(),
-        };
-        let build_for_put = |post| build(MessageReference { author, post });
-        Ok(governed.list_deferred_targets(event)?.into_iter().map(build_for_put).collect())
+        let puts = governed.list_deferred_targets(event)?.into_iter();
+        Ok(puts.map(|put| Self::from_event_id(event.realm, put)).collect())
+    }
+
+    /// Names event `post` without its edits, which only the circle and the author would find.
+    fn from_event_id(realm: RealmId, post: EventId) -> Self {
+        let author = Identity { organization: Default::default(), person: Default::default() };
+        Self { realm, circle: CircleId::default(), message: MessageReference { author, post } }
     }
 }
 
@@ -134,13 +134,10 @@ impl Session {
     /// Erases the bodies that version 0.1 failed to redact, and that the ledger has redacted since.
     pub async fn erase_legacy_bodies(&self) -> Result<()> {
         let erasures = self.governed.list_legacy_erasures().into_iter();
-        let redactions = Vec::from_iter(erasures.map(|(realm, circle, message)| Redaction {
-            realm,
-            circle,
-            message,
-        }));
+        let redactions =
+            Vec::from_iter(erasures.map(|(realm, post)| Redaction::from_event_id(realm, post)));
         self.erase_messages(&redactions).await?;
-        redactions.iter().for_each(|it| self.governed.finish_legacy_erasure(&it.message));
+        redactions.iter().for_each(|it| self.governed.finish_legacy_erasure(it.message.post));
         Ok(())
     }
 

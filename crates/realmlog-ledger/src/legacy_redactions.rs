@@ -3,120 +3,206 @@
 //! Version 0.1 erased no record value, and no post that followed its redaction. The files of version
 //! 0.2 do not show whether 0.1 has written them.
 
+#[cfg(test)]
+mod tests;
+
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use realmlog_protocol::{Action, CircleId, MessageReference, RealmId, decode, encode};
-use realmlog_store::{Result, filter_local};
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use realmlog_protocol::{EventId, MessageId, RealmId, decode, encode};
+use realmlog_store::Result;
 
-use crate::Ledger;
+use crate::commit_record::ChunkHeader;
 use crate::content::Content;
-use crate::realm_reader::RealmReader;
+use crate::realm_reader::{LocatedEntry, RealmReader};
+use crate::redactions::is_redaction_target;
+use crate::side_record::SideRecord;
+use crate::{Ledger, LedgerKind};
 
-/// The realm metadata that holds the location of commit 0 and the commits that remain to be checked.
+/// The metadata of [`RealmId::ZERO`] that holds the locations of the records that remain to be checked.
 /// The name stays without values, which marks a ledger that has none.
 const METADATA_NAME: &str = "legacy_redactions";
-/// The metadata that holds a [`LegacyErasure`] under the id of each event whose body the pass has
-/// redacted in a governed ledger, until this node has erased that body in the archive.
+/// The metadata that holds, under its message id, each [`LegacyRedaction`] whose event may have been released.
+const LOOKUPS_METADATA_NAME: &str = "legacy_lookups";
+/// The metadata that holds, under the id of each event whose body the pass has redacted in a governed
+/// ledger, its realm and commit number, until this node has erased that body in the archive.
 const ERASURES_METADATA_NAME: &str = "legacy_erasures";
 /// Bounds the time for which one pass delays the other maintenance.
 const MAX_PASS_DURATION: Duration = Duration::from_secs(1);
+/// Half of the ledger's concurrent fetches.
+const MAX_PENDING_LOOKUPS: usize = 8;
+/// After this many attempts, a lookup is queued behind the others.
+const ATTEMPTS_PER_TURN: u32 = 4;
 
-/// The realm, circle and message of a redacted body, and the number of its commit.
-type LegacyErasure = (RealmId, CircleId, MessageReference, u64);
+/// A redaction in the log that may not have taken effect.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct LegacyRedaction {
+    realm: RealmId,
+    /// The location of the realm's commit 0.
+    start_location: u64,
+    /// The location of the redaction's chunk or stub.
+    location: u64,
+    post: EventId,
+    message_id: MessageId,
+    attempt_count: u32,
+}
 
 impl Ledger {
-    /// Lists the archived messages that may have been archived before the pass redacted them.
-    pub fn list_legacy_erasures(&self) -> Vec<(RealmId, CircleId, MessageReference)> {
+    /// Lists the archived events that may have been archived before the pass redacted them.
+    pub fn list_legacy_erasures(&self) -> Vec<(RealmId, EventId)> {
         let values = self.list_realm_metadata(ERASURES_METADATA_NAME).into_iter();
         values
-            .filter_map(|(_, value)| {
-                let (realm, circle, message, number): LegacyErasure = decode(&value).ok()?;
-                (number < self.count_remote_commits(&realm)).then_some((realm, circle, message))
+            .filter_map(|(key, value)| {
+                let (realm, number): (RealmId, u64) = decode(&value).ok()?;
+                (number < self.count_remote_commits(&realm)).then_some((realm, EventId(key.0)))
             })
             .collect()
     }
 
-    /// Removes `message` from [`Self::list_legacy_erasures`]. The next checkpoint saves the removal.
-    pub fn finish_legacy_erasure(&self, message: &MessageReference) {
-        self.shared.lock_content().set_legacy_erasure(message, None);
+    /// Removes `post` from [`Self::list_legacy_erasures`]. The next checkpoint saves the removal.
+    pub fn finish_legacy_erasure(&self, post: EventId) {
+        let (content, name) = (self.shared.lock_content(), ERASURES_METADATA_NAME.to_owned());
+        content.state.lock().set_metadata(RealmId(post.0), name, None);
     }
 }
 
 impl Content {
-    fn set_legacy_erasure(&self, message: &MessageReference, erasure: Option<LegacyErasure>) {
-        let (key, value) = (RealmId(message.post.0), erasure.map(|it| encode(&it).into()));
-        self.state.lock().set_metadata(key, ERASURES_METADATA_NAME.to_owned(), value);
-    }
-
-    /// Queues the commits of each realm with redactions, unless this version has written the checkpoint.
+    /// Queues all records if a realm has redactions, unless this version has written the checkpoint.
     pub fn queue_legacy_redactions(&self) {
-        let views = self.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
         if !self.state.lock().metadata.contains_key(METADATA_NAME) {
-            let values = views.filter(|view| view.has_redactions).map(|view| {
-                (view.head.realm, encode(&(view.start_location, 0..view.head.number + 1)).into())
-            });
-            let values = values.collect();
-            self.state.lock().metadata.insert(METADATA_NAME.to_owned(), values);
+            let has_redactions =
+                self.list_realms().iter().any(|realm| realm.read().summary.view.has_redactions);
+            let locations = 0..self.store.get_checkpoint_ends().get_record_end();
+            let value = has_redactions.then(|| (RealmId::ZERO, encode(&locations).into()));
+            self.state
+                .lock()
+                .metadata
+                .insert(METADATA_NAME.to_owned(), value.into_iter().collect());
         }
     }
 
-    /// Checks a bounded part of the queued commits.
+    /// Checks a bounded part of the queued records. The stub of a released chunk keeps its redactions.
     pub fn repeat_legacy_redactions(&self) -> Result<()> {
-        let (values, start_time) =
-            (self.state.lock().metadata.get(METADATA_NAME).cloned(), Instant::now());
-        for (id, value) in values.into_iter().flatten() {
-            let (start_location, mut numbers): (u64, Range<u64>) =
-                decode(&value).map_err(|error| {
-                    self.build_corruption_error(format!("{METADATA_NAME} of realm {id}: {error}"))
-                })?;
-            let reader =
-                self.inspect_realm(&id, |realm| RealmReader::new(self, &realm.summary.view));
-            let mut reader = reader.filter(|reader| reader.view.start_location == start_location);
-            while let Some(reader) = &mut reader
-                && start_time.elapsed() < MAX_PASS_DURATION
-                && let Some(number) = numbers.next()
-            {
-                filter_local(self.repeat_commit_redactions(reader, number))?;
+        let Some(mut locations) = self.decode_metadata_values::<Range<u64>>(METADATA_NAME)?.pop()
+        else {
+            return Ok(());
+        };
+        let views = self.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
+        let views = views.filter(|view| view.has_redactions);
+        let views = HashMap::from_iter(views.map(|view| (view.start_location, view)));
+        let (mut records, start_time) = (self.store.create_reader(), Instant::now());
+        while start_time.elapsed() < MAX_PASS_DURATION
+            && let Some(record) = records.read_next_record(&mut locations)?
+        {
+            let start_location = match ChunkHeader::parse(&record.payload) {
+                Some(header) => header.realm_start,
+                None => match SideRecord::decode(&mut records, &record)? {
+                    Some(SideRecord::Stub(stub)) => stub.realm_start,
+                    _ => continue,
+                },
+            };
+            if let Some(view) = views.get(&start_location) {
+                self.repeat_record_redactions(&mut RealmReader::new(self, view), record.location)?;
             }
-            let is_unfinished = reader.is_some() && !numbers.is_empty();
-            let value = is_unfinished.then(|| encode(&(start_location, numbers)).into());
-            self.state.lock().set_metadata(id, METADATA_NAME.to_owned(), value);
-            if is_unfinished {
+        }
+        let value = (!locations.is_empty()).then(|| encode(&locations).into());
+        self.state.lock().set_metadata(RealmId::ZERO, METADATA_NAME.to_owned(), value);
+        Ok(())
+    }
+
+    fn repeat_record_redactions(&self, reader: &mut RealmReader, location: u64) -> Result<()> {
+        let (realm, start_location) = (reader.view.head.realm, reader.view.start_location);
+        for (post, message_id) in reader.read_redactions(location)? {
+            if reader.is_post_covered(post)? {
+                continue;
+            }
+            let redaction = LegacyRedaction {
+                realm,
+                start_location,
+                location,
+                post,
+                message_id,
+                attempt_count: 0,
+            };
+            if let Some(target) = reader.find_event(&post, 0)? {
+                self.apply_legacy_redaction(&redaction, &target)?;
+            } else if reader.count_released_commits() > 0 && !reader.has_early_redaction(post)? {
+                self.set_legacy_lookup(&redaction, true);
+            }
+        }
+        Ok(())
+    }
+
+    /// Carries out the queued redactions of released events, without waiting for the source. Only the
+    /// event shows whether it is a record's current value.
+    pub fn look_up_legacy_redactions(&self) -> Result<()> {
+        let mut redactions =
+            self.decode_metadata_values::<LegacyRedaction>(LOOKUPS_METADATA_NAME)?;
+        redactions.sort_by_key(|it| (it.attempt_count / ATTEMPTS_PER_TURN, it.location, it.post));
+        let (mut pending_count, start_time) = (0, Instant::now());
+        for mut redaction in redactions {
+            if pending_count == MAX_PENDING_LOOKUPS || start_time.elapsed() >= MAX_PASS_DURATION {
                 break;
             }
+            let reader = self.inspect_realm(&redaction.realm, |realm| {
+                RealmReader::new(self, &realm.summary.view).with_remote_history()
+            });
+            let reader = reader.filter(|it| it.view.start_location == redaction.start_location);
+            let result = reader.map_or(Ok(None), |mut it| it.find_event(&redaction.post, 0));
+            if let Ok(Some(target)) = &result {
+                self.apply_legacy_redaction(&redaction, target)?;
+            }
+            pending_count += usize::from(result.is_err());
+            redaction.attempt_count += 1;
+            self.set_legacy_lookup(&redaction, result.is_err());
         }
         Ok(())
     }
 
-    fn repeat_commit_redactions(&self, reader: &mut RealmReader, number: u64) -> Result<()> {
-        let (head, start_location) = (reader.view.head, reader.view.start_location);
-        let mut next = Some(reader.read_first_chunk(number, head.number)?);
-        while let Some(record) = next {
-            let chunk = reader.decode_local_chunk(&record)?;
-            for entry in chunk.into_iter().flat_map(|chunk| chunk.into_located_entries()) {
-                let event = &entry.stored.entry.event;
-                if let Action::MessageRedact(message) = &event.action
-                    && !reader.is_post_covered(message.post)?
-                    && let Some(post) = reader.find_post(event.circle, message)?
-                {
-                    let _gate = self.write_gate.read();
-                    let result = self.update_realm(&head.realm, |realm| {
-                        if realm.summary.view.start_location != start_location {
-                            return Ok(());
-                        }
-                        if self.kind == crate::LedgerKind::Governed {
-                            let number = post.position.commit_number;
-                            let erasure = (head.realm, event.circle, *message, number);
-                            self.set_legacy_erasure(message, Some(erasure));
-                        }
-                        self.redact_post(realm, &post, message.post, entry.chunk_location)
-                    });
-                    result.transpose()?;
-                }
-            }
-            next = reader.read_next_chunk(&record)?;
+    /// Does nothing unless `redaction` names the circle and the author of `target`.
+    fn apply_legacy_redaction(
+        &self,
+        redaction: &LegacyRedaction,
+        target: &LocatedEntry,
+    ) -> Result<()> {
+        let LegacyRedaction { realm: id, start_location, location, post, .. } = *redaction;
+        let event = &target.stored.entry.event;
+        let message_id =
+            self.identify_message(event)?.map(|it| it.compute_message_id(id, event.circle));
+        if !is_redaction_target(&event.action) || message_id != Some(redaction.message_id) {
+            return Ok(());
         }
-        Ok(())
+        let _gate = self.write_gate.read();
+        let result = self.update_realm(&id, |realm| {
+            if realm.summary.view.start_location != start_location {
+                return Ok(());
+            }
+            self.redact_post(realm, target, post, location)?;
+            if self.kind == LedgerKind::Governed {
+                let value = Some(encode(&(id, target.position.commit_number)).into());
+                self.state.lock().set_metadata(
+                    RealmId(post.0),
+                    ERASURES_METADATA_NAME.to_owned(),
+                    value,
+                );
+            }
+            Ok(())
+        });
+        result.unwrap_or(Ok(()))
+    }
+
+    fn set_legacy_lookup(&self, redaction: &LegacyRedaction, is_queued: bool) {
+        let (key, value) =
+            (RealmId(redaction.message_id.0), is_queued.then(|| encode(redaction).into()));
+        self.state.lock().set_metadata(key, LOOKUPS_METADATA_NAME.to_owned(), value);
+    }
+
+    fn decode_metadata_values<T: BorshDeserialize>(&self, name: &str) -> Result<Vec<T>> {
+        let values = self.state.lock().metadata.get(name).cloned();
+        let results = values.into_iter().flatten().map(|(_, value)| decode(&value));
+        let result = results.collect::<Result<_, _>>();
+        result.map_err(|error| self.build_corruption_error(format!("{name}: {error}")))
     }
 }

@@ -203,7 +203,7 @@ impl RealmReader<'_> {
             && self.is_named_by_redaction(event)?)
     }
 
-    fn has_early_redaction(&mut self, id: EventId) -> Result<bool> {
+    pub fn has_early_redaction(&mut self, id: EventId) -> Result<bool> {
         Ok(self.locate_redaction(Key::EarlyRedaction(&id), |post, _| post == id)?.is_some())
     }
 
@@ -217,17 +217,20 @@ impl RealmReader<'_> {
         key: Key,
         mut is_match: impl FnMut(EventId, MessageId) -> bool,
     ) -> Result<Option<u64>> {
-        let (content, realm, start) =
-            (self.content, self.view.head.realm, self.view.start_location);
+        let (content, start) = (self.content, self.view.start_location);
         content.store.find_by_key(content.hash_key(key), start, |location| {
-            let record = self.read_chunk_record(location)?;
-            let chunk = record.map(|record| self.decode_local_chunk(&record)).transpose()?;
-            let redactions = match chunk.flatten() {
-                Some(chunk) => chunk.list_redactions(realm),
-                None => self.read_stub_redactions(location)?,
-            };
+            let redactions = self.read_redactions(location)?;
             Ok(redactions.into_iter().any(|(post, id)| is_match(post, id)).then_some(location))
         })
+    }
+
+    /// Lists the redactions of this realm's chunk or stub at `location`.
+    pub fn read_redactions(&mut self, location: u64) -> Result<Vec<(EventId, MessageId)>> {
+        let record = self.read_chunk_record(location)?;
+        match record.map(|record| self.decode_local_chunk(&record)).transpose()?.flatten() {
+            Some(chunk) => Ok(chunk.list_redactions(self.view.head.realm)),
+            None => self.read_stub_redactions(location),
+        }
     }
 
     fn read_stub_redactions(&self, location: u64) -> Result<Vec<(EventId, MessageId)>> {
