@@ -8,8 +8,7 @@
 
 **Fix.** A disk writes whole sectors, so an interrupted erasure leaves all of the body's bytes in some sector zero. Without such a sector, reads and the scrub report damage.
 
-**Open.** A marked body with a zero checksum or such a sector, by damage or as its content, still reads `gone`: `known/zeroed_body_passes_scrub`, expected to fail. The ledger's redactions cannot decide it:
-Raft replays a redaction only after the start, and a recovery can lose one whose erasure has happened.
+A marked body with a zero checksum or such a sector had [a bug of its own](bug-zeroed-body-passes-scrub.md).
 
 **Cost.** None.
 

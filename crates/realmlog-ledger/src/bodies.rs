@@ -83,6 +83,19 @@ impl RealmReader<'_> {
         Ok(!reader.is_redacted(event)? && !reader.is_named_by_redaction(event)?)
     }
 
+    /// Judges the `body` of `event`, which reads as erased. Only a redaction explains a partial erasure,
+    /// so that is damage without one.
+    pub fn is_erased_without_redaction(&self, event: &Event, body: &BodyLocation) -> Result<bool> {
+        if self.content.store.is_body_expired(body) {
+            return Ok(false);
+        }
+        // In this order, because an erasure can begin at any time.
+        let result = self.content.store.create_reader().require_complete_erasure(body);
+        Ok(self.is_redaction_lost(event)?
+            && filter_local(result)?.is_some()
+            && !self.content.store.is_body_expired(body))
+    }
+
     /// Returns whether a source has the bodies of commit `number` that were not located. A late body
     /// may have been released since this reader's view was taken.
     fn is_body_remote(&mut self, number: u64) -> bool {
@@ -118,8 +131,8 @@ impl RealmReader<'_> {
             return Ok(false);
         }
         if let Some(location) = self.locate_body(entry)? {
-            return Ok(self.content.store.is_body_expired(&location)
-                || (was_stored && self.is_redaction_lost(event)?));
+            return Ok((was_stored && self.is_erased_without_redaction(event, &location)?)
+                || self.content.store.is_body_expired(&location));
         }
         let (realm, circle) = (&self.view.head.realm, event.get_body_circle(event.compute_id()));
         Ok(self.content.kind == LedgerKind::Governed

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_protocol::RealmId;
+use realmlog_protocol::{Cursor, RealmId};
 use realmlog_store::{BodyLocation, Record, Result, StoreReader};
 
 use crate::commit_record::{ChunkHeader, decode_chunk};
@@ -148,12 +148,15 @@ impl Content {
                 decode_body_locations(&mut reader, &record, find_realm)?
                 && id == realm.id
             {
-                bodies.extend(record_bodies);
+                bodies.extend(record_bodies.into_iter().map(|(_, body)| body));
             }
         }
         Ok(bodies)
     }
 }
+
+/// Bodies with the positions of their entries.
+type EntryBodies = Vec<(Cursor, BodyLocation)>;
 
 /// Returns the bodies that `record` refers to, and their realm. `find_realm` maps the location of
 /// a commit 0 to its realm; the commits of other realms are not decoded.
@@ -161,16 +164,20 @@ pub(crate) fn decode_body_locations(
     reader: &mut StoreReader,
     record: &Record,
     find_realm: impl FnOnce(u64) -> Option<RealmId>,
-) -> Result<Option<(RealmId, Vec<BodyLocation>)>> {
+) -> Result<Option<(RealmId, EntryBodies)>> {
     let header = ChunkHeader::parse(&record.payload);
     if let Some(realm) = header.and_then(|header| find_realm(header.realm_start)) {
         let chunk = reader.decode_record(record, |input, dictionary| {
             decode_chunk(realm, record.location, input, dictionary)
         })?;
-        return Ok(Some((realm, chunk.entries.iter().filter_map(|entry| entry.body).collect())));
+        let bodies =
+            chunk.into_located_entries().filter_map(|it| Some((it.position, it.stored.body?)));
+        return Ok(Some((realm, bodies.collect())));
     }
     Ok(match SideRecord::decode(reader, record)? {
-        Some(SideRecord::LateBody { realm, body, .. }) => Some((realm, vec![body])),
+        Some(SideRecord::LateBody { realm, position, body }) => {
+            Some((realm, vec![(position, body)]))
+        }
         _ => None,
     })
 }

@@ -3,15 +3,23 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use realmlog_protocol::RealmId;
-use realmlog_store::{Result, filter_local};
+use realmlog_protocol::{Cursor, EventId, RealmId};
+use realmlog_store::{BodyLocation, Result, StoreError, filter_local};
 
 use crate::content::Content;
 use crate::erasure::decode_body_locations;
 use crate::ledger::Ledger;
+use crate::realm_reader::RealmReader;
 
 /// A step ends with the record that takes it over this size.
 const MAX_STEP_BYTES: u64 = 1 << 20;
+
+/// What a scrub has found in one body.
+pub(crate) enum BodyFault {
+    Unreadable(StoreError),
+    /// The body of this event is erased, and no redaction names it.
+    Unredacted(EventId),
+}
 
 impl Ledger {
     /// Verifies the manifest and every checkpointed record, body, index bucket and state, and fails
@@ -20,7 +28,33 @@ impl Ledger {
     ///
     /// Damage does not go to the failure handler. Replicas that were copied from one snapshot or
     /// backup can share it, and would all discard their data.
-    pub fn scrub_files(&self, mut report_step: impl FnMut(u64)) -> Result<()> {
+    pub fn scrub_files(&self, report_step: impl FnMut(u64)) -> Result<()> {
+        self.scrub_erasures(report_step).map(drop)
+    }
+
+    /// Like [`Self::scrub_files`], and returns the first event whose body is erased without a redaction.
+    /// That is damage, unless the redaction has been lost or has yet to be replayed.
+    pub fn scrub_erasures(
+        &self,
+        report_step: impl FnMut(u64),
+    ) -> Result<Option<(RealmId, EventId)>> {
+        let mut first_event = None;
+        self.scrub_with_handler(report_step, |realm, _, fault| match fault {
+            BodyFault::Unreadable(error) => Err(error),
+            BodyFault::Unredacted(id) => {
+                first_event.get_or_insert((realm, id));
+                Ok(())
+            }
+        })?;
+        Ok(first_event)
+    }
+
+    /// Goes on after each fault of a body for which `handle_fault` succeeds.
+    pub(crate) fn scrub_with_handler(
+        &self,
+        mut report_step: impl FnMut(u64),
+        mut handle_fault: impl FnMut(RealmId, Cursor, BodyFault) -> Result<()>,
+    ) -> Result<()> {
         let content = self.shared.lock_content();
         content.store.scrub_manifest()?;
         let epoch = content.changes.lock().cursor.epoch;
@@ -40,7 +74,8 @@ impl Ledger {
                     std::io::Error::other("the ledger was replaced during the scrub").into()
                 );
             }
-            let byte_count = content.scrub_records(&mut locations, &realms_by_start)?;
+            let byte_count =
+                content.scrub_records(&mut locations, &realms_by_start, &mut handle_fault)?;
             drop(content);
             report_step(byte_count);
         }
@@ -54,6 +89,7 @@ impl Content {
         &self,
         locations: &mut Range<u64>,
         realms_by_start: &HashMap<u64, RealmId>,
+        mut handle_fault: impl FnMut(RealmId, Cursor, BodyFault) -> Result<()>,
     ) -> Result<u64> {
         let (mut reader, mut byte_count) = (self.store.create_reader(), 0);
         while byte_count < MAX_STEP_BYTES
@@ -64,17 +100,45 @@ impl Content {
             // A release can overlap with the scrub.
             let decoded = filter_local(decode_body_locations(&mut reader, &record, find_realm))?;
             let Some((realm, bodies)) = decoded.flatten() else { continue };
-            byte_count += bodies.iter().map(|body| u64::from(body.length)).sum::<u64>();
-            // The bodies of a dropped realm are zeroed without a marker.
-            if let Err(error) =
-                bodies.iter().try_for_each(|body| filter_local(reader.read_body(body)).map(drop))
-                && let Some(start) =
-                    self.inspect_realm(&realm, |realm| realm.summary.view.start_location)
-                && start <= record.location
-            {
-                return Err(error);
+            for (position, body) in bodies {
+                byte_count += u64::from(body.length);
+                let result = match reader.read_body(&body) {
+                    Ok(Some(_)) => continue,
+                    Ok(None) => self.find_unredacted_event(realm, position, &body),
+                    Err(error) => Err(error),
+                };
+                let Some(result) = filter_local(result).map(Option::flatten).transpose() else {
+                    continue;
+                };
+                // The bodies of a dropped realm are zeroed without a marker.
+                let start = self.inspect_realm(&realm, |realm| realm.summary.view.start_location);
+                if start.is_some_and(|start| start <= record.location) {
+                    handle_fault(
+                        realm,
+                        position,
+                        result.map_or_else(BodyFault::Unreadable, BodyFault::Unredacted),
+                    )?;
+                }
             }
         }
         Ok(byte_count)
+    }
+
+    /// Returns the id of the event at `position`, unless a redaction or an expiry explains its erased `body`.
+    fn find_unredacted_event(
+        &self,
+        realm: RealmId,
+        position: Cursor,
+        body: &BodyLocation,
+    ) -> Result<Option<EventId>> {
+        if self.store.is_body_expired(body) {
+            return Ok(None);
+        }
+        let reader =
+            self.inspect_realm(&realm, |realm| RealmReader::new(self, &realm.summary.view));
+        let Some(mut reader) = reader else { return Ok(None) };
+        let Some(entry) = reader.read_entry(position)? else { return Ok(None) };
+        let event = &entry.stored.entry.event;
+        Ok(reader.is_erased_without_redaction(event, body)?.then(|| event.compute_id()))
     }
 }

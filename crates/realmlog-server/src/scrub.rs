@@ -90,7 +90,12 @@ impl Scrubber {
                 );
             }
         };
-        let errors = ledgers.iter().filter_map(|ledger| ledger.scrub_files(report_step).err());
-        errors.map(|error| error.to_string()).collect()
+        let errors = ledgers.iter().filter_map(|ledger| match ledger.scrub_erasures(report_step) {
+            Ok(event) => event.map(|(realm, id)| {
+                format!("the body of event {id} in realm {realm} is erased without a redaction: it is damaged, or a recovery has lost the redaction")
+            }),
+            Err(error) => Some(error.to_string()),
+        });
+        errors.collect()
     }
 }

@@ -213,6 +213,16 @@ impl<'a> StoreReader<'a> {
         })
     }
 
+    /// Fails unless `body`, which reads as erased, has expired or is zeroed entirely.
+    pub fn require_complete_erasure(&mut self, body: &BodyLocation) -> Result<()> {
+        let (log, location) = (body.log as usize, body.location);
+        let result = self.read_bytes(log, location, BODY_HEADER_BYTES + body.length as usize);
+        if self.store.is_body_expired(body) || result?[1..].iter().all(|byte| *byte == 0) {
+            return Ok(());
+        }
+        Err(self.build_error(log, location, "fails its checksum"))
+    }
+
     fn read_body_once(&mut self, body: &BodyLocation) -> Result<Option<Bytes>> {
         let (log, location) = (body.log as usize, body.location);
         let bytes = self.read_bytes(log, location, BODY_HEADER_BYTES + body.length as usize)?;

@@ -108,3 +108,23 @@ fn scrub_finds_a_flipped_bit_in_every_data_file_and_leaves_the_ledger_running() 
     fixture.commit_posts(1, 1);
     fixture.assert_all_entries(&fixture.governed);
 }
+
+#[test]
+fn damage_that_imitates_an_erasure_is_reported() {
+    let mut fixture = Fixture::new();
+    let post = fixture.commit_action(realmlog_protocol::Action::MessagePost, "the only message");
+    let ledger = &fixture.governed;
+    ledger.write_checkpoint("");
+    let path = &ledger.list_files(".messages")[0];
+    let mut bytes = fs::read(path).unwrap();
+
+    bytes[0] = !bytes[0];
+    bytes[1..5].fill(0);
+    fs::write(path, &bytes).unwrap();
+    assert!(ledger.scrub_files(drop).unwrap_err().is_corruption());
+    assert!(ledger.read_all_entries(&fixture.realm.id).unwrap_err().is_corruption());
+
+    bytes[1..].fill(0);
+    fs::write(path, &bytes).unwrap();
+    assert_eq!(ledger.scrub_erasures(drop).unwrap(), Some((fixture.realm.id, post.event_id)));
+}
