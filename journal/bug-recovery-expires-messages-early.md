@@ -12,4 +12,4 @@
 
 **Cost.** Without an archive, a recovery again restores expired messages that a member has kept.
 
-**Still open**, from reading and without a test. A body that arrives after its commit, such as a private one from a second member, is still judged by its commit time in `select_unexpired_bodies`.
+A body that arrives after its commit had [the same bug](bug-recovery-expires-private-message-early.md).

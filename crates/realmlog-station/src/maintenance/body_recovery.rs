@@ -108,8 +108,10 @@ impl Node {
         Ok(())
     }
 
-    /// Returns the latest commit time of a message that is past retention.
+    /// Returns the latest commit time of a message that is past retention. Returns `None` without an
+    /// archive, because a message's age then does not count from its commit.
     fn compute_expiry_cutoff(&self) -> Option<Timestamp> {
+        self.maintenance.archive.get()?;
         let retention = self.ledgers.governed.get_message_retention()?;
         let time_ms = *self.consensus.compute_time_bounds()?.start();
         time_ms.checked_sub(retention.as_millis().try_into().ok()?)

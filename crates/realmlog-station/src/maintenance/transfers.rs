@@ -326,8 +326,7 @@ impl Node {
             };
             if requires_bodies {
                 self.fetch_absent_bodies(&mirror_head, &run, &mut bodies, &mut lost_nodes).await?;
-            } else if self.maintenance.archive.get().is_some() {
-                // Without an archive, a message's age does not count from its commit.
+            } else {
                 self.remove_expired_bodies(&run, &mut bodies);
             }
             let is_last = last_header.number == last_number;
