@@ -6,8 +6,8 @@
 
 **Cause.** A report requests only the bodies of commits that are already imported. The first member could not return the commits, so it reported before their import. The station asked it again only if the realm opened after the recovery.
 
-**Fix.** After an import of awaited commits, the station repeats the body requests to the members that have reported. It does so before the importing report counts, and before it removes the realm's replicated mark, so a new leader repeats the step. A member that fails counts as unreported again, so the operator can skip it.
+**Fix.** An import that leaves a body absent [makes the members report again](bug-recovery-omits-former-station-bodies.md). A first fix repeated only the body requests, and only for awaited commits.
 
 **Test.** `archive/recovery_misses_body_after_dropped_block`.
 
-**Cost.** Further searches for absent bodies, only in realms whose lost commits a member had dropped. No change of format or protocol.
+**Cost.** That of the linked fix.

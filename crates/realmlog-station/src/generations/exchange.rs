@@ -207,7 +207,7 @@ impl Node {
         Ok(())
     }
 
-    pub(super) fn require_generation_version(&self) -> Result<(), Rejection> {
+    pub fn require_generation_version(&self) -> Result<(), Rejection> {
         require!(
             self.has_machine_version(StationState::GENERATION_VERSION)?,
             StationUnavailable,

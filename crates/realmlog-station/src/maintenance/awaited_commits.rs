@@ -253,7 +253,6 @@ impl Node {
                 return Ok(());
             }
         }
-        self.recover_reported_bodies(realm).await?;
         let is_incomplete = self.read_state().incomplete_realms.contains_key(&realm);
         if let Some(head) = governed.get_head(&realm).filter(|_| is_incomplete) {
             // Otherwise the recovery starts the generation when it opens the realm.

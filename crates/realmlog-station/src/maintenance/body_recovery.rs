@@ -28,29 +28,6 @@ impl Node {
         Ok(())
     }
 
-    /// Repeats the body requests to the members of `realm` that have reported, because a report
-    /// covers only the commits imported before it. A member that fails must report again.
-    pub(super) async fn recover_reported_bodies(&self, realm: RealmId) -> Result<(), Rejection> {
-        let Some(recovery) = self.read_state().recovery.clone() else { return Ok(()) };
-        let directory = self.transport.directory();
-        let mut members = self.ledgers.governed.list_current_organizations(&realm);
-        members.retain(|id| {
-            *id != self.organization
-                && recovery.reported_organizations.contains(id)
-                && !directory.is_peer_withdrawn(id)
-        });
-        for member in members {
-            let mut result = Ok(());
-            for node in directory.list_nodes(&member) {
-                result = result.and(self.recover_realm_bodies(Link::Bulk(node), realm).await);
-            }
-            if result.is_err() && !self.revert_report(member).await? {
-                return result;
-            }
-        }
-        Ok(())
-    }
-
     /// Like [`Self::recover_bodies`], for one realm.
     pub(super) async fn recover_realm_bodies(
         &self,

@@ -43,7 +43,15 @@ impl Node {
             self.put_empty_record(self.compute_dismissal_key(realm)).await?;
             let command = Command::LowerAwaitedCommit { realm, last_number: head.number };
             self.replicate_command(command, Priority::High).await?;
+            let list_unreported = || self.list_unreported_organizations().unwrap_or_default();
+            let skipped_organizations = list_unreported();
             self.import_awaited_commits(realm, &members).await?;
+            // The caller opens the realm next, which needs the reports that the import has reverted.
+            for peer in list_unreported() {
+                if members.contains(&peer) && !skipped_organizations.contains(&peer) {
+                    self.recover_from_peer(peer).await?;
+                }
+            }
         }
         Ok(())
     }

@@ -18,7 +18,7 @@ use super::repeat_on_change;
 use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
-    Command, MAX_REPLACED_CHECKPOINTS, MarkKind, Proposal, RecordKey, RecoveryProgress,
+    Command, MAX_REPLACED_CHECKPOINTS, Proposal, RecordKey, RecoveryProgress,
     SignedCheckpoint, StationState, read_last_recovery, read_replaced_checkpoints,
 };
 use crate::node::Node;
@@ -166,7 +166,7 @@ impl Node {
     }
 
     /// Counts `peer` as reported once all its nodes have: any one of them can alone hold a commit.
-    async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {
+    pub(super) async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {
         self.recover_revocations(peer).await?;
         let peers = self.peers.get().expect("recovery starts once peer services are set");
         let min_key_epoch = self.read_halt_key_epoch()?;
@@ -218,18 +218,15 @@ impl Node {
         for (realm, last_number) in dropped_heads {
             self.await_dropped_commits(peer, realm, last_number).await?;
         }
+        let import_guard = self.maintenance.import_lock.lock().await;
+        let invalidation_count = self.count_invalidations(peer);
+        drop(import_guard);
         let realms = self.ledgers.governed.list_realms_of_organization(&peer);
         for node in nodes.into_iter().filter(|node| !absent_nodes.contains(node)) {
             if !is_bug_planted("bodies_from_first_peer") {
                 self.recover_bodies(node).await?;
             }
             self.recover_closed_redactions(node, &realms).await?;
-        }
-        // This report can open a realm whose commits another member had dropped.
-        for realm in MarkKind::Awaited.list_realms(&self.ledgers.governed) {
-            if !self.read_state().incomplete_realms.contains_key(&realm) {
-                self.recover_reported_bodies(realm).await?;
-            }
         }
         self.set_absent_nodes(peer, absent_nodes.clone());
         if let Some(node) = absent_nodes.first() {
@@ -239,6 +236,13 @@ impl Node {
             ));
         }
         transfer_result?;
+        // Each imported page then precedes this check, or finds `peer` among the reported ones.
+        let _import_guard = self.maintenance.import_lock.lock().await;
+        require!(
+            self.count_invalidations(peer) == invalidation_count,
+            StationUnavailable,
+            "organization {peer} may hold bodies or redactions of commits that were imported during its report"
+        );
         self.advance_recovery(RecoveryProgress::OrganizationReported(peer)).await
     }
 

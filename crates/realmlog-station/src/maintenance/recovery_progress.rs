@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use realmlog_core::RealmState;
+use realmlog_ledger::{RealmHead, RepairScope};
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp};
 use realmlog_transport::NodeId;
 
@@ -17,8 +19,10 @@ struct Observations {
     key_epoch: Option<KeyEpoch>,
     /// The nodes that have not answered, of each organization whose other nodes have reported.
     absent_nodes: BTreeMap<OrganizationId, Vec<NodeId>>,
-    /// The organizations that have reported, and have later failed to confirm a generation.
+    /// The organizations that have reported, and have later counted as unreported again.
     reverted_reports: BTreeSet<OrganizationId>,
+    /// How often [`Node::invalidate_reports`] has selected each organization.
+    invalidation_counts: BTreeMap<OrganizationId, u64>,
     lost_revocation_count: u64,
 }
 
@@ -58,6 +62,49 @@ impl Node {
         if recovery.is_some_and(|recovery| recovery.reported_organizations.contains(&peer)) {
             self.lock_observations().reverted_reports.insert(peer);
         }
+    }
+
+    pub(super) fn count_invalidations(&self, peer: OrganizationId) -> u64 {
+        self.lock_observations().invalidation_counts.get(&peer).copied().unwrap_or(0)
+    }
+
+    /// Makes each organization report again that may hold an absent body or a redaction of the realm of
+    /// `mirror_head`, because a report covers only the commits imported before it. The caller holds
+    /// `import_lock`, and imports a page next. `first_absent` is that page's first commit that lacks a body.
+    pub(super) async fn invalidate_reports(
+        &self,
+        mirror_head: &RealmHead,
+        first_absent: Option<u64>,
+    ) -> Result<(), Rejection> {
+        let (realm, mirror) = (&mirror_head.realm, &self.ledgers.mirror);
+        let recovery = self.read_state().recovery.clone();
+        // Another station's realm keeps growing, so its imports would invalidate every report.
+        let Some(recovery) = recovery.filter(|_| mirror_head.station == self.organization) else {
+            return Ok(());
+        };
+        let plan = self.ledgers.governed.plan_body_repair(realm, RepairScope::All, |_, _| true);
+        let first_incomplete = (plan.map_err(convert_ledger_error)?)
+            .map(|plan| plan.get_commit_range().start)
+            .or(first_absent);
+        let is_closed = mirror.read_membership(realm, RealmState::is_closed) == Some(true);
+        let Some(min_number) = first_incomplete.or(is_closed.then_some(mirror_head.number)) else {
+            return Ok(());
+        };
+        let directory = self.transport.directory();
+        let mut peers = Vec::from_iter(directory.list_organizations().iter().map(|peer| peer.id));
+        peers.retain(|peer| {
+            *peer != self.organization
+                && !directory.is_peer_withdrawn(peer)
+                && mirror.get_last_visible_commit(realm, peer) >= Some(min_number)
+        });
+        for peer in peers {
+            *self.lock_observations().invalidation_counts.entry(peer).or_default() += 1;
+            if recovery.reported_organizations.contains(&peer) {
+                self.require_generation_version()?;
+                self.revert_report(peer).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether every organization has returned its commits and revocations in this recovery.

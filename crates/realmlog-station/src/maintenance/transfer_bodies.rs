@@ -55,6 +55,28 @@ impl Node {
         Ok(value.map_err(convert_ledger_error)?.is_some())
     }
 
+    /// Lists the unredacted bodies of `run` that `bodies`, which has one item per entry, lacks.
+    pub(super) fn list_absent_bodies<'a>(
+        &self,
+        run: &'a CommitRun,
+        bodies: &'a mut [Option<Body>],
+    ) -> Vec<AbsentBody<'a>> {
+        let entries = (run.first_number..).zip(&run.commits).flat_map(|(commit_number, commit)| {
+            let cursors = (0..).map(move |entry_index| Cursor { commit_number, entry_index });
+            cursors.zip(&commit.entries)
+        });
+        let (mirror, mut absent) = (&self.ledgers.mirror, Vec::new());
+        for ((cursor, entry), body) in entries.zip(bodies) {
+            if entry.event.body.is_some()
+                && body.is_none()
+                && !mirror.is_redacted(&run.realm, &entry.event).is_ok_and(|is_redacted| is_redacted)
+            {
+                absent.push((cursor, &entry.event, body));
+            }
+        }
+        absent
+    }
+
     /// Asks the former station for each unredacted body of `run` that `bodies` lacks. The mirror
     /// does not fetch again what its own retention has expired. After the operator's skip of the transfer
     /// at `mirror_head`, the members' nodes must answer instead. `lost_nodes` collects the former
@@ -67,19 +89,7 @@ impl Node {
         lost_nodes: &mut Vec<NodeId>,
     ) -> Result<(), Rejection> {
         let realm = run.realm;
-        let entries = (run.first_number..).zip(&run.commits).flat_map(|(commit_number, commit)| {
-            let cursors = (0..).map(move |entry_index| Cursor { commit_number, entry_index });
-            cursors.zip(&commit.entries)
-        });
-        let (mirror, mut absent) = (&self.ledgers.mirror, Vec::new());
-        for ((cursor, entry), body) in entries.zip(bodies) {
-            if entry.event.body.is_some()
-                && body.is_none()
-                && !mirror.is_redacted(&realm, &entry.event).is_ok_and(|is_redacted| is_redacted)
-            {
-                absent.push((cursor, &entry.event, body));
-            }
-        }
+        let mut absent = self.list_absent_bodies(run, bodies);
         if self.has_body_skip(mirror_head)? {
             return self.fetch_from_members(mirror_head, absent, lost_nodes).await;
         }

@@ -327,6 +327,9 @@ impl Node {
             if requires_bodies {
                 self.fetch_absent_bodies(&mirror_head, &run, &mut bodies, &mut lost_nodes).await?;
             } else {
+                let absent = self.list_absent_bodies(&run, &mut bodies);
+                let first_absent = absent.first().map(|(cursor, ..)| cursor.commit_number);
+                self.invalidate_reports(&mirror_head, first_absent).await?;
                 self.remove_expired_bodies(&run, &mut bodies);
             }
             let is_last = last_header.number == last_number;

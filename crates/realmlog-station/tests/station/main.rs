@@ -8,4 +8,5 @@ mod harness;
 mod lineages;
 mod notices;
 mod recovery;
+mod repeated_reports;
 mod submissions;

@@ -62,7 +62,7 @@ fn sign_revocation(node: &TestNode, keys: &StationKeys, grant: GrantId) -> (Even
 }
 
 /// Starts another organization, which answers each request for checkpoints with `response`.
-fn start_partner(cluster: &Cluster, seed: u64, response: Vec<u8>) -> Transport {
+pub fn start_partner(cluster: &Cluster, seed: u64, response: Vec<u8>) -> Transport {
     let TestOrganization { identity, station_key, .. } =
         TestOrganization::new(seed, &Arc::default());
     let name = format!("partner-{seed}");
