@@ -7,7 +7,8 @@
 **Cause.** The recovery asks each member for every absent body. The member tried to fetch the block from the station, which serves none before that member's report.
 
 **Fix.** A mirror answers the realm's own station from its local files only. The station asks every node of every member itself, so a fetch could add nothing.
+A member that runs 0.2.0 still answers with an empty list. The station then requests that commit, and goes on to the next body if the member answers `Dropped`.
 
-**Tests.** `archive/gone_body_blocks_recovery`, `archive/transferred_expiry_blocks_recovery`.
+**Tests.** `archive/gone_body_blocks_recovery`, `archive/transferred_expiry_blocks_recovery`, `known/released_member_blocks_recovery`.
 
-**Cost.** None. The fix is at the member, so one that runs 0.2.0 still needs `--skip-unreachable`.
+**Cost.** Two requests for each such body, to each node that runs 0.2.0.

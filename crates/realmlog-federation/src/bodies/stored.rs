@@ -1,13 +1,13 @@
-//! The bodies that one node stores, for a new station that has lost the former one.
+//! The bodies that one node stores, for a station that is recovering, or is new and has lost the former one.
 //!
-//! [`Request::Bodies`](crate::wire::Request::Bodies) cannot show that a node lacks a body: the node denies
+//! [`Request::Bodies`] cannot show that a node lacks a body: the node denies
 //! those of foreign circles until it has applied the transfer, and fails for commits that it has dropped.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use realmlog_ledger::LedgerError;
-use realmlog_protocol::{Body, Cursor, OrganizationId, encode};
+use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, encode};
 use realmlog_store::StoreError;
 use realmlog_transport::{Channel, Link, NodeId, Priority, Responder, Session, TransportError};
 
@@ -15,7 +15,9 @@ use super::collect_body_page;
 use super::repair::extract_bodies;
 use crate::context::{Context, decode_response};
 use crate::error::{FederationError, Result};
-use crate::wire::{CommitReference, MAX_PAGE_BYTES, MAX_REQUEST_ITEMS, Response};
+use crate::wire::{
+    CommitReference, MAX_PAGE_BYTES, MAX_REQUEST_ITEMS, PageRequest, Request, Response,
+};
 use crate::workers::run_remote_read;
 
 /// The request is a transfer's commit and cursors, and the answer a [`Response::Bodies`].
@@ -50,6 +52,26 @@ impl Context {
                 response => extract_bodies(response, cursors.len()),
             },
         }
+    }
+
+    /// Like [`Self::request_bodies`]. Version 0.2.0 answers with an empty list if it has dropped the first
+    /// body and cannot fetch it. That item is `None` if `source` confirms the drop.
+    pub async fn request_local_bodies(
+        &self,
+        source: Link,
+        realm: RealmId,
+        cursors: &[Cursor],
+    ) -> Result<Vec<Option<Body>>> {
+        let result = self.request_bodies(source, realm, cursors).await;
+        if let (Err(FederationError::InvalidResponse(_)), Some(first)) = (&result, cursors.first())
+        {
+            let page = PageRequest::for_commit(realm, first.commit_number, MAX_PAGE_BYTES);
+            let response = self.call_peer(source, &Request::History(page), CALL_TIMEOUT).await;
+            if matches!(response, Err(FederationError::Dropped)) {
+                return Ok(vec![None]);
+            }
+        }
+        result
     }
 
     fn answer_stored_bodies(

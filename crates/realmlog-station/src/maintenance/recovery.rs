@@ -18,8 +18,8 @@ use super::repeat_on_change;
 use crate::errors::{convert_check_error, convert_consensus_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
-    Command, MAX_REPLACED_CHECKPOINTS, Proposal, RecordKey, RecoveryProgress,
-    SignedCheckpoint, StationState, read_last_recovery, read_replaced_checkpoints,
+    Command, MAX_REPLACED_CHECKPOINTS, Proposal, RecordKey, RecoveryProgress, SignedCheckpoint,
+    StationState, read_last_recovery, read_replaced_checkpoints,
 };
 use crate::node::Node;
 

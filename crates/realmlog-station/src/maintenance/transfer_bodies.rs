@@ -69,7 +69,9 @@ impl Node {
         for ((cursor, entry), body) in entries.zip(bodies) {
             if entry.event.body.is_some()
                 && body.is_none()
-                && !mirror.is_redacted(&run.realm, &entry.event).is_ok_and(|is_redacted| is_redacted)
+                && !mirror
+                    .is_redacted(&run.realm, &entry.event)
+                    .is_ok_and(|is_redacted| is_redacted)
             {
                 absent.push((cursor, &entry.event, body));
             }

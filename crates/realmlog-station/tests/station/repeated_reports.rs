@@ -30,7 +30,8 @@ impl Fixture {
     async fn start() -> Self {
         let (cluster, peers) = (Cluster::start(1).await, Arc::<UnreachablePeers>::default());
         let node = cluster.wait_for_leader().await;
-        let partners = [0, 1, 2].map(|seed| start_partner(&cluster, seed, encode(&Vec::<u8>::new())));
+        let partners =
+            [0, 1, 2].map(|seed| start_partner(&cluster, seed, encode(&Vec::<u8>::new())));
         for partner in &partners {
             let entry = partner.directory().get_own_organization().entry.clone();
             node.transport.directory().insert_entry(entry).unwrap();
@@ -61,7 +62,11 @@ impl Fixture {
 
     /// Mirrors a genesis, a post, a transfer to the station and `last_action`, without the body of
     /// commit `absent_number`. The returned function mirrors a further post without its body.
-    fn mirror_realm(&self, last_action: Action, absent_number: Option<u64>) -> (RealmId, impl FnOnce()) {
+    fn mirror_realm(
+        &self,
+        last_action: Action,
+        absent_number: Option<u64>,
+    ) -> (RealmId, impl FnOnce()) {
         let (cache, keys) = (Arc::default(), &self.cluster.keys);
         let [mut former, mut member] =
             [FORMER_STATION, MEMBER].map(|seed| TestOrganization::new(seed as u64, &cache));
@@ -81,7 +86,8 @@ impl Fixture {
         station.station_key = keys.signing_key.clone();
         station.control = realmlog_core::ControlState::new(keys.identity.genesis.compute_id());
         station.control.commit_identity(station.time, &keys.identity, &cache).unwrap();
-        let build_body = |number| (Some(number) != absent_number).then(TestRealm::build_default_body);
+        let build_body =
+            |number| (Some(number) != absent_number).then(TestRealm::build_default_body);
         let bodies = (0..=LAST_COMMIT_NUMBER).map(build_body).collect();
         mirror_commits_with_bodies(node, &mut realm, &station, bodies);
         (realm.id, move || {
