@@ -16,5 +16,6 @@
 and that an idle realm's copy filled the budget after the recovery (`archive/recovery_copy_fills_budget`). A mirror that is short of room now drops the current values of its own station's realm too,
 in the commits that the governed ledger holds. The mirror marks such a copy like an abandoned one. So if the lost commits have transferred the realm away, it is replayed from the new station after the release.
 
-**Open.** A copy of commits younger than `min_local_history` still waits for that age, at 95% of the budget. `station recover` meanwhile says that the running member has not reported, and suggests `--skip-unreachable`.
-`archive/recovery_copy_waits_for_history_age` is expected to fail.
+**Young commits.** A copy of commits younger than `min_local_history` waited for that age, at 95% of the budget (`archive/recovery_copy_waits_for_history_age`).
+The governed ledger holds those commits, so the mirror now drops them at any age (`mirror_drops_young_commits_that_the_governed_ledger_holds` in `realmlog-ledger`).
+`station recover` had suggested `--skip-unreachable` for the running member. While the leader's disk is full, it now says so instead (`known/full_station_advises_skip`).

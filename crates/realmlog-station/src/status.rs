@@ -59,6 +59,9 @@ pub struct RecoveryStatus {
     /// Why the archive cannot be searched for missing bodies, which the report of a member requires.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub body_search_error: Option<String>,
+    /// Whether this node has no room for the commits and bodies of a report.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disk_full: bool,
     /// The nodes for which an organization counts as unreported. Only the leader knows.
     #[serde(default)]
     pub absent_nodes: Vec<NodeId>,

@@ -84,7 +84,7 @@ pub enum ReleasePolicy {
     ReleaseWhenShort,
     /// The same for the commits before this number. A mirror keeps the others.
     ReleaseBefore(u64),
-    /// The same, with the current record values, which the governed ledger holds too.
+    /// The same at any age and with the current record values, because the governed ledger holds them too.
     ReleaseValuesBefore(u64),
     /// At once and with the current record values, because the organization has given up the realm.
     ReleaseNow,

@@ -302,7 +302,8 @@ impl SpanPlan<'_> {
             }
             LedgerKind::Mirror => {
                 header.summary.timestamp <= realm.archived_time
-                    && (self.seal_time.min(header.summary.timestamp) <= self.cutoff_time
+                    && (realm.releases_values
+                        || self.seal_time.min(header.summary.timestamp) <= self.cutoff_time
                         || age_ms >= self.min_local_history_ms)
             }
         };

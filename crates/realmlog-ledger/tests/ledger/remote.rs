@@ -17,6 +17,7 @@ pub struct MemorySource {
     commits: Mutex<Vec<RemoteCommit>>,
     pub is_down: AtomicBool,
     is_kept: AtomicBool,
+    is_governed: AtomicBool,
     pub call_count: AtomicUsize,
     /// Whether every lookup gets an empty answer.
     pub omits_matches: AtomicBool,
@@ -67,6 +68,9 @@ impl RemoteHistory for MemorySource {
     fn get_policy(&self, _: &RealmId) -> ReleasePolicy {
         match self.is_kept.load(Ordering::Relaxed) {
             true => ReleasePolicy::Keep,
+            false if self.is_governed.load(Ordering::Relaxed) => {
+                ReleasePolicy::ReleaseValuesBefore(u64::MAX)
+            }
             false => ReleasePolicy::ReleaseWhenShort,
         }
     }
@@ -279,6 +283,25 @@ fn mirror_releases_by_itself_and_keeps_a_chosen_realm_whole_and_erasable() {
         assert_eq!(allow_remote_wait((), || mirror.read_body(&post)), BodyStatus::Redacted);
         mirror.scrub_files(drop).unwrap();
     }
+}
+
+#[test]
+fn mirror_drops_young_commits_that_the_governed_ledger_holds() {
+    let mut fixture = Fixture::new();
+    let source = Arc::new(MemorySource { is_governed: true.into(), ..MemorySource::default() });
+    let mirror = fixture.create_mirror(|options| {
+        configure_release(options);
+        options.min_local_history = Duration::MAX;
+    });
+    fixture.commit_action(Action::MessagePost, "confidential");
+    fixture.commit_posts(30, 3);
+    fixture.synchronize(&mirror, true);
+
+    mirror.set_remote_history(source);
+    mirror.disk.get_budget().set_usage(u64::MAX, 1 << 40);
+
+    wait_for_release(&mirror);
+    assert!(!mirror.has_text_on_disk("confidential"));
 }
 
 #[test]

@@ -163,6 +163,7 @@ impl Node {
             unreported_organizations,
             archive: self.get_adoption_status(),
             body_search_error: self.maintenance.archive_gaps.get_error(),
+            is_disk_full: self.ledgers.governed.get_disk_budget().is_room_awaited(),
             absent_nodes: self.list_absent_nodes(),
             closed_realms: self.list_closed_realms(),
             lost_revocation_count,

@@ -113,9 +113,15 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
                     escape_text(error)
                 );
             }
+            let advice = match recovery.is_disk_full {
+                true => {
+                    "but its leader has no room for a report: raise storage.disk_budget or free space"
+                }
+                false => "or add --skip-unreachable",
+            };
             ensure!(
                 arguments.skip_unreachable,
-                "the station signs nothing until these organizations have reported: {names}; it keeps trying, or add --skip-unreachable"
+                "the station signs nothing until these organizations have reported: {names}; it keeps trying, {advice}"
             );
             node.post::<()>("/operator/station/recovery-skip", &()).await?;
             text += &format!("; it still waits for these organizations: {names}");
