@@ -12,4 +12,6 @@
 
 **Cost.** Cached blocks are fetched again after each expiry.
 
-**Not covered.** A fetch that is in progress at that moment, and a volume that expires before an earlier one, which the catalog does not record, can still be served for 30 s.
+**Two further paths.** A fetch that was in progress at that moment, and a volume that expires before an earlier one, which the catalog does not record, were still served for 30 s.
+A ledger now also hides each fetched message whose commit is past retention by the majority's clock, as the archive counts age.
+`cached_message_is_gone_once_its_commit_is_past_retention` in `realmlog-ledger` shows it.

@@ -1,6 +1,7 @@
 //! Removes message bodies by a clock that the ledger's owner supplies.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use realmlog_store::StoreError;
@@ -31,6 +32,17 @@ impl Ledger {
 }
 
 impl Shared {
+    /// Hides the remote messages past retention, which a cache can hold after their source has erased them.
+    pub fn expire_remote_bodies(&self, content: &Content) {
+        if let Some(retention) = self.options.message_retention
+            && content.remote.source.get().is_some()
+            && let Some(now) = self.retention_clock.get().and_then(|clock| clock())
+        {
+            let time = (u128::from(*now.start()) + 1).saturating_sub(retention.as_millis());
+            content.remote.first_unexpired_time.store(time as u64, Ordering::Relaxed);
+        }
+    }
+
     /// `behind_since` is the first of the consecutive calls whose clock was behind the newest commit.
     pub fn expire_bodies(
         &self,

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -138,6 +138,8 @@ pub(crate) struct RemoteReads {
     pub(super) prefixes: PrefixProgress,
     /// Whether a mirror is compacting a span, by a plan that no later body can change.
     pub is_compacting: AtomicBool,
+    /// The messages of remote commits before this time are past retention.
+    pub first_unexpired_time: AtomicU64,
     pub unstored_bundles: Mutex<UnstoredBundles>,
     basis_index: Mutex<BasisIndex>,
     state: Mutex<FetchState>,

@@ -1,15 +1,18 @@
 //! Presents remote commits as the chunks that a [`RealmReader`] would have read locally.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use realmlog_protocol::{Cursor, EventId, RealmId};
-use realmlog_store::{Result, StoreError};
+use realmlog_store::{BodyLog, Result, StoreError};
 
 use super::fetching::is_remote_wait_allowed;
 use super::{RemoteBlock, RemoteCommit, RemoteKey};
 use crate::bodies::BodyStatus;
-use crate::commit_record::{Chunk, ChunkEntry, ChunkHeader, CommitLinks, MAX_CHUNK_ENTRIES};
+use crate::commit_record::{
+    Chunk, ChunkEntry, ChunkHeader, CommitLinks, MAX_CHUNK_ENTRIES, select_body_log,
+};
 use crate::keys::Key;
 use crate::ledger::Ledger;
 use crate::realm_reader::{ChunkRecord, ChunkSource, LocatedEntry, REMOTE_LOCATION, RealmReader};
@@ -110,9 +113,18 @@ impl RealmReader<'_> {
     /// Returns the source's version of the body at `position`, whether or not it is redacted.
     pub fn read_remote_body(&mut self, position: Cursor) -> Result<BodyStatus> {
         let block = self.fetch_block(position.commit_number)?;
-        let entry =
-            get_commit(&block, position.commit_number).entries.get(position.entry_index as usize);
-        Ok(entry.map_or(BodyStatus::Unavailable, |(_, body)| body.clone()))
+        let commit = get_commit(&block, position.commit_number);
+        let is_expired = commit.summary.timestamp
+            < self.content.remote.first_unexpired_time.load(Ordering::Relaxed);
+        Ok(match commit.entries.get(position.entry_index as usize) {
+            Some((entry, BodyStatus::Present(_)))
+                if is_expired && select_body_log(&entry.event) == BodyLog::Messages =>
+            {
+                BodyStatus::Gone
+            }
+            Some((_, body)) => body.clone(),
+            None => BodyStatus::Unavailable,
+        })
     }
 
     /// Lists the released commits that may match `key`, in order.

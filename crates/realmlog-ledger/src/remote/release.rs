@@ -98,6 +98,7 @@ impl Shared {
     ) -> Result<bool> {
         let now = get_time_ms();
         content.remote.evict_answers();
+        self.expire_remote_bodies(content);
         content.store.seal_span(|| now, self.get_span_bytes())?;
         match self.kind {
             _ if content.remote.source.get().is_none() => Ok(false),
