@@ -21,6 +21,7 @@ pub(crate) const CHAIN_METADATA_NAME: &str = "closed_redaction_chain";
 /// The redactions of one post under [`Key::ClosedRedaction`], all of which a lookup reads. Only one
 /// circle and author can be right, but a closed realm stores any.
 const MAX_REDACTIONS_PER_POST_KEY: usize = 2;
+const REDACTIONS_PER_READ: usize = 1024;
 
 /// Summarizes the redactions that a ledger has stored since a realm was closed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,9 +84,33 @@ impl Ledger {
         self.shared.lock_content().get_closed_redactions(realm)
     }
 
-    /// Returns the chain of a mirror's list of `realm`. It omits what version 0.2 has stored.
+    /// Returns the chain of a mirror's list of `realm`. It is shorter if version 0.2 began the list,
+    /// and the ledger could not read that when it opened.
     pub fn get_redaction_chain(&self, realm: &RealmId) -> RedactionChain {
         self.shared.lock_content().get_redaction_chain(realm)
+    }
+
+    /// Computes the chains of a mirror's lists that version 0.2 began. Call it before the first write.
+    pub(crate) fn rebuild_redaction_chains(&self) {
+        for ClosedRedactions { realm, count, .. } in self.list_closed_redactions() {
+            if self.get_kind() == LedgerKind::Mirror
+                && self.get_redaction_chain(&realm).count != count
+                && let Err(error) = self.rebuild_redaction_chain(realm, count)
+            {
+                tracing::warn!(%realm, %error, "cannot read the redactions of a closed realm");
+            }
+        }
+    }
+
+    fn rebuild_redaction_chain(&self, realm: RealmId, count: u64) -> Result<()> {
+        let mut chain = RedactionChain::default();
+        for first_index in (0..count).step_by(REDACTIONS_PER_READ) {
+            let entries = self.read_closed_redactions(&realm, first_index, REDACTIONS_PER_READ)?;
+            chain = entries.iter().fold(chain, |chain, entry| chain.append_redaction(&entry.event));
+        }
+        let (name, value) = (CHAIN_METADATA_NAME.to_owned(), Some(encode(&chain).into()));
+        self.shared.lock_content().state.lock().set_metadata(realm, name, value);
+        Ok(())
     }
 
     /// Returns the summaries of the lists that are not empty.

@@ -114,6 +114,7 @@ impl Ledger {
     }
 
     fn start_maintenance(mut self) -> Result<Arc<Self>> {
+        self.rebuild_redaction_chains();
         self.maintenance =
             MaintenanceThread::spawn(Arc::clone(&self.shared)).map_err(StoreError::Io)?;
         Ok(Arc::new(self))
