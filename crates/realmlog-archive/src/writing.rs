@@ -96,7 +96,7 @@ impl Round {
         self.omits_damaged_runs = true;
     }
 
-    /// Marks the round's volumes as written during an adoption.
+    /// Marks the round's volumes as written by a recovering station that does not sign yet.
     pub fn mark_as_adoption(&mut self) {
         self.is_in_adoption = true;
     }

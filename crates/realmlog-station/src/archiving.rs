@@ -197,6 +197,9 @@ impl Node {
         let read_generation = read_assumed_generation;
         let signer = VolumeSigner { signing_key, identity, checkpoint, secret, read_generation };
         let mut round = Round::new(barrier.time_ms, signer);
+        if self.read_state().check_operational().is_err() {
+            round.mark_as_adoption();
+        }
         if self.has_machine_version(StationState::INTEGRITY_VERSION)? {
             round.allow_run_omission();
             round.allow_closed_redactions();

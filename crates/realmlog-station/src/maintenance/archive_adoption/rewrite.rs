@@ -63,9 +63,7 @@ impl Node {
         if !self.has_record(key)? {
             self.put_record(key, &[]).await?;
         }
-        let mut round = self.create_round().await?;
-        round.mark_as_adoption();
-        Ok(round)
+        self.create_round().await
     }
 
     async fn list_rewritten_volume(
