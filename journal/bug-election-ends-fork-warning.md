@@ -1,11 +1,13 @@
-# An election ends the leader's warning of a forked transfer (open)
+# An election ended the leader's warning of a forked transfer
 
 **Found by** a model acting as tester. A regression of b612bbb; 3790743 warns on no node of that station.
 
-**Symptom.** The new station's leader warned of the fork and was stopped. `doctor` then passed the realms on the next leader, while both stations confirmed commits.
+**Symptom.** The new station's leader warned of the fork and was stopped. `doctor` then passed the realms on the next leader.
 
-**Cause.** Only the leader that received the proof stores it, and it is not sent again.
+**Cause.** Only the leader that received the proof stores it. Forwarding it would stop a sibling that is replaying the former tenure.
 
-**Status.** No fix was tried. A sibling that governs the realm does not replay the former tenure, so it could get the proof.
+**Fix.** That leader also replicates a mark, which `doctor` reads on every node.
 
-**Test.** `known/election_ends_fork_warning`, expected to fail.
+**Cost.** One mark per forked realm. While a node of the station runs 0.2.0 there is none.
+
+**Test.** `known/election_ends_fork_warning`.

@@ -10,6 +10,4 @@
 
 **Tests.** `known/forked_transfer_is_unreported`, `known/forked_return_is_unreported`.
 
-**Open.** If the member still governs the realm, both stations go on confirming commits, and both warn (`known/forked_transfer_has_two_stations`).
-The member cannot stop: it receives the same messages from a dishonest former station, which must not be able to stop a realm.
-The recovered station could stop. It would have to verify the member's log from the fork through the transfer, since a retired key alone must not stop a realm, and replicate that verdict. This has not been attempted.
+A [second fix](bug-forked-transfer-has-two-stations.md) stops the recovered station's history.

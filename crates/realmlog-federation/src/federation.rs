@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::{
     AppliedBatch, Ledgers, RealmHead, RedactionChain, RepairScope, ThreadPriority,
@@ -42,6 +43,17 @@ pub trait StationLink: Send + Sync + 'static {
     /// Reports a verified certificate of the own organization for a commit that the governed
     /// ledger lacks.
     fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, key_epoch: KeyEpoch);
+
+    /// Returns the number of the last commit of `realm` that precedes every loss, if the station may
+    /// have lost commits of that realm and still orders it.
+    fn find_last_kept_commit(&self, realm: &RealmId) -> Option<u64>;
+
+    /// Replicates a verified fork of the governed `realm`, which only `new_station` may continue.
+    fn record_fork(
+        &self,
+        realm: RealmId,
+        new_station: OrganizationId,
+    ) -> BoxFuture<'_, Result<(), Rejection>>;
 }
 
 /// One node's federation layer. Clones share it.

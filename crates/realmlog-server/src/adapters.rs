@@ -36,6 +36,18 @@ impl StationLink for StationAdapter {
     fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, key_epoch: KeyEpoch) {
         self.0.report_peer_ahead(realm, commit_number, key_epoch);
     }
+
+    fn find_last_kept_commit(&self, realm: &RealmId) -> Option<u64> {
+        self.0.find_last_kept_commit(realm)
+    }
+
+    fn record_fork(
+        &self,
+        realm: RealmId,
+        new_station: OrganizationId,
+    ) -> BoxFuture<'_, Result<(), Rejection>> {
+        self.0.record_fork(realm, new_station).boxed()
+    }
 }
 
 /// The federation layer, as the station sees it.
@@ -196,6 +208,7 @@ impl NodeView for Node {
     }
 
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection> {
+        self.station.check_lost_transfer(realm)?;
         self.federation.check_realm(realm).or_else(|rejection| {
             let station = self.ledgers.get_head(realm).map(|head| head.station);
             if station == Some(self.station.get_organization()) { Ok(()) } else { Err(rejection) }

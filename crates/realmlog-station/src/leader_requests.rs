@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_consensus::Health;
 use realmlog_protocol::{
-    ErrorCode, Hash, KeyEpoch, RealmId, Rejection, SignedControlEvent, decode, encode, reject,
-    require,
+    ErrorCode, Hash, KeyEpoch, OrganizationId, RealmId, Rejection, SignedControlEvent, decode,
+    encode, reject, require,
 };
 use realmlog_transport::{Channel, Link, NodeIndex, Priority, TransportError, create_call_handler};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -37,6 +37,7 @@ pub(crate) enum LeaderRequest {
     SkipArchiveFailure,
     ReopenRealms(Reopening),
     SkipArchiveFailureWithTimeout { read_timeout_seconds: u32 },
+    MarkFork { realm: RealmId, new_station: OrganizationId },
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
@@ -118,6 +119,9 @@ impl Node {
             LeaderRequest::ReopenRealms(reopening) => {
                 self.dismiss_dropped_claims(&reopening.realms).await?;
                 encode(&self.reopen_realms(&reopening).await?)
+            }
+            LeaderRequest::MarkFork { realm, new_station } => {
+                encode(&self.mark_fork(realm, new_station).await?)
             }
             LeaderRequest::AcceptTransfer(realm) => encode(&self.accept_transfer(realm).await?),
         })

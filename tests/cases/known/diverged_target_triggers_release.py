@@ -36,12 +36,13 @@ def run_scenario():
         post_filler(realm, "alpha", 52 << 20, line_bytes=262144)
     run_cli("post", f"{realm}/private", MARKER, "-c", "alpha")
     wait_until(lambda: find_files_with("alpha0/data/governed", MARKER), 30, "the stored body")
-    target.start_server()
-    wait_until(lambda: former.get_operator_json("/station/status")["recovery"] is None, 30)
     if not IS_FULL:
         invite_person("gamma", "project", "alpha", "--role", "owner")
         run_cli("member", "leave", realm, "-c", "alpha")
     run_cli("realm", "transfer", "acceptance.json", "-c", "alpha" if IS_FULL else "gamma")
+    # An earlier report of the lost transfer would stop the realm.
+    target.start_server()
+    wait_until(lambda: former.get_operator_json("/station/status")["recovery"] is None, 60, "beta's report")
 
     def list_copies():
         return [str(path) for name in ("alpha0", "beta0", "gamma0") for path in find_files_with(name, MARKER)]

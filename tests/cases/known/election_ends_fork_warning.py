@@ -1,6 +1,6 @@
 """After an election, `doctor` passes on the leader of a station whose realm a former station has forked.
 
-README.md, `forked_transfer` ("`doctor` warns on the leaders of both"). Only the earlier leader has the proof, and the
+federation.md, Stopped realms. Only the earlier leader has the proof, and the
 former station does not send it again. `--control` stops a follower in place of the leader.
 """
 
@@ -30,8 +30,7 @@ def run_scenario():
 
     next(node for node in targets if (node is leader) != IS_CONTROL).stop_server()
     has_warning, finding = wait_for_realm_finding(find_leader(targets), "has forked")
-    for context in ("alpha", "beta"):
-        retry_cli("post", realm, "both stations confirm this", "-c", context)
+    retry_cli("post", realm, "the new station confirms this", "-c", "beta")
     return has_warning, finding
 
 

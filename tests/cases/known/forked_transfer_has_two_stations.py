@@ -12,7 +12,13 @@ def run_scenario():
     posts = [
         run_cli("post", realm, "x", "-c", name, "--retry-timeout", "10s", check=False) for name in ("alpha", "beta")
     ]
-    return any("diverged" in post.stderr for post in posts), f"posts: {list(map(summarize_result, posts))}"
+    stopped, continued = reversed(posts) if IS_CONTROL else posts
+    if not IS_CONTROL and "diverged" in stopped.stderr:
+        assert "after the recovery" in run_cli("events", realm, "-c", "alpha").stdout, "alpha has lost its post"
+        assert "stopped" in run_cli("realm", "list", "-c", "alpha").stdout, "alpha lists the realm as running"
+        doctor = ("doctor", "--config", "alpha0")
+        wait_until(lambda: "had transferred it" in run_cli(*doctor, check=False).stdout, 60, "the cause in `doctor`", 1)
+    return "diverged" in stopped.stderr and continued.returncode == 0, f"posts: {list(map(summarize_result, posts))}"
 
 
-run_case(run_scenario, "one of the two organizations refuses a post as `diverged`")
+run_case(run_scenario, "one of the two organizations refuses a post as `diverged`, and the other commits one")

@@ -15,7 +15,7 @@ use realmlog_core::{
     CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit, WindowHistory,
 };
 use realmlog_ledger::TransferCommit;
-use realmlog_protocol::{Action, EventId, EvidenceId, Hash, OrganizationId, RealmId};
+use realmlog_protocol::{Action, CommitHeader, EventId, EvidenceId, Hash, OrganizationId, RealmId};
 
 use super::Refusal;
 use crate::context::Context;
@@ -61,6 +61,32 @@ impl PageEnd {
 }
 
 impl DryRun {
+    fn new(context: &Arc<Context>, realm: RealmId, first_number: u64, is_recovery: bool) -> Self {
+        Self {
+            context: context.clone(),
+            realm,
+            first_number,
+            is_recovery,
+            window: WindowHistory::default(),
+            unreduced_head: None,
+            retired_transfers: Vec::new(),
+        }
+    }
+
+    /// Applies `commits` to `state` on a worker thread.
+    async fn apply_commits(
+        mut self,
+        mut state: RealmState,
+        commits: Vec<VerifiedCommit>,
+    ) -> Result<(Self, RealmState)> {
+        let context = self.context.clone();
+        let apply_commits = move || {
+            commits.iter().try_for_each(|commit| self.apply_commit(&mut state, commit))?;
+            Ok((self, state))
+        };
+        context.workers.run_job(true, apply_commits).await
+    }
+
     fn apply_commit(&mut self, state: &mut RealmState, commit: &VerifiedCommit) -> Result<()> {
         let certifier = commit.get_certifier().expect("a fetched commit has a certifier");
         let (header, hash) = (commit.get_header(), commit.get_hash());
@@ -179,6 +205,30 @@ impl Context {
         Ok(())
     }
 
+    /// Reduces the log at `source` in memory, from its genesis, and returns its station after commit
+    /// `last_number`. Returns `None` unless those commits include `ancestor`.
+    pub async fn find_station_after_replay(
+        self: &Arc<Self>,
+        source: Origin,
+        ancestor: CommitHeader,
+        last_number: u64,
+    ) -> Result<Option<OrganizationId>> {
+        let (realm, mut has_ancestor) = (ancestor.realm, false);
+        let (mut dry_run, mut state) = (DryRun::new(self, realm, 0, false), RealmState::new(realm));
+        let mut request =
+            PageRequest { realm, first_number: 0, last_number, max_bytes: MAX_PAGE_BYTES / 2 };
+        while request.first_number <= last_number && dry_run.unreduced_head.is_none() {
+            let page = self.clone().fetch_page(source, request).await?;
+            request.first_number = page.get_last_number() + 1;
+            let mut commits = page.run.commits;
+            commits.retain(|commit| commit.get_header().number <= last_number);
+            has_ancestor |= commits.iter().any(|commit| *commit.get_header() == ancestor);
+            (dry_run, state) = dry_run.apply_commits(state, commits).await?;
+        }
+        let is_valid = has_ancestor && dry_run.unreduced_head.is_none();
+        Ok(state.get_settings().filter(|_| is_valid).map(|settings| settings.station))
+    }
+
     async fn require_confirmations(
         self: &Arc<Self>,
         transfers: &[TransferCommit],
@@ -226,15 +276,7 @@ impl Context {
         let state = self.workers.run_job(true, copy_state).await;
         let mut state = state.unwrap_or_else(|| RealmState::new(realm));
         let first_number = state.get_head().map_or(0, |head| head.header.number + 1);
-        let mut dry_run = DryRun {
-            context: self.clone(),
-            realm,
-            first_number,
-            is_recovery: source.route.is_recovery(),
-            window: WindowHistory::default(),
-            unreduced_head: None,
-            retired_transfers: Vec::new(),
-        };
+        let mut dry_run = DryRun::new(self, realm, first_number, source.route.is_recovery());
         let mut request =
             PageRequest { realm, first_number, last_number, max_bytes: MAX_PAGE_BYTES / 2 };
         let mut pages = Vec::new();
@@ -246,11 +288,7 @@ impl Context {
             let repeat =
                 PageRequest { last_number: end_number, max_bytes: MAX_PAGE_BYTES, ..request };
             pages.push((repeat, end));
-            let apply_commits = move || -> Result<_> {
-                commits.iter().try_for_each(|commit| dry_run.apply_commit(&mut state, commit))?;
-                Ok((dry_run, state))
-            };
-            (dry_run, state) = self.workers.run_job(true, apply_commits).await?;
+            (dry_run, state) = dry_run.apply_commits(state, commits).await?;
             let is_covered = self.covers_history(source.route, &page.run.certifier);
             // The own station has checked every tenure before its own.
             if is_covered && page.run.certifier.organization == self.organization {

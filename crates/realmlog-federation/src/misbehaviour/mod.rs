@@ -2,6 +2,7 @@
 
 mod forks;
 mod incidents;
+mod lost_transfers;
 mod member_forks;
 mod proofs;
 mod resume;

@@ -11,7 +11,7 @@ use realmlog_transport::Link;
 
 use super::incidents::{Incident, Verdict};
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{FederationError, Result};
 use crate::evidence::{SharedObject, is_revocation, walk_dependencies};
 use crate::intake::{Delivery, Origin, Route, VerifiedDelivery};
 use crate::wire::{CommitReference, EvidenceRequest, MisbehaviourProof, RunWithBodies};
@@ -133,7 +133,9 @@ impl Context {
             let ids = chains.each_ref().map(|chain| chain.certificate.station_certificate);
             self.resolve_certificates(source, realm, &ids, &[]).await?;
             if self.judge_governed_fork(realm, chains)? {
-                return Ok(());
+                let station = self.station.get().ok_or(FederationError::Unavailable)?;
+                let result = station.record_fork(realm, self.organization).await;
+                return result.map_err(|_| FederationError::Unavailable);
             }
         }
         if self.incidents.get_condition(&realm).is_some()

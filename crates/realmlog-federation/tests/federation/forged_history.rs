@@ -727,3 +727,90 @@ async fn report_of_dropped_commits_needs_a_key_that_the_recovery_accepts() {
         }
     }
 }
+
+#[derive(Clone, Copy, PartialEq)]
+enum TransferDefect {
+    KeyRetiredBeforeLoss,
+    SignerIsNoOwner,
+    ForkBeforeLoss,
+}
+
+/// Returns whether the station, which has continued the realm, stops it for a report of a transfer.
+async fn is_stopped_by_reported_transfer(defect: Option<TransferDefect>) -> bool {
+    let mut fixture = Fixture::start().await;
+    fixture.commit_key();
+    let (forged, mut transfer_run) = fixture.forge_transfer(FORGER);
+    let Fixture { consortium, realm, retired_keys, log } = &mut fixture;
+    if defect == Some(TransferDefect::SignerIsNoOwner) {
+        let (forger, mut run) = (&consortium.organizations[FORGER], transfer_run.run);
+        let action = run.commits[0].entries[0].event.action.clone();
+        let event = realm.clone().build_event(&forger.person, realm.get_root_circle(), action);
+        run.commits[0].entries[0] = forger.keys.admit_event(event.sign(&forger.person.key));
+        let header = run.commits[0].compute_header(run.realm, run.first_number, run.previous_hash);
+        transfer_run =
+            CertifiedRun { run, certificate: retired_keys.sign_leaf(header.compute_hash()) };
+    }
+    consortium.commit_posts(realm, STATION, 1);
+    let (organization, number) =
+        (&consortium.organizations[STATION], forged.get_head().header.number);
+    *organization.station.last_kept_commit.lock() =
+        Some(number - u64::from(defect != Some(TransferDefect::ForkBeforeLoss)));
+    let min_key_epoch = match defect {
+        Some(TransferDefect::KeyRetiredBeforeLoss) => {
+            organization.keys.identity.certificate.key_epoch
+        }
+        _ => KeyEpoch::default(),
+    };
+
+    let (station, (mock, mut requests)) =
+        (consortium.get_gateway(STATION), consortium.start_mock_peer());
+    station.store_evidence(&retired_keys.evidence);
+    let serve_requests = async {
+        while let Some(frame) = requests.recv().await {
+            let response = match decode(&frame.payload).unwrap() {
+                Request::MirroredHeads => Response::MirroredHeads(vec![(realm.id, number)]),
+                Request::History(page) => {
+                    let certified =
+                        if page.first_number == 0 { log.clone() } else { transfer_run.clone() };
+                    let bodies = vec![None; certified.run.commits.len()];
+                    Response::History(encode_page(&RunWithBodies { certified, bodies }))
+                }
+                _ => Response::NotFound,
+            };
+            frame.responder.unwrap().respond(&encode(&response));
+        }
+    };
+    // The first session can be replaced, and a recovery repeats a failed report.
+    let receive_report = async {
+        let peer = mock.local_node().organization;
+        while let Err(error) = station.federation.recover_from_peer(peer, min_key_epoch).await {
+            assert!(matches!(error, FederationError::Transport(_)), "{error}");
+        }
+    };
+    tokio::select! {
+        () = serve_requests => panic!("the mock peer has stopped"),
+        result = tokio::time::timeout(TIMEOUT, receive_report) => result.unwrap(),
+    }
+    assert_eq!(station.federation.get_status().realms_with_diverged_members, [realm.id]);
+    !organization.station.forks.lock().is_empty()
+}
+
+#[tokio::test]
+async fn lost_transfer_stops_a_reopened_realm() {
+    assert!(is_stopped_by_reported_transfer(None).await);
+}
+
+#[tokio::test]
+async fn transfer_under_a_key_retired_before_the_loss_stops_no_realm() {
+    assert!(!is_stopped_by_reported_transfer(Some(TransferDefect::KeyRetiredBeforeLoss)).await);
+}
+
+#[tokio::test]
+async fn transfer_without_an_owner_stops_no_realm() {
+    assert!(!is_stopped_by_reported_transfer(Some(TransferDefect::SignerIsNoOwner)).await);
+}
+
+#[tokio::test]
+async fn transfer_that_replaces_a_kept_commit_stops_no_realm() {
+    assert!(!is_stopped_by_reported_transfer(Some(TransferDefect::ForkBeforeLoss)).await);
+}

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{EvidenceCache, SignaturePolicy, VerifiedEntry, Verifier};
@@ -18,7 +19,7 @@ use realmlog_ledger::{
 };
 use realmlog_protocol::{
     Action, Body, CertifiedRun, CircleId, CommitCertificate, Cursor, EvidenceObject, Hash,
-    KeyEpoch, OrganizationId, RealmId, Role, Signable, SigningKey, decode, encode,
+    KeyEpoch, OrganizationId, RealmId, Rejection, Role, Signable, SigningKey, decode, encode,
     limits::MAX_BODY_BYTES,
 };
 use realmlog_store::disk::Disk;
@@ -49,6 +50,8 @@ fn attach_body(entry: VerifiedEntry) -> (VerifiedEntry, Option<Body>) {
 pub struct TestStation {
     pub signer: Mutex<TestOrganization>,
     pub commits_ahead: Mutex<Vec<(RealmId, u64)>>,
+    pub last_kept_commit: Mutex<Option<u64>>,
+    pub forks: Mutex<Vec<RealmId>>,
     pub archived_time: Mutex<u64>,
 }
 
@@ -84,6 +87,19 @@ impl StationLink for TestStation {
 
     fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, _: KeyEpoch) {
         self.commits_ahead.lock().push((realm, commit_number));
+    }
+
+    fn find_last_kept_commit(&self, _: &RealmId) -> Option<u64> {
+        *self.last_kept_commit.lock()
+    }
+
+    fn record_fork(
+        &self,
+        realm: RealmId,
+        _: OrganizationId,
+    ) -> BoxFuture<'_, Result<(), Rejection>> {
+        self.forks.lock().push(realm);
+        Box::pin(async { Ok(()) })
     }
 }
 
@@ -223,6 +239,8 @@ impl Consortium {
             let station = Arc::new(TestStation {
                 signer: Mutex::new(keys.clone()),
                 commits_ahead: Mutex::default(),
+                last_kept_commit: Mutex::default(),
+                forks: Mutex::default(),
                 archived_time: Mutex::new(u64::MAX),
             });
             let network = get_network();

@@ -256,7 +256,11 @@ fn check_realms(node: &Node) -> Vec<Finding> {
         let name = node.get_organization_name(&source);
         Finding::new("realms", Warning, format!("{realm} refuses the history of {name}: {reason}"))
     });
-    let forked = realms_with_diverged_members.into_iter().map(|realm| {
+    let mut forked_realms =
+        [realms_with_diverged_members, node.station.list_forked_realms()].concat();
+    forked_realms.sort_unstable();
+    forked_realms.dedup();
+    let forked = forked_realms.into_iter().map(|realm| {
         let message = format!("{realm} has forked: a member has diverged from its station, and needs a successor realm");
         Finding::new("realms", Warning, message)
     });

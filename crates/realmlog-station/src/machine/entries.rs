@@ -9,8 +9,8 @@ use realmlog_protocol::{AuthorityCheckpoint, Entry, RealmId, Rejection, reject, 
 
 use super::entry_list::{Part, ProposalFormat, decode_parts};
 use super::{
-    EntryPosition, EntryWithBody, Failure, GroupedEntries, Machine, Proposal, StationState,
-    list_entry_evidence,
+    EntryPosition, EntryWithBody, Failure, GroupedEntries, Machine, Proposal, RealmMark,
+    StationState, list_entry_evidence,
 };
 
 impl Machine {
@@ -124,6 +124,7 @@ impl Machine {
         rules_version: Option<u32>,
     ) -> Result<(), Rejection> {
         state.check_realm_complete(&self.ledger, realm)?;
+        RealmMark::check_lost_transfer(&self.ledger, realm)?;
         let Some(rules_version) = rules_version else { return Ok(()) };
         require!(
             rules_version <= state.rules_version,

@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::{AppliedCommit, Ledger, LedgerBatch, LedgerError};
-use realmlog_protocol::{KeyEpoch, RealmId, decode, encode};
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, decode, encode, reject};
 
 use super::{Machine, read_generation};
 use crate::generations::HeadLog;
@@ -27,6 +27,10 @@ pub(crate) enum RealmMark {
     Transferred(u64),
     /// A lost manifest may have held a generation of the realm that starts at or after this commit.
     UnknownGeneration(u64),
+    /// Lost commits, whose positions have been used again, transferred the realm to this other station.
+    LostTransfer(OrganizationId),
+    /// A former station of the realm has certified another history after a recovery.
+    Forked,
 }
 
 /// The variant of a [`RealmMark`]. A realm has at most one mark of each kind.
@@ -38,9 +42,22 @@ pub(crate) enum MarkKind {
     Lost,
     Transferred,
     UnknownGeneration,
+    LostTransfer,
+    Forked,
 }
 
 impl RealmMark {
+    /// Fails if `realm` has [`Self::LostTransfer`].
+    pub fn check_lost_transfer(governed: &Ledger, realm: &RealmId) -> Result<(), Rejection> {
+        match MarkKind::LostTransfer.read_mark(governed, realm) {
+            Some(Self::LostTransfer(station)) => Err(reject!(
+                Diverged,
+                "realm {realm} was reopened although lost commits had transferred it to station {station}, and needs a successor realm"
+            )),
+            _ => Ok(()),
+        }
+    }
+
     fn get_kind(self) -> MarkKind {
         match self {
             Self::Open => MarkKind::Open,
@@ -49,6 +66,8 @@ impl RealmMark {
             Self::Lost(_) => MarkKind::Lost,
             Self::Transferred(_) => MarkKind::Transferred,
             Self::UnknownGeneration(_) => MarkKind::UnknownGeneration,
+            Self::LostTransfer(_) => MarkKind::LostTransfer,
+            Self::Forked => MarkKind::Forked,
         }
     }
 }
@@ -78,6 +97,8 @@ impl MarkKind {
             Self::Lost => "recovery_lost",
             Self::Transferred => "mirror_transferred",
             Self::UnknownGeneration => "recovery_unknown_generation",
+            Self::LostTransfer => "recovery_lost_transfer",
+            Self::Forked => "forked_by_former_station",
         }
     }
 }

@@ -3,6 +3,7 @@
 use realmlog_protocol::{RealmId, Rejection, reject};
 
 use crate::Station;
+use crate::machine::RealmMark;
 
 impl Station {
     /// Lists the realms of this station that take no commits, each with the reason.
@@ -19,6 +20,7 @@ impl Station {
             let cause = failure.map(|failure| format!(": {}", failure.message)).unwrap_or_default();
             let state = node.read_state();
             let result = state.check_operational().and_then(|_| {
+                RealmMark::check_lost_transfer(governed, &realm)?;
                 if imported_count > head.number {
                     return state.check_realm_complete(governed, &realm).map_err(|rejection| {
                         Rejection::new(rejection.code, rejection.message + &cause)

@@ -8,6 +8,7 @@ mod awaited_commits;
 mod blocked_realms;
 mod body_recovery;
 mod dropped_claims;
+mod forked_transfers;
 mod import_room;
 mod jobs;
 mod key_epochs;

@@ -1,0 +1,71 @@
+//! Stops a reopened realm whose lost commits have transferred it. Its new station continues it, and
+//! cannot tell the recovered station's history from that of a dishonest former station.
+
+use std::sync::Arc;
+
+use realmlog_protocol::{Action, OrganizationId, RealmId};
+
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::intake::Origin;
+use crate::wire::{MAX_PAGE_BYTES, PageRequest};
+use crate::workers::run_remote_read;
+
+impl Context {
+    /// Stops `realm` if the forked log at `origin` is valid, continues the commits that the recovery has
+    /// kept, and leaves this station in commit `number`. A retired station key alone cannot sign that.
+    pub async fn detect_lost_transfer(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        number: u64,
+    ) -> Result<()> {
+        let Some(station) = self.station.get() else { return Ok(()) };
+        let Some(kept_number) = station.find_last_kept_commit(&realm) else { return Ok(()) };
+        let new_station = match self.fetch_transfer_target(realm, origin, number).await {
+            Ok(Some(new_station)) => new_station,
+            Err(FederationError::Dropped) => return Ok(()),
+            Err(error) if error.is_transient() => return Err(error),
+            _ => return Ok(()),
+        };
+        let governed = self.ledgers.governed.clone();
+        let header =
+            run_remote_read(move || governed.read_commit_header(&realm, kept_number)).await;
+        let Some(kept_header) = header.ok_or(FederationError::ShuttingDown)?? else {
+            return Ok(());
+        };
+        match self.find_station_after_replay(origin, kept_header, number).await {
+            Ok(result) if result == Some(new_station) => {
+                Ok(station.record_fork(realm, new_station).await?)
+            }
+            // Any other member may have dropped the log, and must still be able to report.
+            Err(error)
+                if error.is_transient()
+                    && self.get_link_organization(origin.link) == new_station =>
+            {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the station to which commit `number` at `origin` transfers `realm`, if an own key that
+    /// the route of `origin` accepts has certified that commit.
+    pub async fn fetch_transfer_target(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        number: u64,
+    ) -> Result<Option<OrganizationId>> {
+        let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
+        let page = self.clone().fetch_page(origin, request).await?;
+        let commit = &page.run.commits[0];
+        let is_certified = commit.get_certifier().is_some_and(|key| {
+            key.organization == self.organization && self.covers_history(origin.route, key)
+        });
+        Ok(match commit.get_entries().last().map(|entry| &entry.get_event().action) {
+            Some(Action::RealmTransfer(transfer)) if is_certified => Some(transfer.station),
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,17 @@
+# Two stations confirmed commits of one realm
+
+**Found by** a model acting as tester.
+
+**Symptom.** A skipped organization had taken a realm over after the backup, and `station recover --reopen-all` opened it. After that organization's report, both stations went on confirming commits.
+
+**Cause.** A fork stopped only the member that held the lost commits. A new station cannot stop, because it receives the same messages from a dishonest former station.
+
+**Fix.** The recovered station stops instead. If a conflicting report ends in a transfer under a key that can have signed lost commits, it replays that log in memory from its genesis.
+The log must be valid and include the last commit that the recovery kept. The station then replicates a mark, refuses the realm's events with `diverged`, and keeps serving reads.
+
+**Cost.** One download of the log before that report counts. The stop is permanent, and also refuses redactions, as in any diverged realm.
+A skipped organization with both an owner's key and a station key of the lost period can cause it. In a timely report, the same keys could transfer the realm.
+
+**Tests.** `known/forked_transfer_has_two_stations`, `lost_transfer_stops_a_reopened_realm`, and the three `transfer_*_stops_no_realm` tests of forged reports.
+
+**What remains.** Until the report, the station cannot know of the transfer, which is the risk of `--reopen-all`. If it has meanwhile transferred its own history to a third station, that one continues.
