@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Not covered.** A supplement without gaps whose index merges earlier ones, as every 16th does, still counts as the start of a return. This is known only from reading.
+It missed [a supplement without gaps whose index merges earlier ones](bug-gapless-supplement-restores-released-realm.md).

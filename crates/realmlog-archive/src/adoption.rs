@@ -505,6 +505,15 @@ impl Session {
         };
         later.is_supplement = (1..=event_count).contains(&volume.index_entry_count)
             || (is_whole && descriptors.windows(2).any(has_gap));
+        if !later.is_supplement && later.runs.first().is_some_and(|run| run.run.first_number == 0) {
+            let name = volume.get_name(Part::Index);
+            let check = async || self.has_only_extent_entries(volume, &descriptors).await;
+            later.is_supplement =
+                match self.retry_read(&name, recoverer.get_read_timeout(), check).await {
+                    Err(error) if error.is_transient() => return Err(error),
+                    result => result.unwrap_or(false),
+                };
+        }
         Ok(is_whole.then_some(listed_blocks))
     }
 

@@ -208,7 +208,7 @@ impl Session {
         }
     }
 
-    async fn find_in_run(&self, volume: &Volume, key: u64) -> Result<Vec<u64>> {
+    pub async fn find_in_run(&self, volume: &Volume, key: u64) -> Result<Vec<u64>> {
         let mut values = Vec::new();
         for number in volume.find_home_page(key)..volume.count_pages() {
             let page = self.read_page(volume, number).await?;

@@ -10,11 +10,12 @@ use realmlog_ledger::{BodyStatus, MissingBody, RemoteCommit};
 use realmlog_protocol::{Body, Cursor, RealmId};
 
 use crate::archive::{Archive, Session};
-use crate::block::{is_body_missing, select_body_part};
+use crate::block::{BlockDescriptor, is_body_missing, select_body_part};
 use crate::catalog::CatalogUpdate;
 use crate::error::{ArchiveError, Result};
+use crate::index::{OMITTED_RUN_KEY, list_extent_entries, list_input_runs};
 use crate::skipping::DamageSkip;
-use crate::volume::Part;
+use crate::volume::{Part, Volume};
 use crate::writing::{Round, VolumeBuilder};
 
 impl Archive {
@@ -103,6 +104,37 @@ impl Archive {
 }
 
 impl Session {
+    /// Returns whether the run of the unlisted `volume` merges earlier runs, and adds to them only the
+    /// pointers to its `blocks`, as a supplement does.
+    pub async fn has_only_extent_entries(
+        &self,
+        volume: &Volume,
+        blocks: &[BlockDescriptor],
+    ) -> Result<bool> {
+        let input_numbers = Vec::from_iter(list_input_runs(volume.id.number));
+        if input_numbers.is_empty() || blocks.iter().any(|block| block.realm != blocks[0].realm) {
+            return Ok(false);
+        }
+        let extents = list_extent_entries(&self.catalog.index_seed, volume.id.number, blocks, 0);
+        let (mut entry_count, mut next_id) = (extents.len() as u64, Some(volume.id));
+        for number in input_numbers {
+            let input = loop {
+                let Some(id) = next_id.filter(|id| id.number >= number) else { return Ok(false) };
+                if self.is_listed(&id)? {
+                    break self.read_volume(number)?;
+                }
+                let manifest = self.read_manifest(id).await?;
+                next_id = manifest.previous.filter(|previous| previous.number < id.number);
+                if id.number == number {
+                    break manifest.volume;
+                }
+            };
+            entry_count += input.index_entry_count;
+        }
+        Ok(entry_count == volume.index_entry_count
+            && self.find_in_run(volume, OMITTED_RUN_KEY).await?.is_empty())
+    }
+
     async fn retry_block_read(
         &self,
         realm: RealmId,
