@@ -8,7 +8,7 @@
 
 **Fix.** A node that governs the realm gives such a caller no denial, so the skip waits and names the node.
 
-**Cost.** The skip also waits for such a node if it lacks the body, until it is stopped.
+**Cost.** The skip [also waited](bug-skip-waits-for-node-without-body.md) for such a node if it lacked the body.
 
 **Test.** `known/skip_misses_former_node_before_invitation`.
 

@@ -1,11 +1,13 @@
-# A skip waits for a former node that holds no absent body (open)
+# A skip waited for a former node that held no absent body
 
-**Found by** a model acting as tester. It is the cost of [the fix for a missed invitation](bug-skip-before-invitation.md). 3790743 has no `--skip-bodies`.
+**Found by** a model acting as tester. It was the cost of [the fix for a missed invitation](bug-skip-before-invitation.md). 3790743 has no `--skip-bodies`.
 
 **Symptom.** The former station's survivor had missed the new station's invitation and all private bodies. The takeover waited, and `doctor` said that the node "holds bodies".
 
-**Cause.** `read_stored_body` gives a caller without a member no denial.
+**Cause.** That node gave a caller without a member no denial, which would tell a stranger where its log ends.
 
-**Status.** No fix was tried. The message and station-operations.md should say "may hold".
+**Fix.** It fetches the transfer's commit from the caller. If its own station's current key has certified a transfer to that caller, it answers as it does a member.
 
-**Test.** `known/skip_waits_for_former_node_without_body`, expected to fail.
+**Cost.** One page request per call. If that key has been retired since the transfer, the skip still waits, so `doctor` says "may hold".
+
+**Tests.** `known/skip_waits_for_former_node_without_body`, and `known/skip_misses_former_node_before_invitation` for a node that holds a body.

@@ -95,10 +95,24 @@ impl Context {
                     return Ok(());
                 }
             }
+            let governed = &context.ledgers.governed;
+            // This node of the station may have missed the caller's invitation too. Its answer to a
+            // caller that cannot prove the transfer must not depend on the commits and bodies that it has.
+            let is_unknown_member =
+                governed.get_head(&realm).is_some_and(|head| head.station == context.organization)
+                    && !governed.has_current_organization(&realm, &caller);
+            if is_unknown_member {
+                let fetch = context.fetch_transfer_target(realm, link.into(), transfer.number);
+                let result = tokio::time::timeout(PULL_TIMEOUT, fetch).await;
+                if !matches!(result, Ok(Ok(Some(station))) if station == caller) {
+                    responder.respond(&encode(&Response::Bodies(Vec::new())));
+                    return Ok(());
+                }
+            }
             let reader = context.clone();
             let read_page = move || {
                 collect_body_page(&cursors, |cursor| {
-                    reader.read_stored_body(&caller, transfer, cursor)
+                    reader.read_stored_body(&caller, transfer, cursor, is_unknown_member)
                 })
             };
             let bodies = match context.ledgers.governed.get_head(&realm) {
@@ -114,11 +128,13 @@ impl Context {
     }
 
     /// Fails for a body that this node stores, and may send to `caller` only after `transfer`.
+    /// `is_unknown_member` says that `caller` has proven that commit, and has no member in this node's state.
     fn read_stored_body(
         &self,
         caller: &OrganizationId,
         transfer: CommitReference,
         cursor: Cursor,
+        is_unknown_member: bool,
     ) -> Result<Option<Body>> {
         let (realm, mirror) = (&transfer.realm, &self.ledgers.mirror);
         let read_body =
@@ -129,19 +145,10 @@ impl Context {
                 result => result,
             };
         let body = read_body(caller)?;
-        // This node of the station may have missed the caller's invitation too. Its answer to a
-        // caller without a member must not depend on the commits and bodies that it has.
-        let governed = &self.ledgers.governed;
-        if body.is_none()
-            && governed.get_head(realm).is_some_and(|head| head.station == self.organization)
-            && !governed.has_current_organization(realm, caller)
-        {
-            return Err(FederationError::Unavailable);
-        }
         let is_withheld = body.is_none()
             && self.ledgers.select_ledger(realm).is_some_and(|ledger| {
                 ledger.get_commit_count(realm) <= transfer.number
-                    && ledger.has_current_organization(realm, caller)
+                    && (is_unknown_member || ledger.has_current_organization(realm, caller))
             })
             && read_body(&self.organization)?.is_some();
         if is_withheld { Err(FederationError::Unavailable) } else { Ok(body) }

@@ -179,7 +179,7 @@ impl Node {
             require!(
                 !answers.is_empty(),
                 ReplicaBehind,
-                "{node} holds bodies of realm {realm}, and cannot read them or has not applied its transfer"
+                "{node} may hold bodies of realm {realm}, and cannot read them or has not applied its transfer"
             );
             for ((_, event, body), answer) in absent[index..].iter_mut().zip(answers) {
                 **body = answer.filter(|answer| event.check_body(Some(answer)).is_ok());
