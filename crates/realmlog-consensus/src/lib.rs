@@ -11,6 +11,7 @@ mod clock_jumps;
 mod commands;
 mod compaction;
 mod config;
+mod damage_handovers;
 mod disk_room;
 mod dispatch;
 mod error;

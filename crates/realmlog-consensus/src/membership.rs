@@ -177,10 +177,10 @@ pub(crate) async fn remove_node(
     .await
 }
 
-/// Calls [`hand_over_term`] if this replica leads a quorum.
+/// Hands leadership to the most current other voter, if this replica leads a quorum.
 pub(crate) async fn transfer_leadership(running: &RunningReplica) -> Result<(), ConsensusError> {
     match running.replica.node.get_health().is_leader() {
-        true => hand_over_term(running).await,
+        true => hand_over_to_candidate(running, |_| true).await,
         false => Ok(()),
     }
 }
@@ -199,25 +199,33 @@ pub(crate) async fn transfer_leadership_among(
     }
 }
 
-/// Hands leadership to the most current other voter, and waits until that voter leads. It also
-/// works for an elected replica that cannot commit its first entry.
-pub(crate) async fn hand_over_term(running: &RunningReplica) -> Result<(), ConsensusError> {
-    hand_over_to_candidate(running, |_| true).await
-}
-
 async fn hand_over_to_candidate(
     running: &RunningReplica,
     is_candidate: impl Fn(RaftId) -> bool,
 ) -> Result<(), ConsensusError> {
-    let (replica, node) = (&running.replica, &running.replica.node);
-    let membership = replica.get_membership();
+    hand_over_to_voter(running, select_successor(running, is_candidate)?).await
+}
+
+/// Returns the most current reachable voter for which `is_candidate` holds.
+pub(crate) fn select_successor(
+    running: &RunningReplica,
+    is_candidate: impl Fn(RaftId) -> bool,
+) -> Result<RaftId, ConsensusError> {
+    let (replica, membership) = (&running.replica, running.replica.get_membership());
     let candidates = membership.voter_sets.last().into_iter().flatten().copied();
-    let successor = candidates
+    candidates
         .filter(|id| is_candidate(*id) && replica.peers.is_reachable(*id))
         .max_by_key(|id| (replica.peers.is_writable(*id), get_matched_index(&running.raft, *id)))
-        .ok_or_else(|| {
-            ConsensusError::InvalidOperation("no other voter is reachable".to_owned())
-        })?;
+        .ok_or_else(|| ConsensusError::InvalidOperation("no other voter is reachable".to_owned()))
+}
+
+/// Hands leadership to `successor`, and waits until another voter leads. It also works for an elected
+/// replica that cannot commit its first entry.
+pub(crate) async fn hand_over_to_voter(
+    running: &RunningReplica,
+    successor: RaftId,
+) -> Result<(), ConsensusError> {
+    let node = &running.replica.node;
     running.raft.trigger().transfer_leader(successor).await.map_err(|_| ConsensusError::Stopped)?;
     let mut health = node.health.subscribe();
     let has_successor = health.wait_for(|health| !health.is_leader() && health.leader.is_some());

@@ -1,6 +1,5 @@
 //! One Raft replica: the state that lasts as long as one Raft id is in use by this process.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -13,6 +12,7 @@ use tokio::task::JoinSet;
 use crate::apply_queue::{ApplyQueue, apply_deferred_entries};
 use crate::barrier::{self, BarrierQueue};
 use crate::clock_jumps::get_uptime_ms;
+use crate::damage_handovers::HandoverCounts;
 use crate::disk_room::UnappliedRoom;
 use crate::failover::DisconnectionReports;
 use crate::machine_host::MachineHost;
@@ -54,8 +54,9 @@ pub(crate) struct Replica {
     pub uncheckpointed_bytes: AtomicU64,
     /// Signals that they have reached `checkpoint_log_bytes`.
     pub checkpoint_due: tokio::sync::Notify,
-    /// Per target of a damaged snapshot, how often this replica has handed over leadership.
-    pub handover_counts: Mutex<BTreeMap<RaftId, u32>>,
+    pub handover_counts: Mutex<HandoverCounts>,
+    /// Held during a handover that `handover_counts` counts.
+    pub handover_lock: tokio::sync::Mutex<()>,
     pub state_verification: Mutex<StateVerification>,
     pub damage_check: Mutex<DamageCheck>,
     /// Once set, the replica sends, accepts and applies nothing.
@@ -100,6 +101,7 @@ impl Replica {
             uncheckpointed_bytes: AtomicU64::new(0),
             checkpoint_due: Default::default(),
             handover_counts: Mutex::default(),
+            handover_lock: Default::default(),
             state_verification: Mutex::default(),
             damage_check: Mutex::default(),
             is_halted: AtomicBool::new(false),

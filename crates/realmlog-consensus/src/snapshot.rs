@@ -16,9 +16,9 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::damage_handovers::{hand_over_to_next_voter, has_untried_voter};
 use crate::disk_room::{discard_outdated_state, wait_for_snapshot_room};
 use crate::machine_host::{AppliedState, MachineHost};
-use crate::membership::hand_over_term;
 use crate::message::{Body, NO_RESPONSE, Response, SnapshotStep};
 use crate::node::run_blocking;
 use crate::raft::{self, Raft};
@@ -32,8 +32,6 @@ const MAX_CHUNKS_IN_FLIGHT: usize = 8;
 const RESEND_INTERVAL: Duration = Duration::from_secs(3);
 const PRESERVATION_TIMEOUT: Duration = Duration::from_secs(20);
 const KEEPALIVES_PER_IDLE_TIMEOUT: u32 = 6;
-/// If leadership comes back this often, the other voters have damaged checkpoints too.
-pub(crate) const MAX_HANDOVERS_PER_TARGET: u32 = 2;
 
 /// Returns the directory that receives a snapshot's files.
 pub(crate) fn get_incoming_directory(config: &ConsensusConfig) -> PathBuf {
@@ -90,10 +88,7 @@ impl Sender<'_> {
     /// majority. Only a learner gets the damaged copy, and only if no voter has a better one.
     async fn handle_damage(&self, reason: String) -> io::Result<()> {
         let (membership, target) = (self.replica.get_membership(), self.target);
-        let handover_counts = &self.replica.handover_counts;
-        handover_counts.lock().retain(|id, _| membership.members.contains(id));
-        let is_best_copy = membership.has_quorum(|id| id == self.replica.raft_id)
-            || handover_counts.lock().get(&target) >= Some(&MAX_HANDOVERS_PER_TARGET);
+        let is_best_copy = !has_untried_voter(self.replica, target);
         let is_sent = is_best_copy && !membership.is_voter(target);
         tracing::error!(reason, is_sent, "this node's snapshot is damaged");
         if is_sent {
@@ -119,8 +114,7 @@ impl Sender<'_> {
     /// Lets another voter lead, because this node cannot read its checkpoint. Returns `error`.
     fn handle_read_error(&self, error: io::Error) -> io::Error {
         tracing::error!(%error, "cannot read this node's snapshot");
-        let handover_count = self.replica.handover_counts.lock().get(&self.target).copied();
-        if handover_count < Some(MAX_HANDOVERS_PER_TARGET) {
+        if has_untried_voter(self.replica, self.target) {
             self.start_handover();
         }
         error
@@ -129,11 +123,7 @@ impl Sender<'_> {
     fn start_handover(&self) {
         let target = self.target;
         if let Some(running) = self.replica.node.get_running() {
-            tokio::spawn(async move {
-                if hand_over_term(&running).await.is_ok() {
-                    *running.replica.handover_counts.lock().entry(target).or_default() += 1;
-                }
-            });
+            tokio::spawn(async move { hand_over_to_next_voter(&running, target).await });
         }
     }
 

@@ -41,7 +41,7 @@ pub(crate) fn handle_preservation_request(node: &Arc<Node>, leader: NodeIndex, o
         let node = Arc::clone(node);
         tokio::task::spawn_blocking(move || match node.machine.verify_checkpoint() {
             // A state that could not be opened has no checkpoint to verify.
-            Ok(()) if node.machine.get_checkpoint().last.is_some() => {
+            Ok(()) if node.machine.get_applied().last.is_some() => {
                 tracing::error!("this node's state is intact, and its leader's is damaged")
             }
             Ok(()) | Err(StateMachineError::Corrupt(_)) => {

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::StateMachineError;
-use crate::membership::hand_over_term;
+use crate::damage_handovers::{hand_over_to_next_voter, has_untried_voter};
 use crate::message::{Body, NO_RESPONSE};
 use crate::node::{Node, run_blocking};
 use crate::records::RaftId;
 use crate::replica::Replica;
-use crate::snapshot::MAX_HANDOVERS_PER_TARGET;
 
 const IO_ERROR_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const DAMAGE_RETRY_INTERVAL: Duration = Duration::from_secs(60);
@@ -22,8 +21,6 @@ pub(crate) struct StateVerification {
     /// whose nodes have promised to preserve their states.
     admissible_ids: BTreeSet<RaftId>,
     is_running: bool,
-    /// The verifications that have failed since the last successful one.
-    failure_count: u32,
     /// The last verification found damage, and the attempt to hand over has ended.
     needs_preservation: bool,
 }
@@ -53,15 +50,16 @@ async fn verify_state(replica: Arc<Replica>) {
     let (node, verification) = (Arc::clone(&replica.node), &replica.state_verification);
     let admissible_ids = node.collect_reports().values().map(|report| report.raft_id).collect();
     match run_blocking(move || node.machine.verify_checkpoint()).await {
-        Ok(()) => *verification.lock() = StateVerification { admissible_ids, ..Default::default() },
+        Ok(()) => {
+            *verification.lock() = StateVerification { admissible_ids, ..Default::default() };
+            replica.handover_counts.lock().retain(|(target, _), _| *target != replica.raft_id);
+        }
         Err(error) => {
             tracing::error!(%error, "a recovering node keeps its data until a leader's copy is intact");
             let is_damaged = matches!(error, StateMachineError::Corrupt(_));
-            verification.lock().failure_count += 1;
-            let hands_over = verification.lock().failure_count <= MAX_HANDOVERS_PER_TARGET;
-            if hands_over
+            if has_untried_voter(&replica, replica.raft_id)
                 && let Some(running) = replica.node.get_running()
-                && let Err(error) = hand_over_term(&running).await
+                && let Err(error) = hand_over_to_next_voter(&running, replica.raft_id).await
             {
                 tracing::info!(%error, "cannot hand leadership to another voter");
             }

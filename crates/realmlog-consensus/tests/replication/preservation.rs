@@ -183,3 +183,26 @@ async fn read_damage_retires_a_node_only_once_a_sibling_is_intact() {
     station.wait_until("the retirement", is_retired).await;
     station.wait_until_converged().await;
 }
+
+#[tokio::test]
+async fn intact_voter_without_a_checkpoint_does_not_retire_for_damaged_leaders() {
+    let station = Station::start(3).await;
+    station.commit_payload("payload").await;
+    station.wait_until_converged().await;
+    let [leader, follower, voter] = station.wait_for_roles().await;
+    station.isolate_node(voter);
+    for byte in 0..2 {
+        station.commit_payload(vec![byte; 1 << 20]).await;
+    }
+    for index in [leader, follower] {
+        station.get_node(index).consensus.compact_log().await.unwrap();
+        fs::write(station.get_directory(index).join(DAMAGE_MARKER_NAME), "").unwrap();
+    }
+    assert!(!get_checkpoint_path(&station, voter).exists());
+    let raft_id = station.get_status(voter).raft_id;
+
+    station.heal_network();
+
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert_eq!(station.get_status(voter).raft_id, raft_id);
+}
