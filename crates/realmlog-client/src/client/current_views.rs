@@ -23,6 +23,14 @@ impl Client {
         result.inspect(|head| _ = self.observe_head(realm, head))
     }
 
+    /// Like [`Self::get_station_head`], but succeeds at once if no node is upgraded to ask stations.
+    pub async fn wait_for_station_head(&self, realm: RealmId) -> Result<()> {
+        match self.get_station_head(realm).await {
+            Err(error) if error.code() != ErrorCode::UpgradeRequired => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Like [`Self::list_realms`], and says whether the node may have omitted any.
     pub async fn get_realm_list(&self) -> Result<RealmList> {
         match self.fetch_realm_list(RealmListQuery::default()).await {

@@ -108,10 +108,8 @@ impl Client {
             Err(error) if error.code() == ErrorCode::NotFound => {}
             result => return result,
         }
-        match self.get_station_head(realm).await {
-            Err(error) if error.code() != ErrorCode::UpgradeRequired => Err(error),
-            _ => self.get_applied_event(realm, event_id).await,
-        }
+        self.wait_for_station_head(realm).await?;
+        self.get_applied_event(realm, event_id).await
     }
 
     /// Like [`Self::get_event`], but also fails with `not_found` if the node has not applied the event yet.

@@ -179,7 +179,7 @@ async fn list_records(
     if access.wait_for_claims(versions).await? {
         page = read_page().await?;
     }
-    access.observe_records(&page.records)?;
+    access.observe_records(&page.records, query.prefix.as_deref(), page.head.get_cursor())?;
     let rows = page.records.iter().map(|view| {
         let hold_end = view.hold.map(|hold| format_expiry(Some(hold.until))).unwrap_or_default();
         let value = format_content(&view.value, view.body_status);

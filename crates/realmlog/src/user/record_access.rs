@@ -17,6 +17,8 @@ use super::seen_version::{Observation, SeenVersion};
 use super::seen_versions::{SeenVersions, register_cancellation};
 use super::version_files::{ReadState, load_entries, truncate_hash};
 
+/// A listing of a longer prefix counts as one of its first bytes.
+const MAX_PREFIX_BYTES: usize = 256;
 const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
 
 /// The records of one circle.
@@ -94,13 +96,22 @@ impl RecordAccess<'_> {
         }
     }
 
-    /// Counts `views` as read.
-    pub fn observe_records(&self, views: &[RecordView]) -> Result<()> {
+    /// Counts `views` as read, and notes that `prefix` was listed at `head`.
+    pub fn observe_records(
+        &self,
+        views: &[RecordView],
+        prefix: Option<&str>,
+        head: Cursor,
+    ) -> Result<()> {
         let describe = |view: &RecordView| {
             let entry = describe_read(Some((view.version, &view.value)));
             Some((self.compute_id(view.key.as_ref()?), entry))
         };
-        self.store_reads(views.iter().filter_map(describe).collect())
+        let listing = (
+            self.compute_listing_id(prefix.unwrap_or_default()),
+            Observation::Listing { head_version: head.to_record_version() },
+        );
+        self.store_reads(views.iter().filter_map(describe).chain([listing]).collect())
     }
 
     /// Counts the record events of any circle of the realm as reads.
@@ -129,12 +140,46 @@ impl RecordAccess<'_> {
         let expected = match expected {
             Some(expected) => expected,
             None => match self.find_read_state(key)? {
-                ReadState::Unread => ExpectedVersion::Any,
+                ReadState::Unread => self.resolve_unread_version(key).await?,
                 ReadState::Seen(seen) => seen.version,
                 ReadState::Unknown => return Err(self.report_unknown_version(key)),
             },
         };
         self.send_write(key, value, RecordWrite { expected, hold, override_hold }).await
+    }
+
+    /// Returns what a write of an unread record expects. If a listing of its prefix precedes the
+    /// record's version, the caller may have seen that it was absent.
+    async fn resolve_unread_version(&self, key: &str) -> Result<ExpectedVersion> {
+        let prefixes = (0..=key.len().min(MAX_PREFIX_BYTES)).filter_map(|length| key.get(..length));
+        let ids = Vec::from_iter(prefixes.map(|prefix| self.compute_listing_id(prefix)));
+        let head_version =
+            match self.seen_versions.find_first_listing(&ids).context(STORAGE_ERROR)? {
+                ReadState::Unread => return Ok(ExpectedVersion::Any),
+                ReadState::Seen(SeenVersion {
+                    version: ExpectedVersion::Exact(version), ..
+                }) => Some(version),
+                _ => None,
+            };
+        self.client.wait_for_station_head(self.realm).await?;
+        let Some(view) = self.client.get_record(self.realm, self.circle, key).await? else {
+            return Ok(ExpectedVersion::Absent);
+        };
+        match head_version {
+            Some(version) if view.version <= version => Ok(ExpectedVersion::Exact(view.version)),
+            Some(_) => Err(self.report_conflict(key, Observation::WriteConflict)),
+            // A command without a worker name stores no entry for its own write.
+            None if self.is_own_write(&view).await? => Ok(ExpectedVersion::Any),
+            None => Err(self.report_unknown_version(key)),
+        }
+    }
+
+    async fn is_own_write(&self, view: &RecordView) -> Result<bool> {
+        let Some(event_id) = view.event_id else { return Ok(false) };
+        let author = self.client.get_event(self.realm, event_id).await?.event.author;
+        let actor = self.client.credential().grant().get_actor();
+        Ok((author.get_identity(), author.agent.unwrap_or_default())
+            == (actor.identity, actor.agent))
     }
 
     async fn send_write(
@@ -346,6 +391,15 @@ impl RecordAccess<'_> {
 
     fn compute_latest_claim_id(&self) -> Hash {
         Domain::RecordKey.hash(&self.compute_id(""))
+    }
+
+    /// The ids of one circle have the same first byte, so that one file holds all their entries.
+    fn compute_listing_id(&self, prefix: &str) -> Hash {
+        let circle_id = self.compute_id("");
+        let mut id = Domain::RecordKey
+            .hash(&(circle_id, &prefix[..prefix.floor_char_boundary(MAX_PREFIX_BYTES)]));
+        id.0[0] = circle_id.0[0];
+        id
     }
 
     /// An agent keeps its entries when its grant is renewed.

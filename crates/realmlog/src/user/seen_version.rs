@@ -25,6 +25,10 @@ pub enum Observation {
         version: ExpectedVersion,
         fingerprint: Option<u64>,
     },
+    /// Of a key prefix, whose entry keeps the head of the worker's first listing as a version.
+    Listing {
+        head_version: u64,
+    },
     /// The worker may not have received the result of the latest `Read`.
     CancelledRead,
     /// The worker may not have received the value that its latest claim returned.
@@ -55,6 +59,11 @@ impl Observation {
                 fingerprint,
                 is_claim: claim.is_some(),
             }),
+            // A later listing may end before a key whose absence the first has shown.
+            Self::Listing { head_version } => old.or(Some(SeenVersion {
+                version: ExpectedVersion::Exact(head_version),
+                ..SeenVersion::UNKNOWN
+            })),
             // No value has the fingerprint 0, so a new claim fails too.
             Self::CancelledRead => {
                 Some(SeenVersion { fingerprint: Some(0), ..claim.unwrap_or(SeenVersion::UNKNOWN) })

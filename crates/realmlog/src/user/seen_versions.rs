@@ -8,10 +8,10 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-use realmlog_protocol::Hash;
+use realmlog_protocol::{ExpectedVersion, Hash};
 
 use super::seen_version::{Observation, SeenVersion};
-use super::version_files::{ReadState, load_read_state, save_observations};
+use super::version_files::{ReadState, load_listing_states, load_read_state, save_observations};
 
 /// Past this size a server forgets its own entries other than claims, and relies on the files.
 const MAX_OWN_ENTRIES: usize = 262_144;
@@ -96,6 +96,27 @@ impl SeenVersions {
         find_snapshot_state(id).map_or_else(|| self.find_current_state(id), Ok)
     }
 
+    /// Returns the state of the earliest listing among the prefixes `ids`, of which there is at least one.
+    pub fn find_first_listing(&self, ids: &[Hash]) -> io::Result<ReadState> {
+        let stored_states = load_listing_states(ids, self.worker_name.as_deref())?;
+        let states = ids.iter().zip(stored_states).map(|(id, state)| match state {
+            ReadState::Seen(_) => state,
+            _ => self.find_own_entry(*id).map_or(state, ReadState::Seen),
+        });
+        let first_state = states.min_by_key(|state| match state {
+            ReadState::Seen(SeenVersion { version: ExpectedVersion::Exact(version), .. }) => {
+                *version
+            }
+            ReadState::Unread => u64::MAX,
+            _ => 0,
+        });
+        Ok(first_state.unwrap_or(ReadState::Unread))
+    }
+
+    fn find_own_entry(&self, id: Hash) -> Option<SeenVersion> {
+        self.own_entries.as_ref()?.lock().unwrap().get(&id).copied()
+    }
+
     /// Returns whether another call has stored a new version of the record since this one arrived.
     pub fn is_snapshot_outdated(&self, id: Hash) -> bool {
         let get_version = |state| match state {
@@ -109,8 +130,7 @@ impl SeenVersions {
     }
 
     fn find_current_state(&self, id: Hash) -> io::Result<ReadState> {
-        let find_own = |entries: &Mutex<HashMap<_, _>>| entries.lock().unwrap().get(&id).copied();
-        match self.own_entries.as_ref().and_then(find_own) {
+        match self.find_own_entry(id) {
             Some(entry) => Ok(ReadState::Seen(entry)),
             None => load_read_state(id, self.worker_name.as_deref()),
         }

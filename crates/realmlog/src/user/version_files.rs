@@ -102,6 +102,19 @@ pub fn load_read_state(id: Hash, worker_name: Option<&str>) -> io::Result<ReadSt
     Ok(if is_unlisted_read { ReadState::Unknown } else { state })
 }
 
+/// Returns the states of key prefixes. All `ids` must have the same first byte, and so the same file.
+pub fn load_listing_states(ids: &[Hash], worker_name: Option<&str>) -> io::Result<Vec<ReadState>> {
+    let (directory, _lock) = lock_directory()?;
+    let file = VersionFile::load(&directory.join(get_file_name(ids[0])))?;
+    let worker = worker_name.map(compute_worker_id);
+    let load_state = |id: &Hash| {
+        let state = file.get_read_state(truncate_hash(*id), worker);
+        let has_marker = fs::exists(directory.join(get_marker_name(*id)))?;
+        Ok(if has_marker { ReadState::Unknown } else { state })
+    };
+    ids.iter().map(load_state).collect()
+}
+
 /// Returns the entries that `worker_name` has for the records `ids`.
 pub fn load_entries(
     ids: impl Iterator<Item = Hash>,

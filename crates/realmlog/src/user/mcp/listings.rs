@@ -96,7 +96,7 @@ impl AgentTools {
                 views.extend(page.records);
             }
             if (!is_full && query.after.is_none()) || list.items.len() == limit {
-                access.observe_records(&views)?;
+                access.observe_records(&views, query.prefix.as_deref(), cursor)?;
                 return Ok(
                     json!({ "records": list.items, "next": query.after, "cursor": cursor.to_string() }),
                 );
