@@ -10,7 +10,9 @@ use realmlog_client::{
     RealmList, RealmQuery, RealmView, is_id_prefix,
 };
 use realmlog_core::{RealmState, VerifiedBundle};
-use realmlog_protocol::{CircleId, GrantKind, Identity, Membership, RealmId, Role, require};
+use realmlog_protocol::{
+    CircleId, ErrorCode, GrantKind, Identity, Membership, RealmId, Role, require,
+};
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -42,7 +44,27 @@ async fn list_realms(
     LiveReader(reader): LiveReader,
     Query(query): Query<RealmQuery>,
 ) -> Result<Json<Vec<RealmView>>> {
-    Ok(Json(build_realm_list(&state, &reader, &query).await?.realms))
+    // Before the list is built, because a realm can arrive meanwhile.
+    let may_lack_match = query.pending.is_none()
+        && query.reference.as_ref().is_some_and(|text| may_name_lost_realm(&state, text));
+    let realms = build_realm_list(&state, &reader, &query).await?.realms;
+    require!(
+        !(realms.is_empty() && may_lack_match),
+        ReplicaBehind,
+        "this node is fetching realms again, and `reference` may name one of them"
+    );
+    Ok(Json(realms))
+}
+
+/// The name and the members of a realm below its floor may be among the lost data.
+fn may_name_lost_realm(state: &ApiState, reference: &str) -> bool {
+    let whole_id = reference.parse::<RealmId>().ok();
+    // A denied realm is never fetched again.
+    let is_denied = |realm| {
+        state.node.check_realm(&realm).is_err_and(|error| error.code == ErrorCode::Forbidden)
+    };
+    let mut realms = state.station.list_realms_below_floor().into_iter();
+    realms.any(|realm| whole_id.is_none_or(|id| id == realm) && !is_denied(realm))
 }
 
 /// Call it after a read barrier. Without a `reference`, the list omits a realm that does not pass

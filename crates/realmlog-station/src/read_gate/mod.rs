@@ -326,6 +326,16 @@ impl Station {
             || !node.has_reached_all_floors(&node.read_gate.state.read())
     }
 
+    /// Lists the realms that this node has served and of which it now lacks commits.
+    pub fn list_realms_below_floor(&self) -> Vec<RealmId> {
+        let state = self.node.read_gate.state.read();
+        let floors = state.floors.list_floors();
+        floors
+            .filter(|floor| !self.node.has_reached_floor(*floor))
+            .map(|(realm, ..)| realm)
+            .collect()
+    }
+
     /// Returns whether this node serves every realm that it stores, has a floor for, or that a station
     /// has reported, except those that the mirror policy refuses. A silent station can govern others.
     pub fn has_all_known_realms(&self) -> bool {
