@@ -19,6 +19,15 @@ use crate::signed_lifetime::decode_lifetime;
 use crate::types::encoding::base64_borsh;
 use crate::{ClientError, Result};
 
+/// Returns the lifetime of the last grant of `bundle`, or `None` if it has no expiry.
+pub fn find_signed_lifetime(bundle: &EvidenceBundle) -> Option<Duration> {
+    let Some(EvidenceObject::Grant(part)) = bundle.objects.last() else { return None };
+    let grant = bundle.list_grants().next_back()?;
+    let milliseconds = grant.expires_at?.saturating_sub(part.proof.summary.timestamp);
+    let seconds = (milliseconds.saturating_add(500) / 1000).max(1);
+    decode_lifetime(grant.nonce).or(Some(Duration::from_secs(seconds)))
+}
+
 /// Returns the local clock's time.
 pub fn get_current_time() -> Timestamp {
     get_time_after(Duration::ZERO)
@@ -144,13 +153,7 @@ impl Credential {
     /// Returns the lifetime of the signer's own grant, or `None` if it has no expiry. If none was
     /// recorded, this is the time from the grant's commit to its expiry, in whole seconds.
     pub fn find_lifetime(&self) -> Option<Duration> {
-        let Some(EvidenceObject::Grant(part)) = self.bundle().objects.last() else { return None };
-        let milliseconds = self.grant().expires_at?.saturating_sub(part.proof.summary.timestamp);
-        let seconds = (milliseconds.saturating_add(500) / 1000).max(1);
-        self.0
-            .lifetime
-            .or(decode_lifetime(self.grant().nonce))
-            .or(Some(Duration::from_secs(seconds)))
+        find_signed_lifetime(self.bundle()).map(|signed| self.0.lifetime.unwrap_or(signed))
     }
 
     /// Signs an event with a random nonce and salt. The event has no body if `content` is empty

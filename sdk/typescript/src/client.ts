@@ -243,7 +243,7 @@ export class Client {
   }
 
   /** As its issuer, gives an agent a new key. It keeps its id, scope, holds and lifetime. */
-  renewGrant(credential: Credential, lifetimeMs = credential.lifetimeMs): Promise<Credential> {
+  renewGrant(credential: Credential, lifetimeMs?: number | null): Promise<Credential> {
     return renewAgent(this.connection, this.#signer, credential, lifetimeMs);
   }
 

@@ -63,14 +63,35 @@ function verifyGrant({ bundle, proof, grantId, identity }: Credential): void {
   }
 }
 
-/** Gives the agent a new key. */
+/** An agent can restore an earlier file, so its latest grant limits the file's `lifetimeMs`. */
+async function fetchDefaultLifetime(
+  connection: Connection,
+  issuer: Signer,
+  { grantId, lifetimeMs }: Credential,
+): Promise<number | null> {
+  const request = { path: `/v1/grants/${grantId}/latest-lifetime` };
+  try {
+    const latest = await issuer.fetchJson<{ lifetime_ms: number | null }>(connection, request);
+    if (latest.lifetime_ms !== null) return Math.min(latest.lifetime_ms, lifetimeMs ?? Infinity);
+  } catch (error) {
+    // A node of release 0.2.0 lacks the route.
+    if (!(error instanceof RealmlogError && error.code === "not_found")) throw error;
+  }
+  return lifetimeMs;
+}
+
+/** Gives the agent a new key. Without `requestedLifetimeMs`, it keeps its current lifetime. */
 export async function renewAgent(
   connection: Connection,
   issuer: Signer,
   credential: Credential,
-  lifetimeMs: number | null,
+  requestedLifetimeMs?: number | null,
 ): Promise<Credential> {
   verifyGrant(credential);
+  const lifetimeMs =
+    requestedLifetimeMs === undefined
+      ? await fetchDefaultLifetime(connection, issuer, credential)
+      : requestedLifetimeMs;
   const { grant, grantId } = credential;
   return runAsIssuer(issuer, (parent) => {
     if (deriveAgentId(parent.grant, grant.identity_nonce) !== grant.agent) {
@@ -132,7 +153,14 @@ export async function runRenewal(
   { signal, ...options }: RenewalOptions,
 ): Promise<void> {
   const getLifetime = () => options.lifetimeMs ?? agent.getCredential().lifetimeMs;
-  const renew = () => renewAgent(connection, issuer, agent.getCredential(), getLifetime());
+  let renewed: Credential | undefined;
+  const renew = async () => {
+    const credential = agent.getCredential();
+    // The lifetime of this loop's own renewal needs no lookup.
+    const lifetimeMs = credential === renewed ? getLifetime() : options.lifetimeMs;
+    renewed = await renewAgent(connection, issuer, credential, lifetimeMs);
+    return renewed;
+  };
   agent.renewerCount++;
   try {
     for (;;) {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use realmlog_client::{
     ControlCommit, ControlOutcome, ControlSubmission, EffectiveScope, GrantPage, GrantQuery,
-    GrantView, MAX_NAME_BYTES, RevocationDelivery,
+    GrantView, LatestLifetime, MAX_NAME_BYTES, RevocationDelivery, find_signed_lifetime,
 };
 use realmlog_core::ControlState;
 use realmlog_protocol::{
@@ -36,6 +36,7 @@ pub(super) fn list_routes() -> Routes {
         .routes(routes!(get_revocation_delivery))
         .routes(routes!(list_grants))
         .routes(routes!(get_last_grant))
+        .routes(routes!(get_latest_lifetime))
         .routes(routes!(get_chain))
 }
 
@@ -211,6 +212,34 @@ async fn get_last_grant(
     let scope = EffectiveScope::from_chain([&grant.scope].into_iter().chain(&scopes));
     let (id, expiry) = (grant.compute_id(), grant.expires_at);
     Ok(Json(Some(state.build_grant_view(id, grant, expiry, scope)?)))
+}
+
+/// Returns the lifetime of the latest grant of the agent that has or had the grant `id`.
+#[utoipa::path(get, path = "/v1/grants/{id}/latest-lifetime", params(("id" = String, Path)),
+    responses((status = OK, body = LatestLifetime)))]
+async fn get_latest_lifetime(
+    state: State,
+    LiveReader(reader): LiveReader,
+    Path(id): Path<GrantId>,
+) -> Result<Json<LatestLifetime>> {
+    let station = &state.station;
+    let load_bundle =
+        |id| station.find_credential_id(&id)?.map(|id| station.load_credential(&id)).transpose();
+    let bundle = load_bundle(id)?.unwrap_or_default();
+    let grant = bundle.list_grants().next_back().filter(|grant| {
+        grant.kind == GrantKind::Agent && grant.person == reader.bundle.grant.person
+    });
+    let Some(actor) = grant.map(|grant| grant.get_actor()) else {
+        return Ok(Json(LatestLifetime::default()));
+    };
+    let commit_count = station.read_control_state(get_basis).commit_number + 1;
+    let latest =
+        station.find_last_grant(move |grant| grant.get_actor() == actor, commit_count).await?;
+    let bundle = load_bundle(latest.map_or(id, |grant| grant.compute_id()))?;
+    let lifetime = bundle.as_ref().and_then(find_signed_lifetime);
+    Ok(Json(LatestLifetime {
+        lifetime_ms: lifetime.and_then(|lifetime| lifetime.as_millis().try_into().ok()),
+    }))
 }
 
 /// Returns the scopes of `first_id` and of the grants above it.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use realmlog_protocol::{ErrorCode, Grant, GrantKind, PublicKey, SigningKey};
 
 use crate::{
-    Client, ClientError, Credential, GrantRequest, Result, get_current_time, get_time_after,
-    verify_grant,
+    Client, ClientError, Credential, GrantRequest, LatestLifetime, Result, get_current_time,
+    get_time_after, verify_grant,
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -20,7 +20,23 @@ impl Client {
     /// lifetime. The old grant stays valid until it expires, and the agent keeps its holds. Fails
     /// with `grant_revoked` if the agent or person has been revoked.
     pub async fn renew_credential(&self, credential: &Credential) -> Result<Credential> {
-        self.renew_credential_with_lifetime(credential, credential.find_lifetime()).await
+        let lifetime = self.fetch_default_lifetime(credential).await?;
+        self.renew_credential_with_lifetime(credential, lifetime).await
+    }
+
+    /// An agent can restore an earlier file, so its latest grant limits the lifetime of `credential`.
+    async fn fetch_default_lifetime(&self, credential: &Credential) -> Result<Option<Duration>> {
+        let path = format!("/v1/grants/{}/latest-lifetime", credential.grant_id());
+        let LatestLifetime { lifetime_ms } = match self.get_json(&path, &()).await {
+            // A node of release 0.2.0 lacks the route.
+            Err(error) if error.code() == ErrorCode::NotFound => LatestLifetime::default(),
+            result => result?,
+        };
+        Ok(lifetime_ms
+            .map(Duration::from_millis)
+            .into_iter()
+            .chain(credential.find_lifetime())
+            .min())
     }
 
     /// Like [`Self::renew_credential`], with another `lifetime`. `None` keeps the grant's expiry.
@@ -95,13 +111,17 @@ impl Client {
         let _renewer_handle = self.signer.lock().renewer_handle.clone();
         let lifetime = lifetime.into();
         let get_lifetime = |credential: &Credential| lifetime.or(credential.find_lifetime());
+        let mut renewed_id = None;
         loop {
             let credential = self.credential();
             issuer.wait_until_renewal_is_due(&credential, get_lifetime(&credential)).await;
             let credential = self.credential();
-            self.set_credential(
-                issuer.renew_with_retries(&credential, get_lifetime(&credential), |_| {}).await?,
-            );
+            // The lifetime of this loop's own renewal needs no lookup.
+            let is_known = renewed_id == Some(credential.grant_id());
+            let lifetime = if is_known { get_lifetime(&credential) } else { lifetime };
+            let renewed = issuer.renew_with_retries(&credential, lifetime, |_| {}).await?;
+            renewed_id = Some(renewed.grant_id());
+            self.set_credential(renewed);
         }
     }
 
@@ -127,7 +147,7 @@ impl Client {
     }
 
     /// Renews an agent for a process that runs unattended: an outage is retried without a limit.
-    /// `report_retry` receives each failure that is retried.
+    /// A `lifetime` of `None` keeps the current one. `report_retry` receives each retried failure.
     pub async fn renew_with_retries(
         &self,
         credential: &Credential,
@@ -141,7 +161,14 @@ impl Client {
         }
         let mut backoff = None;
         loop {
-            let error = match self.renew_grant(credential, lifetime).await {
+            let renewal = async {
+                let lifetime = match lifetime {
+                    None => self.fetch_default_lifetime(credential).await?,
+                    Some(_) => lifetime,
+                };
+                self.renew_grant(credential, lifetime).await
+            };
+            let error = match renewal.await {
                 Ok(renewed) => return Ok(renewed),
                 Err(error) => error,
             };

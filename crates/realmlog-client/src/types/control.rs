@@ -216,6 +216,13 @@ pub struct GrantPage {
     pub next: Option<GrantId>,
 }
 
+/// The lifetime of an agent's latest grant.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct LatestLifetime {
+    /// Null if that grant has no expiry, or if the caller's person has no such agent.
+    pub lifetime_ms: Option<u64>,
+}
+
 /// Which stations have durably stored a revocation.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RevocationDelivery {

@@ -21,6 +21,17 @@ impl Station {
     pub async fn find_last_person_grant(
         &self,
         person: PersonId,
+        commit_count: u64,
+    ) -> Result<Option<Grant>, Rejection> {
+        let is_match =
+            move |grant: &Grant| grant.kind == GrantKind::Person && grant.person == person;
+        self.find_last_grant(is_match, commit_count).await
+    }
+
+    /// Like [`Self::find_last_person_grant`], for the last grant that satisfies `is_match`.
+    pub async fn find_last_grant(
+        &self,
+        is_match: impl Fn(&Grant) -> bool + Copy + Send + 'static,
         mut commit_count: u64,
     ) -> Result<Option<Grant>, Rejection> {
         while commit_count > 0 {
@@ -30,7 +41,7 @@ impl Station {
             let search = tokio::task::spawn_blocking(move || {
                 numbers
                     .rev()
-                    .find_map(|number| node.find_grant_in_commit(person, number).transpose())
+                    .find_map(|number| node.find_grant_in_commit(is_match, number).transpose())
             });
             if let Some(result) =
                 search.await.map_err(|error| reject!(Internal, "the search failed: {error}"))?
@@ -45,7 +56,7 @@ impl Station {
 impl Node {
     fn find_grant_in_commit(
         &self,
-        person: PersonId,
+        is_match: impl Fn(&Grant) -> bool,
         number: u64,
     ) -> Result<Option<Grant>, Rejection> {
         let record = RecordKey::ControlCommit(number).read_value(&self.ledgers.governed);
@@ -58,11 +69,7 @@ impl Node {
         }
         let events: Vec<SignedControlEvent> = decode(content)?;
         Ok(events.into_iter().rev().find_map(|event| match event.content.action {
-            ControlAction::Grant(grant)
-                if grant.kind == GrantKind::Person && grant.person == person =>
-            {
-                Some(grant.content)
-            }
+            ControlAction::Grant(grant) if is_match(&grant) => Some(grant.content),
             _ => None,
         }))
     }

@@ -250,19 +250,21 @@ fn build_selection<T>(items: Vec<T>) -> Selection<T> {
 
 async fn renew_file(
     path: &Path,
-    lifetime: Option<Duration>,
+    mut lifetime: Option<Duration>,
     repeat: bool,
     session: &Session,
 ) -> Result<()> {
     let (issuer, mut credential) = (session.create_client()?, Credential::load(path)?);
-    let lifetime = lifetime.or(credential.find_lifetime());
     let report_retry = |error: &ClientError| eprintln!("retrying the renewal: {}", error.code());
     loop {
         credential = if repeat {
             issuer.renew_with_retries(&credential, lifetime, report_retry).await?
-        } else {
+        } else if lifetime.is_some() {
             issuer.renew_credential_with_lifetime(&credential, lifetime).await?
+        } else {
+            issuer.renew_credential(&credential).await?
         };
+        lifetime = credential.find_lifetime();
         save_renewal(&credential, path)?;
         print_issued(credential.bundle(), path, session)?;
         if !repeat {

@@ -3,7 +3,7 @@
 import asyncio
 from typing import NoReturn
 
-from .connection import Connection
+from .connection import Connection, Request
 from .credential import Credential
 from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
 from .grants import derive_agent_id, issue_agent_grant, run_as_issuer
@@ -50,6 +50,23 @@ def verify_grant(credential: Credential) -> None:
         raise RealmlogError("invalid_request", f"{message}; it was edited or is damaged") from error
 
 
+async def fetch_default_lifetime(
+    connection: Connection, issuer: Signer, credential: Credential
+) -> float | None:
+    """An agent can restore an earlier file, so its latest grant limits `credential.lifetime`."""
+    request = Request(f"/v1/grants/{credential.grant_id}/latest-lifetime")
+    try:
+        latest_ms: int | None = (await issuer.fetch_json(connection, request))["lifetime_ms"]
+    except RealmlogError as error:
+        # A node of release 0.2.0 lacks the route.
+        if error.code != "not_found":
+            raise
+        latest_ms = None
+    if latest_ms is None:
+        return credential.lifetime
+    return min(latest_ms / 1000, credential.lifetime or float("inf"))
+
+
 async def renew_agent(
     connection: Connection, issuer: Signer, credential: Credential, lifetime: float | None
 ) -> Credential:
@@ -60,10 +77,11 @@ async def renew_agent(
         if derive_agent_id(parent.grant, grant["identity_nonce"]) != grant["agent"]:
             message = f"only the issuer of grant {credential.grant_id} can renew it"
             raise RealmlogError("invalid_request", message)
-        new_lifetime = credential.lifetime if lifetime is None else lifetime
-        return await issue_agent_grant(connection, parent, grant, lifetime=new_lifetime)
+        return await issue_agent_grant(connection, parent, grant, lifetime=lifetime)
 
     verify_grant(credential)
+    if lifetime is None:
+        lifetime = await fetch_default_lifetime(connection, issuer, credential)
     return await run_as_issuer(issuer, submit)
 
 
@@ -107,10 +125,15 @@ async def run_renewal(
     connection: Connection, agent: Signer, issuer: Signer, lifetime: float | None
 ) -> NoReturn:
     agent.renewer_count += 1
+    renewed = None
     try:
         while True:
             await wait_until_due(agent, issuer, lifetime or agent.get_credential().lifetime)
             credential = agent.get_credential()
-            agent.set_credential(await renew_with_retries(connection, issuer, credential, lifetime))
+            # The lifetime of this loop's own renewal needs no lookup.
+            is_known = lifetime is None and credential is renewed
+            new_lifetime = credential.lifetime if is_known else lifetime
+            renewed = await renew_with_retries(connection, issuer, credential, new_lifetime)
+            agent.set_credential(renewed)
     finally:
         agent.renewer_count -= 1
