@@ -26,12 +26,13 @@ use crate::{ApiState, NodeView};
 pub(crate) struct Reader {
     pub bundle: Arc<VerifiedBundle>,
     token_expiry: Timestamp,
+    has_console_token: bool,
 }
 
 /// A [`Reader`] whose grants were live after the request arrived.
 pub(crate) struct LiveReader(pub Reader);
 
-/// A [`LiveReader`] with an administrator's grant.
+/// A [`LiveReader`] with an administrator's grant, whose token is not a console's.
 pub(crate) struct Administrator;
 
 impl FromRequestParts<Arc<ApiState>> for Reader {
@@ -56,15 +57,22 @@ impl FromRequestParts<Arc<ApiState>> for Reader {
             state.station.read_authority().await?;
             bundle = state.station.resolve_bundle(&token.evidence_id);
         }
+        let has_read_token = bundle.as_ref().is_ok_and(|bundle| token.is_signed_by(&bundle.key));
         match bundle {
             Ok(bundle)
-                if bundle.get_organization() == organization && token.is_signed_by(&bundle.key) =>
+                if bundle.get_organization() == organization
+                    && (has_read_token
+                        || bundle.key.verify(&token.compute_console_hash(), &token.signature)) =>
             {
                 if let Some(TokenSigner(signer)) = parts.extensions.get() {
                     let _ = signer.set(token.evidence_id);
                 }
                 state.node.prepare_for_read().await;
-                Ok(Self { bundle, token_expiry: token.expires_at })
+                Ok(Self {
+                    bundle,
+                    token_expiry: token.expires_at,
+                    has_console_token: !has_read_token,
+                })
             }
             Err(rejection) if rejection.code.is_retryable() => Err(rejection.into()),
             _ => Err(reject!(
@@ -97,6 +105,7 @@ impl FromRequestParts<Arc<ApiState>> for Administrator {
             "grant {} is not an administrator's",
             reader.bundle.grant_id
         );
+        require!(!reader.has_console_token, Forbidden, "the token of a console link is read-only");
         Ok(Self)
     }
 }

@@ -9,8 +9,8 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use realmlog_protocol::{
     Action, Basis, Body, CircleId, Event, EvidenceBundle, EvidenceId, EvidenceObject, Grant,
-    GrantId, Identity, OrganizationId, ReadToken, RealmId, Signable, SigningKey, Submission,
-    Timestamp, encode,
+    GrantId, Hash, Identity, OrganizationId, ReadToken, RealmId, Signable, Signed, SigningKey,
+    Submission, Timestamp, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -183,11 +183,21 @@ impl Credential {
 
     /// Returns a bearer token that reads as this signer until `lifetime` has passed.
     pub fn create_read_token(&self, lifetime: Duration) -> String {
+        self.create_token(lifetime, ReadToken::compute_hash)
+    }
+
+    /// Like [`Self::create_read_token`], but an administrator's cannot change enrolments.
+    pub fn create_console_token(&self, lifetime: Duration) -> String {
+        self.create_token(lifetime, ReadToken::compute_console_hash)
+    }
+
+    fn create_token(&self, lifetime: Duration, compute_hash: fn(&ReadToken) -> Hash) -> String {
         let token = ReadToken {
             evidence_id: self.evidence_id(),
             audience: self.organization_id(),
             expires_at: get_time_after(lifetime),
         };
-        BASE64_URL_SAFE_NO_PAD.encode(encode(&token.sign(self.key())))
+        let signature = self.key().sign(&compute_hash(&token));
+        BASE64_URL_SAFE_NO_PAD.encode(encode(&Signed { content: token, signature }))
     }
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, EvidenceId, OrganizationId, Signable, Timestamp};
+use crate::{Domain, EvidenceId, Hash, OrganizationId, Signable, Timestamp};
 
 /// Signed by the last key of the bundle that `evidence_id` names.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -12,6 +12,13 @@ pub struct ReadToken {
     pub audience: OrganizationId,
     /// The first instant at which the token is no longer valid.
     pub expires_at: Timestamp,
+}
+
+impl ReadToken {
+    /// Returns the signed message of a console's token, which cannot change enrolments.
+    pub fn compute_console_hash(&self) -> Hash {
+        Domain::ReadToken.hash(&(self, "console"))
+    }
 }
 
 impl Signable for ReadToken {

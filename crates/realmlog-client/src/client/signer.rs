@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use http::HeaderValue;
 use realmlog_protocol::{ErrorCode, Timestamp};
+use serde::de::IgnoredAny;
 
 use crate::transport::Request;
 use crate::{Client, ConsoleLink, Credential, Result, get_current_time, get_time_after};
@@ -80,8 +81,8 @@ impl Signer {
     }
 }
 
-fn create_authorization(credential: &Credential, lifetime: Duration) -> HeaderValue {
-    let header = format!("Bearer {}", credential.create_read_token(lifetime));
+fn create_authorization(token: &str) -> HeaderValue {
+    let header = format!("Bearer {token}");
     let mut header = HeaderValue::try_from(header).expect("base64 is a valid header value");
     header.set_sensitive(true);
     header
@@ -113,6 +114,22 @@ impl Client {
         signer.replace_credential(credential);
     }
 
+    /// Returns a console token of the current credential once the node has served a read with one.
+    /// A node of release 0.2.0 knows only read tokens, so this returns one of those.
+    pub async fn negotiate_console_token(&self, lifetime: Duration) -> Result<String> {
+        let credential = self.reload_credential();
+        let (token, read_token) =
+            (credential.create_console_token(lifetime), credential.create_read_token(lifetime));
+        let authorization = Some(create_authorization(&token));
+        let request = Request { authorization, ..Request::get("/v1/chain", &())? };
+        match self.connection.fetch_json::<IgnoredAny>(&request).await {
+            Err(error) if error.code() == ErrorCode::Unauthenticated => {
+                self.get_own_chain().await.map(|_| read_token)
+            }
+            result => result.map(|_| token),
+        }
+    }
+
     /// Gives the node a token of the current credential for the console page of `link`.
     pub async fn store_console_token(
         &self,
@@ -120,7 +137,8 @@ impl Client {
         expires_at: Timestamp,
     ) -> Result<()> {
         let lifetime = Duration::from_millis(expires_at.saturating_sub(get_current_time()));
-        let authorization = Some(create_authorization(&self.reload_credential(), lifetime));
+        let authorization =
+            Some(create_authorization(&self.negotiate_console_token(lifetime).await?));
         let request = Request { authorization, ..Request::post_json("/v1/console/tokens", &link) };
         self.connection.fetch_json::<ConsoleLink>(&request).await.map(drop)
     }
@@ -131,7 +149,10 @@ impl Client {
         let Signer { credential, token, .. } = &mut *signer;
         token.take_if(|(_, renewal_time)| get_current_time() >= *renewal_time);
         let create_token = || {
-            (create_authorization(credential, TOKEN_LIFETIME), get_time_after(TOKEN_LIFETIME / 2))
+            (
+                create_authorization(&credential.create_read_token(TOKEN_LIFETIME)),
+                get_time_after(TOKEN_LIFETIME / 2),
+            )
         };
         token.get_or_insert_with(create_token).0.clone()
     }

@@ -50,7 +50,7 @@ pub async fn print_link(
     let is_renewed = token_expiry < end_time && (follow || io::stdout().is_terminal());
     let link = is_renewed.then(|| ConsoleLink { secret: Hash(rand::random()) });
     let expires_at = if is_renewed { end_time } else { token_expiry };
-    let token = credential.create_read_token(lifetime);
+    let default_token = credential.create_console_token(lifetime);
     if !session.output.json {
         let note = match is_renewed {
             true => ", if this command keeps running and the grant is renewed",
@@ -62,11 +62,11 @@ pub async fn print_link(
         eprintln!("the link expires {}{note}", format_expiry(Some(expires_at)));
     }
     let clients = create_endpoint_clients(&context)?;
-    let index = find_serving_endpoint(&clients).await.unwrap_or_else(|| {
+    let (index, token) = find_serving_endpoint(&clients, lifetime).await.unwrap_or_else(|| {
         let text =
             "warning: no node serves this credential now; the link is for the first endpoint";
         session.output.print_notice(&json!({ "warning": "unreachable" }), text);
-        0
+        (0, default_token)
     });
     // A browser does not send the fragment, so the token stays out of access logs.
     let endpoint = context.endpoints[index].trim_end_matches('/');
@@ -91,12 +91,14 @@ fn create_endpoint_clients(context: &Context) -> Result<Vec<Client>> {
     context.endpoints.iter().map(create_client).collect()
 }
 
-/// Returns the index of the client that is the first to complete an authenticated read.
-async fn find_serving_endpoint(clients: &[Client]) -> Option<usize> {
+/// Returns the index of the client that is the first to complete an authenticated read, and its token.
+async fn find_serving_endpoint(clients: &[Client], lifetime: Duration) -> Option<(usize, String)> {
     let reads = clients.iter().enumerate().map(|(index, client)| {
-        Box::pin(async move { client.get_own_chain().await.map(|_| index) })
+        Box::pin(async move {
+            client.negotiate_console_token(lifetime).await.map(|token| (index, token))
+        })
     });
-    timeout(ENDPOINT_TIMEOUT, select_ok(reads)).await.ok()?.ok().map(|(index, _)| index)
+    timeout(ENDPOINT_TIMEOUT, select_ok(reads)).await.ok()?.ok().map(|(endpoint, _)| endpoint)
 }
 
 /// Gives the node a token of the current credential until `end_time` or a revocation.
