@@ -226,6 +226,10 @@ async fn prove_event(
     output: Output,
 ) -> Result<()> {
     let mut download = Download::start(arguments).await?;
+    if let Source::Member(client) = &download.source {
+        // It waits for the station's head if the node lacks the event.
+        client.get_event(download.realm, event_id).await?;
+    }
     let request = ProofRequest { realm: download.realm, event_id, include_body };
     let proof: EventProof = download.fetch("/v1/audit/proofs", &request).await?;
     let report = proof.verify(download.realm).context("the node sent an invalid proof")?;

@@ -275,8 +275,18 @@ export class Client {
   }
 
   async #openListedCircle({ id, head }: RealmView, references: string[]): Promise<Circle> {
-    const circles = await this.#getWriter(id).session.listCircles(computeMinCommit(head));
-    return this.getCircle(id, selectCircle(id, references, circles));
+    const { session } = this.#getWriter(id);
+    const findCircle = async () => {
+      const circles = await session.listCircles(computeMinCommit(head));
+      return this.getCircle(id, selectCircle(id, references, circles));
+    };
+    try {
+      return await findCircle();
+    } catch (error) {
+      if (!(error instanceof RealmlogError && error.code === "not_found")) throw error;
+    }
+    await session.tryStationHead();
+    return findCircle();
   }
 
   #getWriter(realmId: string): Writer {

@@ -208,17 +208,29 @@ impl Client {
     }
 
     /// Resolves `REALM`, which is the root circle, or `REALM/CIRCLE/CHILD`. A whole circle id can
-    /// follow the realm directly.
+    /// follow the realm directly. A circle is `not_found` only at the station's head.
     pub async fn resolve_circle(&self, path: &str) -> Result<(RealmId, CircleId)> {
         let (realm, circle_path) = path.split_once('/').unwrap_or((path, ""));
         let realm = self.resolve_realm(realm).await?;
-        let mut circle = realm.get_root_circle();
         if circle_path.is_empty() {
-            return Ok((realm, circle));
+            return Ok((realm, realm.get_root_circle()));
         }
         if let Ok(circle) = circle_path.strip_suffix('/').unwrap_or(circle_path).parse() {
             return Ok((realm, circle));
         }
+        match self.resolve_applied_circle(realm, circle_path).await {
+            Err(ClientError::NotFound(_)) => self.wait_for_station_head(realm).await?,
+            result => return result,
+        }
+        self.resolve_applied_circle(realm, circle_path).await
+    }
+
+    async fn resolve_applied_circle(
+        &self,
+        realm: RealmId,
+        circle_path: &str,
+    ) -> Result<(RealmId, CircleId)> {
+        let mut circle = realm.get_root_circle();
         let views = self.list_circles(realm).await?.circles;
         for reference in circle_path.split_terminator('/') {
             let children = views.iter().filter(|view| view.parent == Some(circle));

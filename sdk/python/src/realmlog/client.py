@@ -282,10 +282,19 @@ class Client:
 
     async def _open_listed_circle(self, realm: Fields, references: list[str]) -> Circle:
         session, _ = self._get_realm(realm["id"])
-        listing = await session.fetch_json("/circles", min_commit=compute_min_commit(realm["head"]))
-        return self.get_circle(
-            realm["id"], select_circle(realm["id"], references, listing["circles"])
-        )
+        min_commit = compute_min_commit(realm["head"])
+
+        async def find_circle() -> Circle:
+            views = (await session.fetch_json("/circles", min_commit=min_commit))["circles"]
+            return self.get_circle(realm["id"], select_circle(realm["id"], references, views))
+
+        try:
+            return await find_circle()
+        except RealmlogError as error:
+            if error.code != "not_found":
+                raise
+        await session.try_station_head()
+        return await find_circle()
 
     def _get_session(self, realm_id: str) -> RealmSession:
         return self._get_realm(realm_id)[0]
