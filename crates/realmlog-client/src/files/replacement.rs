@@ -41,6 +41,20 @@ pub fn lock_file(path: &Path) -> Result<FileLock> {
     lock().map_err(|error| ClientError::from_file(path, error))
 }
 
+/// Fails unless a file with content can be created at `path`. Creates only its parent directories.
+pub fn check_file_is_creatable(path: &Path) -> Result<()> {
+    let check = || -> io::Result<()> {
+        let target = resolve_target(path)?;
+        if target.path.as_os_str().as_encoded_bytes().ends_with(b"/") {
+            return Err(ErrorKind::IsADirectory.into());
+        }
+        let mut file = NamedTempFile::new_in(get_directory(&target.path))?;
+        target.check_owners(file.as_file().metadata()?.uid())?;
+        file.write_all(b"\n")
+    };
+    check().map_err(|error| ClientError::from_file(path, error))
+}
+
 pub(super) fn replace_file(path: &Path, content: &[u8], access: Access) -> io::Result<()> {
     let target = resolve_target(path)?;
     let directory = get_directory(&target.path);

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use clap::{Args, Subcommand};
 use futures::{StreamExt, stream};
 use realmlog_client::files::{lock_file, save_bundle};
@@ -180,11 +180,23 @@ async fn issue_grant(arguments: IssueArguments, session: &Session) -> Result<()>
         request = request.with_lifetime(lifetime);
     }
     let root_key = load_root_key(arguments.root_key.as_deref())?;
-    let (_, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
-    create_new_file(&arguments.output, |path| match arguments.public_key {
+    let (grant_id, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
+    let result = create_new_file(&arguments.output, |path| match arguments.public_key {
         Some(_) => save_bundle(path, &bundle),
         None => Credential::new(key, bundle.clone())?.with_lifetime(lifetime).save(path),
-    })?;
+    });
+    if let Err(error) = result {
+        // A repeated command would otherwise create a second subject with this name.
+        let revocation =
+            submit_revocations(&[grant_id], ControlAction::Revoke, root_key.as_ref(), session)
+                .await;
+        return Err(match revocation {
+            Ok(_) => error.context(format!("cannot save grant {grant_id}, so it has been revoked")),
+            Err(cause) => anyhow!(
+                "cannot save grant {grant_id} ({error:#}) or revoke it ({cause:#}); run `realmlog grant revoke {grant_id}`"
+            ),
+        });
+    }
     print_issued(&bundle, &arguments.output, session)
 }
 

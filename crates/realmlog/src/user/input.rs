@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::Args;
 use jiff::{Span, SpanRelativeTo};
 use realmlog_client::Client;
-use realmlog_client::files::lock_file;
+use realmlog_client::files::{check_file_is_creatable, lock_file};
 use realmlog_protocol::limits::MAX_BODY_BYTES;
 use realmlog_protocol::{CircleId, RealmId, reject, require};
 
@@ -67,10 +67,10 @@ pub fn open_file(path: &Path) -> Result<File> {
     Ok(File::open(path).map_err(|error| reject!(InvalidRequest, "{}: {error}", path.display()))?)
 }
 
-/// Keeps a command from overwriting a key.
+/// Keeps a command from overwriting a key, and from committing a grant that it cannot save.
 pub fn check_new_file(path: &Path) -> Result<()> {
     require!(!path.exists(), InvalidRequest, "{} already exists", path.display());
-    Ok(())
+    Ok(check_file_is_creatable(path)?)
 }
 
 /// Calls `write` with `path` unless that exists, as it does after a concurrent command has created it.
