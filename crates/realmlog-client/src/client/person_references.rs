@@ -98,6 +98,15 @@ impl Client {
 }
 
 fn select_person(reference: &str, views: &[GrantView]) -> Result<Identity> {
-    select_by_name("person", reference, views, |view| (view.grant.person, view.name.as_deref()))
-        .map(|view| view.grant.get_identity())
+    let select = |reference: &str| {
+        select_by_name("person", reference, views, |view| (view.grant.person, view.name.as_deref()))
+            .map(|view| view.grant.get_identity())
+    };
+    match select(reference) {
+        // An import converts each address to lower case.
+        Err(ClientError::NotFound(_)) if reference.contains('@') => {
+            select(&reference.to_lowercase())
+        }
+        result => result,
+    }
 }
