@@ -10,7 +10,9 @@ use realmlog_client::{Client, EnrolmentApproval, GrantRequest};
 use realmlog_protocol::{ErrorCode, EvidenceBundle, Grant, Rejection, reject, require};
 use serde_json::json;
 
-use super::roster::{ApprovalAttempt, Roster, RosterEntry, Status, fetch_person_grants};
+use super::roster::{
+    ApprovalAttempt, Roster, RosterEntry, Status, fetch_person_grants, fetch_persons_by_name,
+};
 use crate::user::Session;
 
 const MAX_CONCURRENT_GRANTS: usize = 16;
@@ -30,13 +32,20 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
     statuses.retain(|email, _| emails.is_empty() || emails.contains(email));
 
     let (issuer, live_grants) = (client.credential(), fetch_person_grants(&client).await?);
+    let enrolled_persons = fetch_persons_by_name(&client).await?;
     let (mut requests, mut skipped) = (BTreeMap::new(), BTreeMap::new());
     for (email, entry) in &mut roster.entries {
         let Some(Status::Redeemed(key)) = statuses.get(email) else { continue };
         let request = entry.create_grant_request(*key);
         let grant =
             Grant::new(issuer.organization_id(), Some(issuer.grant()), request.terms.clone());
-        match find_conflict(&client, entry, &grant, live_grants.get(&grant.name_hash)).await? {
+        let other_person = enrolled_persons.get(email).filter(|person| **person != grant.person);
+        let name_conflict = other_person.map(|person| {
+            reject!(InvalidRequest, "{email:?} is already enrolled as person {person}")
+        });
+        let conflict =
+            find_conflict(&client, entry, &grant, live_grants.get(&grant.name_hash)).await?;
+        match conflict.or(name_conflict) {
             Some(reason) => _ = skipped.insert(email.clone(), reason),
             None => {
                 entry.approval_attempt =

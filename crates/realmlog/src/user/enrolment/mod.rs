@@ -21,7 +21,7 @@ use realmlog_protocol::{ErrorCode, GrantKind, SigningKey, reject, require};
 use serde_json::json;
 
 use self::approval::approve_enrolments;
-use self::roster::{Roster, RosterEntry, Status, fetch_person_grants};
+use self::roster::{Roster, RosterEntry, Status, fetch_person_grants, fetch_persons_by_name};
 use self::spreadsheet::{Person, format_csv, parse_people};
 use super::Session;
 use super::context::add_context;
@@ -186,7 +186,8 @@ async fn offer_codes(
     let mut roster = Roster::load_for_update(client)?;
     let statuses = roster.fetch_statuses(client).await?;
     let (mut pending, mut offers) = (Vec::new(), Vec::new());
-    for person in people {
+    let enrolled_persons = fetch_persons_by_name(client).await?;
+    for person in people.iter().filter(|person| !enrolled_persons.contains_key(&person.email)) {
         match statuses.get(&person.email) {
             Some(Status::Redeemed(_) | Status::Approved(_)) => continue,
             Some(Status::Invited) => {}

@@ -141,6 +141,12 @@ pub async fn fetch_person_grants(client: &Client) -> Result<BTreeMap<Hash, Grant
     Ok(views.into_iter().map(|view| (view.grant.name_hash, view.grant)).collect())
 }
 
+/// Returns the persons with a live grant by their name in lower case, whichever roster enrolled them.
+pub async fn fetch_persons_by_name(client: &Client) -> Result<BTreeMap<String, PersonId>> {
+    let views = client.list_person_grants(None).await?.into_iter();
+    Ok(views.filter_map(|view| Some((view.name?.to_lowercase(), view.grant.person))).collect())
+}
+
 impl RosterEntry {
     pub fn new(person: Person, expires_at: Timestamp) -> Self {
         Self {
