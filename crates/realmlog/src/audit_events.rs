@@ -1,5 +1,6 @@
 //! `realmlog audit events`: prints the events of an export offline.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::PathBuf;
@@ -8,7 +9,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use realmlog_audit::{ExportedBodyStatus, ExportedEvent, read_export_events};
 use realmlog_client::{BodyStatus, Content, is_id_prefix};
-use realmlog_protocol::{Actor, AgentId, RealmId, require};
+use realmlog_protocol::{Actor, AgentId, CircleId, RealmId, require};
 use serde_json::json;
 
 use crate::output::{Output, escape_text, format_content, format_time, shorten_id};
@@ -35,10 +36,12 @@ pub fn print_events(arguments: &Arguments, output: Output) -> Result<()> {
     let Arguments { file, realm, circle, author, filter } = arguments;
     let ActionAndTimeFilter { action, since, until } = filter;
     let input = File::open(file).with_context(|| format!("cannot open {}", file.display()))?;
-    let (mut has_circle, mut has_author) = (false, false);
+    let (mut circle_ids, mut person_ids) = (BTreeSet::new(), BTreeSet::new());
     read_export_events(*realm, BufReader::new(input), |event| {
         let is_in_circle = circle.as_ref().is_none_or(|reference| {
-            reference.trim_end_matches('/') == event.circle_path
+            // A name cannot capture a whole id.
+            (reference.trim_end_matches('/') == event.circle_path
+                && reference.parse::<CircleId>().is_err())
                 || is_id_prefix(reference, event.circle)
         });
         // A person's id is derived from their organization's, so the suffix adds nothing.
@@ -48,8 +51,11 @@ pub fn print_events(arguments: &Arguments, output: Output) -> Result<()> {
                 event.author.identity.person,
             )
         });
-        (has_circle, has_author) = (has_circle || is_in_circle, has_author || is_by_author);
+        circle_ids.extend((circle.is_some() && is_in_circle).then_some(event.circle));
+        person_ids
+            .extend((author.is_some() && is_by_author).then_some(event.author.identity.person));
         let is_selected = is_in_circle
+            && circle_ids.len().max(person_ids.len()) <= 1
             && is_by_author
             && action.is_none_or(|action| action == event.action.get_permission())
             && since.is_none_or(|time| event.timestamp >= time)
@@ -57,16 +63,28 @@ pub fn print_events(arguments: &Arguments, output: Output) -> Result<()> {
         if is_selected { print_event(event, output) } else { Ok(()) }
     })?;
     require!(
-        has_circle,
+        circle.is_none() || !circle_ids.is_empty(),
         NotFound,
         "the export has no circle {:?}",
         circle.as_deref().unwrap_or_default()
     );
     require!(
-        has_author,
+        author.is_none() || !person_ids.is_empty(),
         NotFound,
         "the export has no event by {:?}",
         author.as_deref().unwrap_or_default()
+    );
+    check_unambiguous("--circle", &circle_ids)?;
+    check_unambiguous("--author", &person_ids)
+}
+
+fn check_unambiguous(option: &str, ids: &BTreeSet<impl ToString>) -> Result<()> {
+    let texts = Vec::from_iter(ids.iter().map(ToString::to_string));
+    require!(
+        ids.len() <= 1,
+        InvalidRequest,
+        "{option} is ambiguous; use one of these ids: {}",
+        texts.join(", ")
     );
     Ok(())
 }
