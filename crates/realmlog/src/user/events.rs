@@ -1,6 +1,6 @@
 //! `realmlog events` and `realmlog tail`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -107,8 +107,8 @@ pub async fn resolve_query(
     ))
 }
 
-/// Also takes the shortened id of a member, which events show. It only selects what the reader may read
-/// anyway, so it need not be as hard to imitate as a reference to a new member.
+/// Also takes the shortened id or the label of a member, which events show. It only selects what the
+/// reader may read anyway, so it need not be as hard to imitate as a reference to a new member.
 pub async fn resolve_author(
     client: &Client,
     realm: RealmId,
@@ -122,13 +122,22 @@ pub async fn resolve_author(
         return Ok(result?);
     };
     let organization = client.resolve_organization(organization).await?;
-    let circle = query.circle.unwrap_or(realm.get_root_circle());
-    let members = client.list_members(realm, circle).await?.members.into_iter();
-    let members = members.map(|view| view.member.get_identity());
+    let mut circles = client.list_circles(realm).await?.circles;
+    circles.retain(|view| view.readable && query.circle.is_none_or(|circle| circle == view.id));
+    let (mut members, circle_ids) =
+        (Vec::new(), BTreeSet::from_iter(circles.iter().map(|view| view.id)));
+    // A circle's members are also members of its parent.
+    for view in circles.iter().filter(|view| view.parent.is_none_or(|id| !circle_ids.contains(&id)))
+    {
+        members.extend(client.list_members(realm, view.id).await?.members);
+    }
+    let members = members.iter().map(|view| &view.member);
     let members = members.filter(|member| member.organization == organization);
-    match select_by_name("member", prefix, members, |member| (member.person, None)) {
+    match select_by_name("member", prefix, members, |member| {
+        (member.person, member.person_name.as_deref())
+    }) {
         Err(ClientError::NotFound(_)) => Ok(result?),
-        member => Ok(member?),
+        member => Ok(member?.get_identity()),
     }
 }
 
