@@ -69,8 +69,12 @@ pub(crate) fn verify_and_visit<E: From<AuditError>>(
     let mut pages = Vec::new();
     loop {
         let offset = reader.offset;
-        let frame = reader.read_frame()?;
-        if frame.is_empty() || pages.len() == PARALLEL_PAGE_COUNT {
+        let next_page = reader.read_frame().and_then(|frame| {
+            let page = (!frame.is_empty()).then(|| verifier.accept_page(&frame));
+            page.transpose().map_err(|reason| AuditError::invalid(offset, reason))
+        });
+        // The pages before an invalid frame are visited too.
+        if !matches!(next_page, Ok(Some(_))) || pages.len() == PARALLEL_PAGE_COUNT {
             for (offset, page) in verifier.verify_pages(std::mem::take(&mut pages)) {
                 let locate_error = |reason| AuditError::invalid(offset, reason);
                 let (run, bodies) = page.map_err(locate_error)?;
@@ -90,14 +94,13 @@ pub(crate) fn verify_and_visit<E: From<AuditError>>(
                 }
             }
         }
-        if frame.is_empty() {
+        let Some(page) = next_page? else {
             if verifier.report.event_count == 0 {
                 return Err(AuditError::invalid(offset, "the export has no commit").into());
             }
             return Ok(reader.expect_end().map(|()| verifier.report)?);
-        }
-        let page = verifier.accept_page(&frame);
-        pages.push((offset, page.map_err(|reason| AuditError::invalid(offset, reason))?));
+        };
+        pages.push((offset, page));
     }
 }
 
