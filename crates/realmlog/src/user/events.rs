@@ -80,7 +80,7 @@ pub struct TailArguments {
     /// Follow all your realms in one stream, also those that you join later
     #[arg(long, conflicts_with_all = ["path", "after"])]
     all: bool,
-    /// With --all, resume from this file if it exists, and keep the position in it
+    /// With --all, resume from this file unless it is absent or empty, and keep the position in it
     #[arg(long, value_name = "FILE", conflicts_with = "path")]
     cursor_file: Option<PathBuf>,
     /// Start after this position, COMMIT.INDEX [default: the current head]
@@ -220,7 +220,7 @@ async fn follow_all_realms(
 ) -> Result<()> {
     let path = arguments.cursor_file.as_deref();
     let cursors = match path {
-        Some(path) if path.try_exists()? => load_cursors(path)?,
+        Some(path) if path.try_exists()? && path.metadata()?.len() > 0 => load_cursors(path)?,
         _ if arguments.from_start => BTreeMap::new(),
         _ => client.get_current_cursors().await?,
     };
