@@ -138,12 +138,21 @@ impl ApiState {
     ) -> Result<EventQuery> {
         let decoded = self.decode_query(&realm, query)?;
         // A retry would skip the events up to such a cursor.
-        if let (Err(_), Some((cursor, position))) = (&wait_result, query.after.zip(decoded.after)) {
-            require!(
-                self.get_own_head_number(realm).is_none_or(|head| position.commit_number <= head),
-                InvalidCursor,
-                "cursor {cursor} is beyond the head of realm {realm}"
-            );
+        if wait_result.is_err()
+            && let Some(head) = self.get_own_head_number(realm)
+        {
+            let EventQuery { after, before, .. } = decoded;
+            let bounds = [
+                query.after.zip(Some(EventQuery { after, ..EventQuery::default() })),
+                query.before.zip(Some(EventQuery { before, ..EventQuery::default() })),
+            ];
+            for (cursor, bound) in bounds.into_iter().flatten() {
+                require!(
+                    bound.get_required_commit() <= Some(head),
+                    InvalidCursor,
+                    "cursor {cursor} is beyond the head of realm {realm}"
+                );
+            }
         }
         wait_result.map(|()| decoded)
     }
