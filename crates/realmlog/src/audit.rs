@@ -12,7 +12,7 @@ use realmlog_audit::{
     GrantLink, ProofReport, ProofRequest, verify_export,
 };
 use realmlog_client::{BodyStatus, Client, Content};
-use realmlog_protocol::{Body, CircleId, EventId, RealmId};
+use realmlog_protocol::{Action, Body, CircleId, EventId, RealmId, RecordBody, decode};
 use realmlog_server::config::NodeConfig;
 use realmlog_server::operator::OperatorClient;
 use serde::Serialize;
@@ -284,10 +284,17 @@ fn print_proof_report(report: &ProofReport, body: Option<Body>, output: Output) 
     ];
     fields.extend(report.chain.iter().map(|link| ("  authorized", format_grant_link(link))));
     let content = body.map(|body| Content(body.content));
-    if content.is_some() {
+    let is_record = matches!(event.action, Action::RecordPut { .. } | Action::RecordDelete { .. });
+    let record_body = content.as_ref().filter(|_| is_record).and_then(|body| decode(&body.0).ok());
+    let mut value = serde_json::to_value(report)?;
+    if let Some(RecordBody { key, value: bytes }) = record_body {
+        let record_value = Some(Content(bytes));
+        value["record"] = json!({ "stated_key": key, "value": record_value });
+        fields.push(("stated key", key));
+        fields.push(("value", format_content(&record_value, BodyStatus::Available)));
+    } else if content.is_some() {
         fields.push(("body", format_content(&content, BodyStatus::Available)));
     }
-    let mut value = serde_json::to_value(report)?;
     value["content"] = json!(content);
     output.print(&value, format_fields(fields))
 }
