@@ -177,6 +177,14 @@ fn check_role_change(
     Ok(())
 }
 
+fn format_version(version: ExpectedVersion) -> String {
+    match version {
+        ExpectedVersion::Any => "any".to_owned(),
+        ExpectedVersion::Absent => "absent".to_owned(),
+        ExpectedVersion::Exact(number) => number.to_string(),
+    }
+}
+
 /// Checks the expected version and the hold, and returns whether the record exists.
 fn check_record_write(
     candidate: Candidate<'_>,
@@ -191,7 +199,9 @@ fn check_record_write(
     require!(
         expected == ExpectedVersion::Any || expected == actual,
         VersionConflict,
-        "record {key} has version {actual:?}, expected {expected:?}"
+        "record {key} has version {}, expected {}",
+        format_version(actual),
+        format_version(expected)
     );
     if let Some(hold) = record.and_then(|record| record.hold.as_deref()) {
         require!(
