@@ -113,6 +113,9 @@ impl Api {
         mut request: Request<Bytes>,
     ) -> Response {
         if request.method() == Method::POST && request.uri().path() == BATCH_PATH {
+            if let Err(error) = routes::check_query_is_empty(request.uri()) {
+                return error.into_response();
+            }
             let body = request.into_body();
             return routes::submit_batch(&self.state, client, connection, body)
                 .await

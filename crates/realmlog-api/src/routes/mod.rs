@@ -10,6 +10,7 @@ mod explain;
 mod holds;
 mod labels;
 mod node;
+mod query_guard;
 mod realms;
 mod records;
 mod station_heads;
@@ -30,6 +31,8 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
+pub(crate) use self::query_guard::check_query_is_empty;
+use self::query_guard::{check_query, list_operations_without_query};
 pub(crate) use self::submissions::{decode_batch, submit_batch};
 use crate::ApiState;
 use crate::denials::record_denied_read;
@@ -63,7 +66,9 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
         .merge(station_heads::list_routes())
         .merge(submissions::list_routes())
         .split_for_parts();
+    let operations = list_operations_without_query(&document);
     router
+        .layer(axum::middleware::map_request_with_state(operations, check_query))
         .route(
             "/v1/openapi.json",
             get((
