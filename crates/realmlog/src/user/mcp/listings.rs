@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use realmlog_client::{EventQuery, EventView, RealmList, RecordListQuery, RecordView};
-use realmlog_protocol::{ErrorCode, RealmId, reject};
+use realmlog_protocol::{CircleId, ErrorCode, RealmId, reject};
 use serde_json::{Value, json};
 
 use super::AgentTools;
@@ -21,28 +21,30 @@ pub fn select_value(record: &RecordView) -> Body<'_> {
 }
 
 impl AgentTools {
-    /// Leaves out pending realms, whose names do not resolve. A token is `REALM_ID:CIRCLE_INDEX`.
+    /// Leaves out pending realms, whose names do not resolve. A token is `REALM_ID:CIRCLE_ID`
+    /// of the next item.
     pub(super) async fn list_circles(&self, after: Option<&str>, limit: usize) -> Result<Value> {
         let RealmList { mut realms, is_incomplete, .. } = self.client.get_realm_list().await?;
         realms.retain(|realm| !realm.is_pending);
         let parse_token = |token: &str| {
-            let (id, index) = token.split_once(':')?;
-            Some((realms.iter().position(|realm| realm.id.to_string() == id)?, index.parse().ok()?))
+            let (id, circle) = token.split_once(':')?;
+            Some((
+                realms.iter().position(|realm| realm.id.to_string() == id)?,
+                Some(circle.parse::<CircleId>().ok()?),
+            ))
+        };
+        let reject_token = || {
+            reject!(InvalidCursor, "`after` is not the `next` value of a current list of circles")
         };
         let (first_realm, mut first_circle) =
-            after.map_or(Some((0, 0)), parse_token).ok_or_else(|| {
-                reject!(
-                    InvalidCursor,
-                    "`after` is not the `next` value of a current list of circles"
-                )
-            })?;
+            after.map_or(Some((0, None)), parse_token).ok_or_else(reject_token)?;
         let (mut list, mut next) = (self.budget.start_list(), None);
         'realms: for realm in &realms[first_realm..] {
             let views = match self.client.list_circles(realm.id).await {
                 Err(error) if realm.stop_reason.is_some() && !error.is_retryable() => {
                     let item = json!({ "circle": realm.id, "readable": false, "error": error.to_rejection() });
                     if list.items.len() == limit || !list.push_item(&item, None) {
-                        next = Some(format!("{}:0", realm.id));
+                        next = Some(format!("{}:{}", realm.id, realm.id.get_root_circle()));
                         break;
                     }
                     Vec::new()
@@ -51,11 +53,17 @@ impl AgentTools {
                 Err(error) if error.code() == ErrorCode::NotRealmMember => Vec::new(),
                 result => result?.circles,
             };
-            let paths = list_paths(&views).into_iter().enumerate();
-            for (index, (path, view)) in paths.skip(std::mem::take(&mut first_circle)) {
+            let paths = list_paths(&views);
+            let first_index = match first_circle.take().filter(|_| !paths.is_empty()) {
+                Some(id) => {
+                    paths.iter().position(|(_, view)| view.id == id).ok_or_else(reject_token)?
+                }
+                None => 0,
+            };
+            for (path, view) in &paths[first_index..] {
                 let item = json!({ "circle": path, "role": view.role, "readable": view.readable });
                 if list.items.len() == limit || !list.push_item(&item, None) {
-                    next = Some(format!("{}:{index}", realm.id));
+                    next = Some(format!("{}:{}", realm.id, view.id));
                     break 'realms;
                 }
             }
