@@ -5,7 +5,7 @@ mod roster;
 mod spreadsheet;
 
 use std::io::Read;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
@@ -17,7 +17,7 @@ use realmlog_client::{
     Client, Context, Credential, EnrolmentCode, EnrolmentOffer, GrantQuery, get_home_directory,
     get_time_after,
 };
-use realmlog_protocol::{ErrorCode, GrantKind, SigningKey, reject, require};
+use realmlog_protocol::{ErrorCode, EvidenceBundle, GrantKind, SigningKey, reject, require};
 use serde_json::json;
 
 use self::approval::approve_enrolments;
@@ -190,6 +190,14 @@ async fn offer_codes(
     for person in people.iter().filter(|person| !enrolled_persons.contains_key(&person.email)) {
         match statuses.get(&person.email) {
             Some(Status::Redeemed(_) | Status::Approved(_)) => continue,
+            // The person may have been offboarded, and a new code would enrol them under a new id.
+            Some(Status::Lost) => {
+                eprintln!(
+                    "skipped {:?}: a recovery has lost their approval; unless they were offboarded, run `realmlog person rotate-key`, or `realmlog enrolment remove` and import them as a new person",
+                    person.email
+                );
+                continue;
+            }
             Some(Status::Invited) => {}
             None | Some(Status::Expired) => {
                 let entry = RosterEntry::new(person.clone(), get_time_after(lifetime));
@@ -242,16 +250,14 @@ async fn redeem_code(
         save_key(&path, &SigningKey::generate())?;
     }
     drop(lock);
-    require!(
-        load_bundle(&path).ok().is_none_or(|bundle| Some(bundle) == enrolment.bundle),
-        InvalidRequest,
-        "{} already holds another credential; choose a new file for --output",
-        path.display()
-    );
     let key = load_key(&path)?;
     let (public_key, redemption) = (key.public_key(), code.sign_redemption(key.public_key()));
+    if enrolment.redemption.is_none_or(|first| first.subject_key != public_key) {
+        check_no_other_credential(&path, None)?;
+    }
     loop {
         if let Some(bundle) = connection.redeem_enrolment(&redemption).await?.bundle {
+            check_no_other_credential(&path, Some(&bundle))?;
             return install_credential(
                 Client::new(connection, Credential::new(key, bundle)?),
                 path,
@@ -269,6 +275,22 @@ async fn redeem_code(
         }
         tokio::time::sleep(APPROVAL_POLL_INTERVAL).await;
     }
+}
+
+/// Fails if `path` holds a credential, unless it is of the enrolment that `approved_bundle` approves.
+/// An approval that is repeated after a recovery has another bundle, whose grant has the same nonce.
+fn check_no_other_credential(path: &Path, approved_bundle: Option<&EvidenceBundle>) -> Result<()> {
+    let Ok(stored_bundle) = load_bundle(path) else { return Ok(()) };
+    let identify_enrolment = |bundle: &EvidenceBundle| {
+        bundle.list_grants().next_back().map(|grant| (grant.organization, grant.nonce))
+    };
+    require!(
+        approved_bundle.map(identify_enrolment) == Some(identify_enrolment(&stored_bundle)),
+        InvalidRequest,
+        "{} already holds another credential; choose a new file for --output",
+        path.display()
+    );
+    Ok(())
 }
 
 /// Saves the credential, and a context named after the person.

@@ -54,6 +54,8 @@ pub struct ApprovalAttempt {
 pub enum Status {
     Invited,
     Expired,
+    /// Approved from this roster, but a recovery has lost the redemption, and no grant is live.
+    Lost,
     Redeemed(PublicKey),
     Approved(PublicKey),
 }
@@ -63,6 +65,7 @@ impl Status {
         match self {
             Self::Invited => "invited",
             Self::Expired => "expired",
+            Self::Lost => "lost",
             Self::Redeemed(_) => "redeemed",
             Self::Approved(_) => "approved",
         }
@@ -71,7 +74,7 @@ impl Status {
     pub fn get_public_key(self) -> Option<PublicKey> {
         match self {
             Self::Redeemed(key) | Self::Approved(key) => Some(key),
-            Self::Invited | Self::Expired => None,
+            Self::Invited | Self::Expired | Self::Lost => None,
         }
     }
 }
@@ -123,10 +126,14 @@ impl Roster {
         if statuses.values().any(|status| status.get_public_key().is_none()) {
             let grants = fetch_person_grants(client).await?;
             for (email, status) in &mut statuses {
-                if status.get_public_key().is_none()
-                    && let Some(grant) = grants.get(&self.entries[email].compute_name_hash())
-                {
+                let entry = &self.entries[email];
+                if status.get_public_key().is_some() {
+                    continue;
+                }
+                if let Some(grant) = grants.get(&entry.compute_name_hash()) {
                     *status = Status::Approved(grant.subject_key);
+                } else if entry.approval_attempt.is_some() {
+                    *status = Status::Lost;
                 }
             }
         }
