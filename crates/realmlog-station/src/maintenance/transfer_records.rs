@@ -90,13 +90,21 @@ impl Node {
         matches!(self.judge_acceptance_key(action), Ok(Some((_, KeyStanding::Retired))))
     }
 
-    /// Fails if `action` is a transfer whose acceptance has a conflicting key, or a retired one unless
-    /// `is_confirmed`. Rule V9 reports an acceptance that is invalid.
+    /// Fails if `action` is a transfer whose acceptance has a withdrawn organization's key, a
+    /// conflicting key, or a retired one unless `is_confirmed`. Rule V9 reports an invalid acceptance.
     pub fn check_acceptance_key(
         &self,
         action: &Action,
         is_confirmed: bool,
     ) -> Result<(), Rejection> {
+        if let Action::RealmTransfer(transfer) = action {
+            require!(
+                !self.transport.directory().is_peer_withdrawn(&transfer.station),
+                InvalidTransfer,
+                "organization {} is not a member of the consortium",
+                transfer.station
+            );
+        }
         let Some((key_epoch, standing)) = self.judge_acceptance_key(action)? else { return Ok(()) };
         require!(
             standing == KeyStanding::Current || (standing == KeyStanding::Retired && is_confirmed),
