@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use realmlog_consensus::{NodeIndex, Priority};
-use realmlog_core::{RealmState, VerifiedCheckpoint, is_bug_planted};
+use realmlog_core::{RealmState, VerifiedCheckpoint, VerifiedStation, is_bug_planted};
 use realmlog_ledger::{Ledger, RealmHead};
 use realmlog_protocol::{
     AuthorityCheckpoint, ErrorCode, EvidenceId, EvidenceObject, KeyEpoch, KeyStanding,
@@ -159,10 +159,27 @@ impl Node {
             };
             self.recover_checkpoint(checkpoint.get_checkpoint()).await?;
             if self.judge_key(checkpoint.get_station()) != KeyStanding::Conflicting {
+                self.halt_on_reused_key_epoch(checkpoint.get_station()).await?;
                 key_epochs.push(checkpoint.get_station().key_epoch);
             }
         }
         Ok(key_epochs)
+    }
+
+    /// Halts the station and fails if `key` is another key of its current key epoch, which the lost
+    /// data has then used. Realms that have seen `key` refuse every checkpoint of the current one.
+    async fn halt_on_reused_key_epoch(&self, key: &VerifiedStation) -> Result<(), Rejection> {
+        let key_epoch = key.key_epoch;
+        let is_reused = |state: &StationState| {
+            state.get_key_epoch() == Some(key_epoch)
+                && state.control.get_checkpoint().station_certificate != key.certificate_id
+        };
+        if !is_reused(&self.read_state()) {
+            return Ok(());
+        }
+        tracing::error!(%key_epoch, "a peer holds another key of this key epoch; halting");
+        self.halt(Some(key_epoch)).await?;
+        Err(reject!(StationUnavailable, "key epoch {key_epoch} has already been used"))
     }
 
     /// Counts `peer` as reported once all its nodes have: any one of them can alone hold a commit.
