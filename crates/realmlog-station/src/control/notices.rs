@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use realmlog_core::{VerifiedCheckpoint, is_bug_planted};
+use realmlog_core::{RealmState, VerifiedCheckpoint, is_bug_planted};
 use realmlog_protocol::{
     AuthorityCheckpoint, KeyEpoch, KeyStanding, OrganizationId, Rejection, decode, encode, reject,
     require,
@@ -364,10 +364,15 @@ impl Node {
         Ok(report)
     }
 
+    /// Returns whether both this organization and `organization` are in a realm that is not closed.
     fn shares_realm_with(&self, organization: &OrganizationId) -> bool {
         self.ledgers.list_realms_of_organization(organization).iter().any(|realm| {
             let ledger = self.ledgers.select_ledger(realm);
-            ledger.is_some_and(|ledger| ledger.has_current_organization(realm, organization))
+            ledger.is_some_and(|ledger| {
+                ledger.has_current_organization(realm, organization)
+                    && ledger.has_current_organization(realm, &self.organization)
+                    && ledger.read_membership(realm, RealmState::is_closed) != Some(true)
+            })
         })
     }
 
