@@ -68,9 +68,26 @@ impl ClientAuthority {
     }
 }
 
+/// Certifies each host that has been published for this node since it started.
+struct HostCertifier {
+    authority: ClientAuthority,
+    host_names: Vec<String>,
+}
+
+impl HostCertifier {
+    /// Returns a new acceptor unless the last one is valid for the host of `client_url`.
+    fn certify_new_host(&mut self, client_url: &str) -> Option<Result<TlsAcceptor>> {
+        let host = parse_host(client_url).filter(|host| !self.host_names.contains(host))?;
+        self.host_names.push(host);
+        Some(self.authority.issue_acceptor(self.host_names.clone()))
+    }
+}
+
 /// The server side of clients' TLS connections.
 pub(crate) struct ClientTls {
     acceptor: TlsAcceptor,
+    /// Present unless `files` is.
+    certifier: Option<HostCertifier>,
     files: Option<TlsConfig>,
     loaded_at: Instant,
     /// Of the certificate file, before it was last loaded.
@@ -80,29 +97,36 @@ pub(crate) struct ClientTls {
 impl ClientTls {
     pub fn new(config: &NodeConfig, secrets: &NodeSecrets, client_url: &str) -> Result<Self> {
         let modified_at = config.tls.as_ref().and_then(read_modification_time);
-        let acceptor = match &config.tls {
-            Some(files) => load_acceptor(files)?,
+        let (acceptor, certifier) = match &config.tls {
+            Some(files) => (load_acceptor(files)?, None),
             None => {
                 let authority =
                     ClientAuthority(KeyPair::from_pem(&secrets.client_authority_key_pem)?);
-                authority.issue_acceptor(list_host_names(config, client_url))?
+                let host_names = list_host_names(config, client_url);
+                let acceptor = authority.issue_acceptor(host_names.clone())?;
+                (acceptor, Some(HostCertifier { authority, host_names }))
             }
         };
-        Ok(Self { acceptor, files: config.tls.clone(), loaded_at: Instant::now(), modified_at })
+        let files = config.tls.clone();
+        Ok(Self { acceptor, certifier, files, loaded_at: Instant::now(), modified_at })
     }
 
     /// Returns the acceptor for a new connection. A renewed certificate needs no restart, and is
-    /// served at once because operator commands accept no other.
-    pub fn get_acceptor(&mut self) -> TlsAcceptor {
+    /// served at once because operator commands accept no other. Nor does a new `client_url` need one.
+    pub fn get_acceptor(&mut self, client_url: &str) -> TlsAcceptor {
+        let mut replacement =
+            self.certifier.as_mut().and_then(|certifier| certifier.certify_new_host(client_url));
         if let Some(files) = &self.files
             && let modified_at = read_modification_time(files)
             && (modified_at != self.modified_at || self.loaded_at.elapsed() >= RELOAD_INTERVAL)
         {
             (self.loaded_at, self.modified_at) = (Instant::now(), modified_at);
-            match load_acceptor(files) {
-                Ok(acceptor) => self.acceptor = acceptor,
-                Err(error) => tracing::warn!("keeping the previous TLS certificate: {error:#}"),
-            }
+            replacement = Some(load_acceptor(files));
+        }
+        match replacement {
+            Some(Ok(acceptor)) => self.acceptor = acceptor,
+            Some(Err(error)) => tracing::warn!("keeping the previous TLS certificate: {error:#}"),
+            None => {}
         }
         self.acceptor.clone()
     }
@@ -129,13 +153,15 @@ fn read_modification_time(files: &TlsConfig) -> Option<SystemTime> {
     files.certificate_file.metadata().and_then(|metadata| metadata.modified()).ok()
 }
 
+fn parse_host(client_url: &str) -> Option<String> {
+    Some(client_url.parse::<Uri>().ok()?.host()?.trim_matches(['[', ']']).to_owned())
+}
+
 /// Lists the published host, and the addresses that operator commands on this machine use.
 fn list_host_names(config: &NodeConfig, client_url: &str) -> Vec<String> {
-    let uri = client_url.parse::<Uri>().unwrap_or_default();
-    let published_host = uri.host().map(|host| host.trim_matches(['[', ']']));
     let listen_ip = config.client_listen_address.ip();
-    let names =
-        published_host.into_iter().chain(["localhost", "127.0.0.1", "::1"]).map(str::to_owned);
+    let local_names = ["localhost", "127.0.0.1", "::1"].map(str::to_owned);
+    let names = parse_host(client_url).into_iter().chain(local_names);
     names.chain((!listen_ip.is_unspecified()).then(|| listen_ip.to_string())).collect()
 }
 

@@ -36,20 +36,26 @@ pub(crate) fn bind_listener(config_key: &str, address: SocketAddr) -> Result<Tcp
 pub(crate) struct ClientListener {
     listener: TcpListener,
     tls: Option<ClientTls>,
+    transport: Transport,
     ticker: Ticker,
     io_threads: IoThreads,
     descriptors: DescriptorBudget,
 }
 
+fn get_client_url(transport: &Transport) -> String {
+    let address = transport.directory().get_address(transport.local_node());
+    address.map(|address| address.client_url).unwrap_or_default()
+}
+
 impl ClientListener {
     pub fn bind(config: &NodeConfig, secrets: &NodeSecrets, transport: &Transport) -> Result<Self> {
-        let address = transport.directory().get_address(transport.local_node());
-        let client_url = address.map(|address| address.client_url).unwrap_or_default();
+        let client_url = get_client_url(transport);
         let tls = config.uses_client_tls().then(|| ClientTls::new(config, secrets, &client_url));
         let listener = bind_listener("client_listen_address", config.client_listen_address)?;
         Ok(Self {
             listener,
             tls: tls.transpose()?,
+            transport: transport.clone(),
             ticker: transport.ticker().clone(),
             io_threads: transport.io_threads().clone(),
             descriptors: transport.get_descriptor_budget().clone(),
@@ -69,7 +75,9 @@ impl ClientListener {
             match accepted {
                 Ok((socket, address)) => {
                     api.close_excess_connections(self.descriptors.compute_max_clients() - 1).await;
-                    let acceptor = self.tls.as_mut().map(ClientTls::get_acceptor);
+                    let tls = self.tls.as_mut();
+                    let acceptor =
+                        tls.map(|tls| tls.get_acceptor(&get_client_url(&self.transport)));
                     let (server, ticker) = (api.clone(), self.ticker.clone());
                     api.spawn_connection(self.io_threads.clone(), |connection| async move {
                         let result = serve_client(
