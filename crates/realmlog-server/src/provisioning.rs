@@ -74,7 +74,10 @@ pub fn begin_move(config: &NodeConfig) -> Result<String> {
 /// Lets the node of `config` run from its sealed data, without a recovery.
 pub fn finish_move(config: &NodeConfig, code: &str) -> Result<()> {
     let (_lock, consensus) = lock_replica(config)?;
-    verify_digests(&config.data_directory, code).context("cannot finish the move")?;
+    // Unsealed data has no digests, and the Raft log tells whether its move has already finished.
+    if realmlog_consensus::check_unsealed(&consensus).is_err() {
+        verify_digests(&config.data_directory, code).context("cannot finish the move")?;
+    }
     realmlog_consensus::finish_move(&consensus, code).context("cannot finish the move")?;
     Ok(remove_digests(&config.data_directory)?)
 }

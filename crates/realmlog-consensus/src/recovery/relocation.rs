@@ -64,7 +64,11 @@ pub fn finish_move(config: &ConsensusConfig, code: &str) -> io::Result<()> {
     let directory = get_log_directory(&config.directory);
     let fail = |problem: &str| Err(io::Error::other(format!("{} {problem}", directory.display())));
     let Some((expected_code, counter)) = read_seal(config)? else {
-        return fail("is not being moved; copy it after `realmlog node begin-move`");
+        // A new copy of the original would replace whatever this node has committed since its move.
+        return fail(match load_intact_log(config)?.is_copy {
+            true => "is not being moved; copy it after `realmlog node begin-move`",
+            false => "is not being moved, or its move has already finished; start the node from it",
+        });
     };
     if code != expected_code {
         return fail(&format!("was sealed with another code than {code:?}"));

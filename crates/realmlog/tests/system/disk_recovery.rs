@@ -138,6 +138,7 @@ async fn stopped_station_moves_to_new_disks_without_a_recovery() {
         cli.assert_failure(&format_command(node, "server"), "realmlog node finish-move").await;
         let finish = format!("node finish-move {}", code.as_str().unwrap());
         cli.run_json(&format_command(node, &finish)).await;
+        cli.assert_failure(&format_command(node, &finish), "has already finished; start").await;
     }
 
     organization.start().await.unwrap();
