@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use jiff::{Span, SpanRelativeTo};
+use jiff::{SignedDuration, Span, SpanRelativeTo};
 use realmlog_federation::FederationConfig;
 use realmlog_protocol::OrganizationId;
 use realmlog_transport::{DEFAULT_MAX_TICK_INTERVAL, NodeIndex};
@@ -107,6 +107,13 @@ pub struct StorageConfig {
 /// A positive duration with a unit, such as `"90d"` or `"12h"`.
 #[derive(Clone, Copy, Debug)]
 pub struct Period(pub Duration);
+
+impl std::fmt::Display for Period {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let duration = SignedDuration::try_from(self.0).unwrap_or(SignedDuration::MAX);
+        write!(formatter, "{duration:#}")
+    }
+}
 
 impl<'de> Deserialize<'de> for Period {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

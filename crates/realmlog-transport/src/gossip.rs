@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
 use rand::seq::{IndexedRandom, SliceRandom};
 use realmlog_crypto::Hash;
 use realmlog_protocol::{OrganizationId, encode};
@@ -24,6 +25,8 @@ use crate::transport::Transport;
 
 pub(crate) const GOSSIP_CHANNEL: Channel = Channel::new(0, Priority::Low);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an unresponsive sibling delays [`Transport::reconcile_with_siblings`].
+const SIBLING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Collects the changes of one exchange into one round.
 const CHANGE_DELAY: Duration = Duration::from_millis(100);
 const ANTI_ENTROPY_INTERVAL: Duration = Duration::from_secs(15);
@@ -154,6 +157,17 @@ fn list_newer_ids(source: &Versions, destination: &Versions) -> Vec<Organization
         destination.get(id).is_none_or(|stored| version.has_newer_part_than(stored))
     });
     newer.map(|(id, _)| *id).collect()
+}
+
+impl Transport {
+    /// Exchanges directory entries with each connected sibling, and waits for the exchanges.
+    pub async fn reconcile_with_siblings(&self) {
+        let links = self.0.list_sibling_links().into_iter();
+        let sessions = links.filter_map(|link| self.get_session(link));
+        let exchanges =
+            sessions.map(|session| reconcile_directories(self.directory().clone(), session));
+        _ = tokio::time::timeout(SIBLING_TIMEOUT, join_all(exchanges)).await;
+    }
 }
 
 /// Starts reconciliations after each change and at every anti-entropy interval.

@@ -40,6 +40,7 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
         vec![check_membership(&status), check_station(&node, &status), check_disk(&node, &status)];
     findings.extend(check_station_time(&status));
     findings.extend(check_duplicates(&status));
+    findings.extend(check_unpublished_members(&status));
     findings.extend(check_processes(&node, &status));
     findings.extend(check_root(&node));
     findings.extend(check_certificate(&node));
@@ -107,6 +108,15 @@ fn check_station(node: &Node, status: &NodeStatus) -> Finding {
         Some(leader) => (Severity::Ok, format!("node {leader} leads {voter_count} voters")),
     };
     Finding::new("station", severity, message)
+}
+
+fn check_unpublished_members(status: &NodeStatus) -> impl Iterator<Item = Finding> {
+    status.list_unpublished_members().map(|index| {
+        let message = format!(
+            "node {index} is in the Raft group, but not in the directory; run `realmlog node remove {index}`"
+        );
+        Finding::new("station", Failure, message)
+    })
 }
 
 fn check_duplicates(status: &NodeStatus) -> impl Iterator<Item = Finding> {

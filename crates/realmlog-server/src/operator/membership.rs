@@ -22,6 +22,9 @@ use crate::node::Node;
 
 const INVITATION_LIFETIME: Duration = Duration::from_secs(3600);
 const MAX_INVITATIONS: usize = 64;
+/// How long a node without a replica waits for its siblings to report a running station.
+const STATION_DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+const STATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Unredeemed invitations by the hash of their secret. A restart voids them.
 #[derive(Default)]
@@ -120,9 +123,11 @@ pub(super) async fn redeem_invitation(
             reject!(StationUnavailable, "cannot add node {node_index}: {error}")
         })?;
     }
-    publish_address(&node, address)?;
+    publish_address(&node, address).await?;
     invitations.remove(&token_hash);
-    Ok(Json(JoinResponse { node_index, secrets, directory: node.export_directory(), archive }))
+    let directory = node.export_directory();
+    let message_retention = node.config.storage.message_retention.map(|period| period.to_string());
+    Ok(Json(JoinResponse { node_index, secrets, directory, archive, message_retention }))
 }
 
 pub(super) async fn set_address(
@@ -131,7 +136,7 @@ pub(super) async fn set_address(
 ) -> RouteResult<()> {
     check_node_exists(&node, address.index)?;
     check_address(&node, &address)?;
-    Ok(Json(publish_address(&node, address)?))
+    Ok(Json(publish_address(&node, address).await?))
 }
 
 pub(super) async fn remove_node(
@@ -153,6 +158,7 @@ pub(super) async fn remove_node(
     let is_directory_only = status.members.is_empty()
         && (is_bug_planted("remove_node_while_starting")
             || (status.recovery_reason.is_some()
+                && !wait_for_running_station(&node).await
                 && node.transport.get_session(Link::Sibling(index)).is_none()));
     node.station.prepare_node_removal();
     if !is_directory_only {
@@ -161,7 +167,21 @@ pub(super) async fn remove_node(
             .map_err(|error| reject!(StationUnavailable, "cannot remove node {index}: {error}"))?;
     }
     tracing::info!(node_index = index, "removed a node");
-    Ok(Json(publish_nodes(&node, list_other_nodes(&node, index))?))
+    Ok(Json(replace_address(&node, index, None).await?))
+}
+
+/// Returns whether a leader, or a majority that can elect one, is known within the timeout.
+async fn wait_for_running_station(node: &Node) -> bool {
+    let poll_status = async {
+        loop {
+            let status = node.station.get_consensus().get_status();
+            if status.health.leader.is_some() || status.is_election_pending {
+                return;
+            }
+            tokio::time::sleep(STATION_POLL_INTERVAL).await;
+        }
+    };
+    tokio::time::timeout(STATION_DISCOVERY_TIMEOUT, poll_status).await.is_ok()
 }
 
 fn select_index(node: &Node, request: InvitationRequest) -> Result<NodeIndex, Rejection> {
@@ -215,14 +235,23 @@ fn check_address(node: &Node, address: &NodeAddress) -> Result<(), Rejection> {
     Ok(())
 }
 
-fn publish_address(node: &Node, address: NodeAddress) -> Result<(), Rejection> {
+async fn publish_address(node: &Node, address: NodeAddress) -> Result<(), Rejection> {
     let NodeAddress { index, peer_address, client_url } = &address;
     tracing::info!(node_index = index, peer_address, client_url, "publishing a node's addresses");
-    let mut nodes = list_other_nodes(node, *index);
-    nodes.push(address);
-    publish_nodes(node, nodes)
+    replace_address(node, *index, Some(address)).await
 }
 
-fn publish_nodes(node: &Node, nodes: Vec<NodeAddress>) -> Result<(), Rejection> {
-    node.transport.publish_addresses(nodes).map_err(|error| reject!(InvalidRequest, "{error}"))
+/// Sets or removes the address of node `index`. The latest whole list wins, so this node first takes
+/// its siblings' changes, and returns only once it has offered them its own.
+async fn replace_address(
+    node: &Node,
+    index: NodeIndex,
+    address: Option<NodeAddress>,
+) -> Result<(), Rejection> {
+    node.transport.reconcile_with_siblings().await;
+    let mut nodes = list_other_nodes(node, index);
+    nodes.extend(address);
+    node.transport.publish_addresses(nodes).map_err(|error| reject!(InvalidRequest, "{error}"))?;
+    node.transport.reconcile_with_siblings().await;
+    Ok(())
 }

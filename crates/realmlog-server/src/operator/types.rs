@@ -41,6 +41,14 @@ pub struct NodeStatus {
     pub federation: serde_json::Value,
 }
 
+impl NodeStatus {
+    /// Lists the members of the Raft group that the directory lacks.
+    pub fn list_unpublished_members(&self) -> impl Iterator<Item = NodeIndex> {
+        let indexes = self.consensus.members.iter().map(|member| member.node_index);
+        indexes.filter(|index| self.nodes.iter().all(|address| address.index != *index))
+    }
+}
+
 /// A link that the node keeps connected.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkView {
@@ -161,6 +169,8 @@ pub struct JoinResponse {
     pub secrets: NodeSecrets,
     pub directory: DirectoryFile,
     pub archive: Option<ArchiveSetup>,
+    /// The inviting node's `storage.message_retention`.
+    pub message_retention: Option<String>,
 }
 
 /// The inviting node's archive.

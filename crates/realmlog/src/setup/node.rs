@@ -94,9 +94,15 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         }
         Command::Join { token, node } => join_organization(token.parse()?, &node, json).await,
         Command::Remove { index, config } => {
-            config.connect()?.post::<()>(&format!("/operator/nodes/{index}/removal"), &()).await?;
+            let operator = config.connect()?;
+            operator.post::<()>(&format!("/operator/nodes/{index}/removal"), &()).await?;
+            let consensus = operator.get_status().await?.consensus;
+            let scope = match consensus.members.is_empty() && consensus.health.leader.is_none() {
+                true => " from the directory only, for `station recover`",
+                false => "",
+            };
             let text = format!(
-                "Removed node {index}. Stop it and erase its directory, which holds the station key."
+                "Removed node {index}{scope}. Stop it and erase its directory, which holds the station key."
             );
             Output { json }.print(&json!({ "removed_index": index }), text)
         }
@@ -143,16 +149,18 @@ async fn join_organization(token: JoinToken, node: &NewNodeArguments, json: bool
     let NodeAddress { peer_address, client_url, .. } = node.build_address(0)?;
 
     let inviter = OperatorClient::new(&token.url, &token.secret, Some(&token.ca_certificate_pem))?;
-    let JoinResponse { node_index, secrets, directory, archive } =
+    let JoinResponse { node_index, secrets, directory, archive, message_retention } =
         inviter.post("/join", &JoinRequest { peer_address, client_url }).await?;
     let ArchiveSetup { config_table, secret_access_key } = archive.unwrap_or_default();
+    let storage_table =
+        message_retention.map(|period| format!("\n[storage]\nmessage_retention = {period:?}\n"));
     let setup = NodeSetup {
         node_index,
         listen,
         secrets: &secrets,
         directory: &directory,
         initial_voters: &[],
-        extra_config: &config_table,
+        extra_config: &(storage_table.unwrap_or_default() + &config_table),
     };
     setup.write(&node.node_directory)?;
     if let Some(secret) = secret_access_key {
@@ -191,6 +199,9 @@ fn format_status(status: &NodeStatus) -> String {
             None => "not started",
         };
         lines.push(format!("Node {index:<8} {peer_address}  {client_url}  {membership}"));
+    }
+    for index in status.list_unpublished_members() {
+        lines.push(format!("Node {index:<8} in the Raft group, but not in the directory"));
     }
     lines.join("\n")
 }
