@@ -1,13 +1,24 @@
-# Open: the end of the disk budget refuses erasures, and three writers pass it
+# The end of the disk refused removals, and three writers passed the budget
 
-**Found by** a model, by reading. Another reproduced each with a budget of 16 MiB and no archive. No fix was built, and the cases are expected to fail.
+**Found by** a model, by reading. Another reproduced each with a budget of 16 MiB and no archive.
 
-| Case in `known/` | How it shows | Cause | A fix needs |
+| Case | How it showed | Cause | Fix |
 |---|---|---|---|
-| `full_station_refuses_removal` | After thousands of redactions, a removal gets `storage_unavailable` | Each erasure appends a commit, and all share one limit | Room reserved with each membership and message for its erasure |
-| `full_file_system_refuses_removal` | With 16 MiB free and no budget, a removal gets `storage_unavailable` | The file system's last 32 MiB are for revocations alone | The same |
-| `revocations_exceed_budget` | 17.4 to 18.1 MiB | Revocations have no limit, since a refusal would keep a grant alive | Room reserved with each grant |
-| `start_above_budget_keeps_growing` | A ledger of 18 MiB grows by 1.2 MiB | Such a node limits no erasure | To refuse them, which is the first row's bug |
-| `checkpoint_exceeds_budget` | A peak of up to 17.2 MiB, sampled in 2 of 5 runs | A changed state is written whole beside the old one | To refuse content earlier by the size of the states, or to write only their changes |
+| `known/full_station_refuses_removal` | After thousands of redactions, a removal got `storage_unavailable`, and the member kept reading | All erasures shared one limit | A removal that is valid in the realm's state has a higher limit, and the standby room holds 1 KiB per member |
+| The same with three nodes | The removal got `overloaded` | The leader accepted redactions for which its followers had no room, so nothing behind them could commit | An erasure leaves room for a log segment |
+| `known/full_file_system_refuses_removal` | The same refusal with 16 MiB free | The file system's last 32 MiB were for revocations alone | Valid removals may use 24 of them |
+| `authority/full_station_refuses_batched_removal` | A removal was refused with the post before it | A request keeps its order | The events before a valid removal commit with it, in the room of erasures |
+| `known/revocations_exceed_budget` | 17.4 to 18.1 MiB, now 12.2 | Revocations have no limit | The standby room holds 1 KiB per live grant |
+| `known/checkpoint_exceeds_budget` | 17.3 MiB, now 14.8 | A changed state is written whole beside the old one | The standby room holds each ledger's largest snapshot file |
 
-`authority/full_station_refuses_batched_removal` needs no budget either. Below `reserved_disk_bytes`, a removal that follows a post of its realm in one request is refused with the post, since a request keeps its order. In the other order it commits.
+`erasures_leave_room_for_a_segment_and_removals_for_revocations` checks the first two rows quickly.
+
+**Cost.** Content, history and redactions stop earlier by the standby room. A full station commits the content that a valid removal follows in its request and realm.
+
+**Limits.** Redactions still end with their room: each appends a commit, and an event can be redacted any number of times. The standby room does not cover removals from single circles,
+or a checkpoint of more states than any checkpoint whose file remains.
+
+**Open.**
+
+- `full_station_commits_a_removal_behind_large_posts`: earlier events that do not fit still hold up a removal. Committing it alone would break the request's order once a client repeats them.
+- `known/start_above_budget_keeps_growing`: a node that starts above its budget limits no erasure. A limit would make it refuse every redaction, which is worse, so none was added.

@@ -23,6 +23,12 @@ pub(crate) fn limit_to_budget(disk: &Disk, byte_counts: RangeInclusive<usize>) -
     share.clamp(*byte_counts.start() as u64, *byte_counts.end() as u64) as usize
 }
 
+/// Returns the bytes that must fit after an erasure. A follower takes no entry without room for a
+/// segment, and an erasure that it cannot take would hold up every later revocation.
+pub(crate) fn compute_erasure_margin(disk: &Disk) -> u64 {
+    (limit_to_budget(disk, SEGMENT_BYTES) + SEGMENT_BYTES.start() / 2) as u64
+}
+
 /// The room that the state machine will need for the log's unapplied entries, by their indexes.
 #[derive(Default)]
 pub(crate) struct UnappliedRoom(Mutex<VecDeque<(u64, RoomReservation)>>);

@@ -20,8 +20,10 @@ use crate::responses::ResponseRouter;
 use crate::{ConsensusConfig, Health, Network, NodeIndex, RecoveryReason};
 
 const MAX_CONCURRENT_COMMANDS: usize = 8;
-/// Erasures leave half of the reserved disk space to revocations, up to this.
+/// Erasures leave half of the reserved disk space to removals and revocations, up to this.
 const MIN_ERASURE_FREE_BYTES: u64 = 32 << 20;
+/// Removals leave this fraction of that space to revocations.
+const REVOCATION_SPACE_DIVISOR: u64 = 4;
 
 #[derive(Clone, Default)]
 pub(crate) enum Phase {
@@ -61,6 +63,7 @@ pub(crate) struct Node {
     is_disk_full: AtomicBool,
     is_file_system_full: AtomicBool,
     is_reserve_low: AtomicBool,
+    is_reserve_exhausted: AtomicBool,
     phase: RwLock<Phase>,
     reports: Mutex<BTreeMap<NodeIndex, (Instant, Report)>>,
 }
@@ -84,6 +87,7 @@ impl Node {
             is_disk_full: AtomicBool::new(false),
             is_file_system_full: AtomicBool::new(false),
             is_reserve_low: AtomicBool::new(false),
+            is_reserve_exhausted: AtomicBool::new(false),
             phase: RwLock::default(),
             reports: Mutex::default(),
         }
@@ -155,18 +159,26 @@ impl Node {
         self.is_file_system_full.load(Ordering::Relaxed)
     }
 
-    /// Returns whether the file system has only the space that is reserved for revocations.
+    /// Returns whether the file system has only the space that is reserved for removals and revocations.
     pub fn is_reserve_low(&self) -> bool {
         self.is_reserve_low.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the file system has only the space that is reserved for revocations.
+    pub fn is_reserve_exhausted(&self) -> bool {
+        self.is_reserve_exhausted.load(Ordering::Relaxed)
     }
 
     pub fn measure_disk_space(&self, is_log_out_of_space: bool) {
         let ConsensusConfig { directory, disk, reserved_disk_bytes, .. } = &self.config;
         let free_bytes = rustix::fs::statvfs(directory)
             .map_or(u64::MAX, |usage| usage.f_bavail.saturating_mul(usage.f_frsize));
-        let is_reserve_low = is_log_out_of_space
-            || free_bytes < MIN_ERASURE_FREE_BYTES.min(*reserved_disk_bytes / 2)
+        let min_free_bytes = MIN_ERASURE_FREE_BYTES.min(*reserved_disk_bytes / 2);
+        let is_reserve_exhausted = is_log_out_of_space
+            || free_bytes < min_free_bytes / REVOCATION_SPACE_DIVISOR
             || disk.get_faults().is_full;
+        self.is_reserve_exhausted.store(is_reserve_exhausted, Ordering::Relaxed);
+        let is_reserve_low = is_reserve_exhausted || free_bytes < min_free_bytes;
         self.is_reserve_low.store(is_reserve_low, Ordering::Relaxed);
         let is_file_system_full = is_reserve_low || free_bytes < *reserved_disk_bytes;
         self.is_file_system_full.store(is_file_system_full, Ordering::Relaxed);

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use realmlog_store::disk::WriteClass;
 use tokio::sync::{Notify, oneshot};
 
+use crate::disk_room::compute_erasure_margin;
 use crate::machine_host::AnyValue;
 use crate::raft::{Raft, WriteCallback};
 use crate::records::{Ballot, Proposal, get_node_index};
@@ -29,6 +30,8 @@ pub enum Priority {
     Normal,
     /// Redactions and removals of authority. They pass on a full disk, but leave a reserve.
     Erasure,
+    /// Valid removals of members. They may use most of that reserve.
+    Removal,
     /// Revocations and key rotations.
     High,
 }
@@ -62,7 +65,7 @@ impl State {
         };
         let oldest = self.pending.values().next();
         match priority {
-            Priority::Normal | Priority::Erasure => {
+            Priority::Normal | Priority::Erasure | Priority::Removal => {
                 is_below(1)
                     && oldest.is_none_or(|oldest| oldest.proposed_at.elapsed() < MAX_PENDING_AGE)
             }
@@ -136,16 +139,24 @@ pub(crate) fn check_disk_space(
     priority: Priority,
     byte_count: usize,
 ) -> Result<(), ConsensusError> {
+    let disk = &replica.node.config.disk;
     // The log and the state machine each store it.
-    let has_room =
-        |class| replica.node.config.disk.get_budget().has_room(class, 2 * byte_count as u64);
+    let has_room = |class, margin_bytes| {
+        disk.get_budget().has_room(class, 2 * byte_count as u64 + margin_bytes)
+    };
     let has_space = match priority {
         Priority::Normal => {
-            has_room(WriteClass::Content)
+            has_room(WriteClass::Content, 0)
                 && !replica.node.is_disk_full()
                 && replica.has_writable_quorum()
         }
-        Priority::Erasure => has_room(WriteClass::Erasure) && !replica.node.is_reserve_low(),
+        Priority::Erasure => {
+            has_room(WriteClass::Erasure, compute_erasure_margin(disk))
+                && !replica.node.is_reserve_low()
+        }
+        Priority::Removal => {
+            has_room(WriteClass::Removal, 0) && !replica.node.is_reserve_exhausted()
+        }
         Priority::High => true,
     };
     match has_space {

@@ -81,6 +81,11 @@ impl Ledger {
         content.store.get_ends().get_total_bytes() - checkpoint_bytes
     }
 
+    /// Returns the bytes of states that the next checkpoint is likely to write beside their old copies.
+    pub fn estimate_checkpoint_bytes(&self) -> u64 {
+        self.shared.lock_content().store.get_max_snapshot_bytes()
+    }
+
     /// Opens the files of the last durable checkpoint. Blocks while a checkpoint is being written.
     pub fn export_checkpoint(&self) -> Result<Vec<ExportedFile>> {
         self.shared.read(|content| content.store.export_checkpoint())

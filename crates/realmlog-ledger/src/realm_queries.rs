@@ -142,6 +142,22 @@ impl Ledger {
         self.filter_realms(|realm| has_member(realm, identity, fingerprint))
     }
 
+    /// Returns the sum of the member counts of all realms. It loads no state.
+    pub fn count_realm_members(&self) -> usize {
+        let count_members = |realm: &Realm| match &realm.state {
+            ResidentState::Loaded(state) => {
+                state.get_root_circle().map_or(0, |root| root.members.len())
+            }
+            ResidentState::Unloaded(fingerprints) => fingerprints.len(),
+        };
+        self.shared
+            .lock_content()
+            .list_realms()
+            .iter()
+            .map(|realm| count_members(&realm.read()))
+            .sum()
+    }
+
     /// Returns whether [`Self::list_realms_of_person`] includes `realm`.
     pub fn has_member(&self, realm: &RealmId, identity: &Identity) -> bool {
         let content = self.shared.lock_content();

@@ -111,6 +111,14 @@ impl Action {
         )
     }
 
+    /// Returns whether the action ends a membership.
+    pub const fn is_removal(&self) -> bool {
+        matches!(
+            self,
+            Self::MemberRemove { .. } | Self::MemberLeave | Self::OrganizationRemove { .. }
+        )
+    }
+
     /// Returns whether no entry may follow this action in its commit.
     pub const fn is_final(&self) -> bool {
         matches!(self, Self::RealmUpgrade { .. } | Self::RealmTransfer(_))

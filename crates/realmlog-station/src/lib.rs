@@ -30,6 +30,7 @@ mod pipeline;
 mod read_gate;
 mod replication;
 mod scheduling;
+mod standby_room;
 mod station;
 mod status;
 mod submission;

@@ -28,6 +28,7 @@ use crate::node::Node;
 use crate::pipeline::register_intake;
 use crate::read_gate::{ReadGate, start_read_gate};
 use crate::scheduling::{Budget, SendWindows, WorkQueue, run_dispatcher};
+use crate::standby_room::maintain_standby_room;
 use crate::submission::register_submission_handler;
 use crate::workers::Workers;
 use crate::{
@@ -117,6 +118,7 @@ impl Station {
         let mut tasks = JoinSet::new();
         tasks.spawn(run_dispatcher(node.clone()));
         tasks.spawn(run_notice_sender(node.clone()));
+        tasks.spawn(maintain_standby_room(node.clone()));
         start_maintenance(&node, &mut tasks);
         start_generations(&node, &mut tasks);
         start_read_gate(&node, gate_files, &mut tasks);

@@ -92,6 +92,11 @@ impl Store {
         Ok(true)
     }
 
+    /// Returns the length of the largest snapshot file, each of which one checkpoint has written.
+    pub fn get_max_snapshot_bytes(&self) -> u64 {
+        self.get_snapshots().catalog.file_lengths.values().copied().max().unwrap_or(0)
+    }
+
     /// Returns whether a span has been sealed since the last checkpoint. Blocks during a checkpoint.
     pub fn has_unsaved_seal(&self) -> bool {
         let manifest = self.manifest.lock();

@@ -30,7 +30,12 @@ def run_scenario():
     create_realm("project", "alpha")
     sizes = sample_disk_usage(node)
     run_python_client(CLIENT_SOURCE, "messages" if IS_CONTROL else "records")
-    assert max(sizes) > 13, f"the writes ended at {max(sizes):.1f} MiB"
+    assert "writes are refused" in get_doctor_line(node, "disk"), f"the writes ended at {max(sizes):.1f} MiB"
+    node.stop_server()
+    time.sleep(1)
+    # The samples can miss a checkpoint. One more event would make the next one write the state again.
+    state_bytes = max(path.stat().st_size for path in (node.directory / "data/governed").glob("*.snapshot"))
+    sizes.append(sizes[-1] + state_bytes / (1 << 20))
     return max(sizes) <= 16, f"a peak of {max(sizes):.1f} MiB"
 
 

@@ -1,6 +1,7 @@
 """Redactions use up the room that a full station keeps for erasures, and it then refuses to remove a member, who keeps reading.
 
-The station has no archive. `--control` leaves out the redactions.
+The station has three nodes, so its followers need room too, and no archive.
+`--control` leaves out the redactions.
 """
 
 from support import *
@@ -30,7 +31,7 @@ CLIENT_SOURCE = """
 
 
 def run_scenario():
-    nodes = create_organization("alpha", tables='[storage]\ndisk_budget = "16 MiB"\n')
+    nodes = create_organization("alpha", 3, tables='[storage]\ndisk_budget = "16 MiB"\n')
     add_person("member", "alpha", nodes)
     realm = create_realm("project", "alpha", "member")
     run_python_client(CLIENT_SOURCE, "keep" if IS_CONTROL else "redact")

@@ -6,7 +6,7 @@
 from support import *
 
 CLIENT_SOURCE = """
-    import asyncio, contextlib, sys
+    import asyncio, contextlib, subprocess, sys
     import realmlog
 
     async def main():
@@ -24,6 +24,9 @@ CLIENT_SOURCE = """
 
             for operation in (issue_until_refused, revoke_agents):
                 await asyncio.gather(*(operation() for _ in range(32)))
+                if operation is issue_until_refused:
+                    doctor = subprocess.run([sys.argv[2], "doctor", "--config", "alpha0"], capture_output=True, text=True)
+                    print("full" if "writes are refused" in doctor.stdout else doctor.stdout)
 
     asyncio.run(main())
 """
@@ -33,8 +36,8 @@ def run_scenario():
     (node,) = create_organization("alpha", tables='[storage]\ndisk_budget = "16 MiB"\n')
     create_realm("project", "alpha")
     sizes = sample_disk_usage(node)
-    run_python_client(CLIENT_SOURCE, "keep" if IS_CONTROL else "revoke")
-    assert max(sizes) > 13, f"the grants ended at {max(sizes):.1f} MiB"
+    output = run_python_client(CLIENT_SOURCE, "keep" if IS_CONTROL else "revoke", str(BINARY))
+    assert output.strip() == "full", f"the grants ended without a refusal, at {max(sizes):.1f} MiB"
     return sizes[-1] <= 16, f"{sizes[-1]:.1f} MiB, after a peak of {max(sizes):.1f} MiB"
 
 

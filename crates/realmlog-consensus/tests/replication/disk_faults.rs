@@ -81,6 +81,26 @@ async fn follower_that_has_just_filled_its_budget_still_gets_entries() {
 }
 
 #[tokio::test]
+async fn erasures_leave_room_for_a_segment_and_removals_for_revocations() {
+    let station = Station::start(1).await;
+    let (node, budget_bytes) = (station.get_node(station.wait_for_leader().await), 16 << 20);
+    for (permille, refused, accepted) in [
+        (920, Priority::Normal, Priority::Erasure),
+        (950, Priority::Erasure, Priority::Removal),
+        (980, Priority::Removal, Priority::High),
+    ] {
+        let measure = || Ok((budget_bytes * permille / 1000, u64::MAX));
+        let check_space = |priority| node.consensus.check_disk_space(priority, 1 << 10);
+        // The allocation of a segment can add to the usage meanwhile.
+        let has_expected_limits = || {
+            node.disk.get_budget().update_usage(Some(budget_bytes), measure).unwrap();
+            [refused, accepted].map(check_space) == [Err(ConsensusError::DiskFull), Ok(())]
+        };
+        station.wait_until("the limits of both priorities", has_expected_limits).await;
+    }
+}
+
+#[tokio::test]
 async fn full_majority_commits_only_priority_proposals_and_resumes() {
     let station = start_stable_station().await;
     let [leader, second, third] = station.wait_for_roles().await;

@@ -187,7 +187,7 @@ impl Node {
         }
         let applied = match priority {
             _ if verified_events.is_empty() => Applied::default(),
-            Priority::High | Priority::Erasure => {
+            Priority::High | Priority::Removal | Priority::Erasure => {
                 self.replicate_command(self.build_control_command(verified_events)?, priority)
                     .await?
             }

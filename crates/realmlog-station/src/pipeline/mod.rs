@@ -8,6 +8,7 @@ mod carry_over;
 mod foreign_receipts;
 mod former_members;
 mod forwarding;
+mod full_disk;
 mod intake;
 mod local_rules;
 mod missing_evidence;

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::Lookup;
 use super::batch_order::{UndecidedGuard, refuse_overtaken_events};
+use super::full_disk::select_entries;
 use super::local_rules::check_hold;
 use super::receipts::{EventKey, WaitingEvents, answer_without_proposal};
 use super::redaction_rules::{ProposedMessages, RedactionRules};
@@ -56,16 +57,18 @@ pub(super) fn continue_sequence(
     let byte_count = estimate_job_bytes(&jobs);
     let is_disk_full = node.consensus.check_disk_space(Priority::Normal, byte_count)
         == Err(ConsensusError::DiskFull);
+    let mut priority = Priority::Normal;
     if is_disk_full {
+        let selection;
+        (selection, priority) = select_entries(node, &jobs);
         let rejection = convert_consensus_error(ConsensusError::DiskFull);
-        refuse_content(node, &mut jobs, &mut lookups, &rejection, |_| false);
+        refuse_content(node, &mut jobs, &mut lookups, &rejection, selection);
     } else if node.disk_shares.is_enforced() {
         enforce_disk_shares(node, &mut jobs, &mut lookups);
     }
     if jobs.is_empty() && lookups.is_empty() {
         return None;
     }
-    let priority = if is_disk_full { Priority::Erasure } else { Priority::Normal };
     let mut evidence = EvidenceCollector::for_new_events();
     let checkpoints = node.collect_pending_checkpoints(&mut evidence);
     let ids = list_entry_evidence(jobs.iter().map(|job| job.item.get_entry()));
@@ -159,14 +162,17 @@ fn enforce_disk_shares(
     let (shares, now) = (&node.disk_shares, Instant::now().into_std());
     let has_share = |entry: &VerifiedEntry| {
         let organization = entry.get_bundle().get_organization();
-        organization == node.organization || shares.has_share(&organization, now)
+        organization == node.organization
+            || entry.get_event().action.is_erasure()
+            || shares.has_share(&organization, now)
     };
-    if !jobs.iter().all(|job| has_share(&job.item)) {
+    let selection = Vec::from_iter(jobs.iter().map(|job| has_share(&job.item)));
+    if selection.contains(&false) {
         let rejection = reject!(
             StorageUnavailable,
             "the disk of the realm's station is nearly full, and the signer's organization has used its share"
         );
-        refuse_content(node, jobs, lookups, &rejection, has_share);
+        refuse_content(node, jobs, lookups, &rejection, selection);
     }
 }
 
@@ -188,7 +194,7 @@ pub(super) fn record_committed_growth(node: &Node, applied: &Applied) {
     }
 }
 
-/// Keeps the erasures and the entries with `has_room`, unless they follow a refused event of their
+/// Keeps the `jobs` that are true in `selection`, unless they follow a refused event of their
 /// request and realm. A refusal would cost a log entry too, so the other events get their earlier
 /// receipt or `rejection`.
 fn refuse_content(
@@ -196,15 +202,15 @@ fn refuse_content(
     jobs: &mut Vec<Job<VerifiedEntry>>,
     lookups: &mut Vec<Job<Lookup>>,
     rejection: &Rejection,
-    has_room: impl Fn(&VerifiedEntry) -> bool,
+    selection: Vec<bool>,
 ) {
     let mut refused = Vec::<Job<VerifiedEntry>>::new();
-    for job in std::mem::take(jobs) {
+    for (job, is_selected) in std::mem::take(jobs).into_iter().zip(selection) {
         let event = job.item.get_event();
         let mut earlier =
             refused.iter().rev().take_while(|other| other.slot.is_in_batch_of(&job.slot));
-        let is_kept = (event.action.is_erasure() || has_room(&job.item))
-            && earlier.all(|other| other.item.get_event().realm != event.realm);
+        let is_kept =
+            is_selected && earlier.all(|other| other.item.get_event().realm != event.realm);
         if is_kept { jobs.push(job) } else { refused.push(job) }
     }
     let convert = |entry: VerifiedEntry| {
@@ -232,10 +238,7 @@ fn may_allow_redaction(earlier: &VerifiedEntry, later: &VerifiedEntry) -> bool {
 
 fn pace_removal(node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {
     let event = entry.get_event();
-    if !matches!(
-        event.action,
-        Action::MemberRemove { .. } | Action::MemberLeave | Action::OrganizationRemove { .. }
-    ) {
+    if !event.action.is_removal() {
         return Ok(());
     }
     let signer = entry.get_bundle().get_identity();

@@ -41,6 +41,8 @@ pub enum WriteClass {
     Mirror = 50,
     /// Redactions and removals of authority.
     Erasure = 35,
+    /// Valid removals of members.
+    Removal = 30,
     /// What the leader has already accepted: log entries and snapshots.
     Replication = 25,
     /// The output of a compaction, before its input is removed. Beyond its limit, only it can help.
@@ -66,6 +68,8 @@ pub struct DiskBudget {
     reserved_bytes: AtomicU64,
     /// The room of accepted writes that have not begun.
     deferred_bytes: AtomicU64,
+    /// See [`DiskBudget::set_standby_bytes`].
+    standby_bytes: AtomicU64,
     /// The sum of all growth. It and `rename_count` tell a measurement what it may have missed.
     grown_bytes: AtomicU64,
     rename_count: AtomicU64,
@@ -84,6 +88,7 @@ impl Default for DiskBudget {
             used_bytes: 0.into(),
             reserved_bytes: 0.into(),
             deferred_bytes: 0.into(),
+            standby_bytes: 0.into(),
             grown_bytes: 0.into(),
             rename_count: 0.into(),
             is_strict: false.into(),
@@ -199,9 +204,21 @@ impl DiskBudget {
         limit_bytes - (limit_bytes / 10).min(MAX_HEADROOM_BYTES) * headroom_percent / 100
     }
 
+    /// Sets the room that removals, revocations and checkpoints may need at any time. Under a strict
+    /// budget, the classes before [`WriteClass::Removal`] leave it free.
+    pub fn set_standby_bytes(&self, byte_count: u64) {
+        self.standby_bytes.store(byte_count, Relaxed);
+    }
+
+    /// Returns by how much the standby room lowers the limits of `class`.
+    fn compute_standby_offset(&self, class: WriteClass) -> u64 {
+        let is_lowered = class as u64 > WriteClass::Removal as u64 && self.is_strict();
+        if is_lowered { self.standby_bytes.load(Relaxed) } else { 0 }
+    }
+
     /// Returns the use from which `class` has no room.
     pub fn get_class_limit(&self, class: WriteClass) -> u64 {
-        self.compute_limit(class as u64)
+        self.compute_limit(class as u64).saturating_sub(self.compute_standby_offset(class))
     }
 
     /// Returns whether the level is [`BudgetLevel::Exhausted`]. A write in progress counts only with
@@ -212,7 +229,8 @@ impl DiskBudget {
 
     /// Returns whether `class` may write `byte_count` bytes. A refusal makes the node release.
     pub fn has_room(&self, class: WriteClass, byte_count: u64) -> bool {
-        let (percent, start) = (class as u64, self.count_committed_bytes());
+        let percent = class as u64;
+        let start = self.count_committed_bytes().saturating_add(self.compute_standby_offset(class));
         let end_percent = percent.saturating_sub(OVERRUN_PERCENT).max(RESERVE_PERCENT.min(percent));
         let has_room = (percent < WriteClass::Mirror as u64 && !self.is_strict())
             || (class == WriteClass::Compaction && start > self.compute_limit(percent))
@@ -238,8 +256,9 @@ impl DiskBudget {
     /// [`WriteClass::Bulk`]. A refusal does not make the node release.
     pub fn try_reserve_spare_room(self: &Arc<Self>, byte_count: u64) -> Option<RoomReservation> {
         let room = self.reserve_room(byte_count);
-        (self.count_committed_bytes() <= self.compute_limit(WriteClass::Bulk as u64 + 100))
-            .then_some(room)
+        let offset = self.compute_standby_offset(WriteClass::Bulk);
+        let limit_bytes = self.compute_limit(WriteClass::Bulk as u64 + 100).saturating_sub(offset);
+        (self.count_committed_bytes() <= limit_bytes).then_some(room)
     }
 
     /// Reserves `byte_count` bytes for a write that has already been admitted.

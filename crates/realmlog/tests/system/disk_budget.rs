@@ -184,6 +184,32 @@ async fn full_station_answers_retries_and_keeps_the_order_of_a_forwarded_request
     );
 }
 
+/// Known issue: a request keeps its order, and the posts exceed the room of erasures.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "the removal did not commit"]
+async fn full_station_commits_a_removal_behind_large_posts() {
+    use realmlog_protocol::{Action, Outcome};
+    let (partners, _watcher) = start_partners(1, None).await;
+    let (owner, member) = (&partners.persons[1], &partners.persons[0]);
+    let realm = create_shared_realm(owner, member).await;
+    let (root, basis) = (realm.get_root_circle(), owner.get_head(realm).await.unwrap().get_basis());
+    let sign = |action, text: String| {
+        owner.credential().sign_event(realm, root, basis, action, text.into())
+    };
+    let mut batch =
+        Vec::from_iter((0..8).map(|index| sign(Action::MessagePost, format_text(index))));
+    batch
+        .push(sign(Action::MemberRemove { member: member.credential().identity() }, String::new()));
+    fill_disks(&partners.organizations[1]).await;
+
+    let outcome = owner.connection().submit_once(&batch).await.unwrap().pop();
+
+    assert!(
+        matches!(outcome, Some(Outcome::Committed(_))),
+        "the removal did not commit: {outcome:?}"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn full_station_commits_redactions_and_removals() {
     let (partners, watcher) = start_partners(3, None).await;
