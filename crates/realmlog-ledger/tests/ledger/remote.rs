@@ -116,8 +116,11 @@ fn release_governed(fixture: &mut Fixture, source: &Arc<MemorySource>) {
     wait_for_release(&fixture.governed);
 }
 
+/// Lists the files again if a merge has removed one meanwhile.
 fn sum_file_lengths(ledger: &TestLedger, suffix: &str) -> u64 {
-    ledger.list_files(suffix).iter().map(|path| path.metadata().unwrap().len()).sum()
+    let paths = ledger.list_files(suffix);
+    let sum: Option<u64> = paths.iter().map(|path| Some(path.metadata().ok()?.len())).sum();
+    sum.unwrap_or_else(|| sum_file_lengths(ledger, suffix))
 }
 
 #[test]
