@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use realmlog_store::disk::{Disk, RoomReservation, WriteClass};
 
+use crate::message::{AppendRequest, Body, NO_RESPONSE};
 use crate::peers::{CONTACT_TIMEOUT, RELEASE_TIMEOUT};
 use crate::records::{Entry, RaftId, get_node_index};
 use crate::recovery::Doubt;
@@ -64,6 +65,16 @@ pub(crate) fn reserve_append_room(replica: &Replica, byte_count: usize) -> Optio
     let segment_bytes = limit_to_budget(disk, SEGMENT_BYTES) as u64;
     let has_room = disk.get_budget().has_room(WriteClass::Replication, byte_count + segment_bytes);
     has_room.then(|| disk.get_budget().reserve_room(byte_count))
+}
+
+/// Tells the leader if `request` uses the file system's reserve for entries that have already committed.
+pub(crate) fn report_full_file_system(replica: &Replica, request: &AppendRequest) {
+    if replica.node.is_file_system_full()
+        && !request.entries.is_empty()
+        && request.get_last() <= request.committed
+    {
+        replica.send_message(request.vote.ballot.leader, NO_RESPONSE, Body::FileSystemFull);
+    }
 }
 
 /// Returns `None` if the node has not released enough history in time.

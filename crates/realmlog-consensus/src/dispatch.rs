@@ -68,6 +68,7 @@ fn dispatch_to_replica(running: &RunningReplica, Message { header, request_id, b
         Body::StateVerdict { is_intact } => {
             recovery::handle_state_verdict(replica, header.sender, is_intact)
         }
+        Body::FileSystemFull => replica.peers.record_full_file_system(header.sender),
         Body::Report { .. }
         | Body::Command(_)
         | Body::PreservationRequest(_)

@@ -70,6 +70,9 @@ pub(crate) enum Body {
     PreservationRequest(RaftId),
     /// The sender's state is damaged too, and it will preserve that state if it joins under this id.
     PreservationPromise(RaftId),
+    /// The sender has received committed entries while its file system is full. An earlier build
+    /// drops it.
+    FileSystemFull,
 }
 
 /// An operator's request, forwarded to the node that can execute it.

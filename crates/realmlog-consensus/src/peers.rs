@@ -22,6 +22,8 @@ struct Peer {
     received_at: Option<Instant>,
     clock_ms: u64,
     is_disk_full: bool,
+    /// Whether it has reported a full file system since it last had free disk space.
+    is_file_system_full: bool,
     /// When it last reported free disk space.
     writable_at: Option<Instant>,
 }
@@ -52,6 +54,7 @@ impl PeerTable {
             received_at: Some(now),
             clock_ms: header.clock_ms,
             is_disk_full: header.is_disk_full,
+            is_file_system_full: false,
             writable_at: (!header.is_disk_full).then_some(now),
         };
         if let Some(peer) = peers.iter_mut().find(|peer| peer.raft_id == header.sender) {
@@ -60,13 +63,25 @@ impl PeerTable {
                 return false;
             }
             let writable_at = update.writable_at.or(peer.writable_at);
-            *peer = Peer { counter: peer.counter.max(update.counter), writable_at, ..update };
+            let is_file_system_full = peer.is_file_system_full && update.is_disk_full;
+            let counter = peer.counter.max(update.counter);
+            *peer = Peer { counter, is_file_system_full, writable_at, ..update };
         } else if peers.len() < MAX_PEERS {
             peers.push(update);
         } else if let Some(oldest) = peers.iter_mut().min_by_key(|peer| peer.received_at) {
             *oldest = update;
         }
         true
+    }
+
+    pub fn record_full_file_system(&self, raft_id: RaftId) {
+        if let Some(peer) = self.0.lock().iter_mut().find(|peer| peer.raft_id == raft_id) {
+            peer.is_file_system_full = peer.is_disk_full;
+        }
+    }
+
+    pub fn is_file_system_full(&self, raft_id: RaftId) -> bool {
+        self.read_peer(raft_id, |peer| Some(peer.is_file_system_full)) == Some(true)
     }
 
     fn read_peer<T>(&self, raft_id: RaftId, read: impl FnOnce(&Peer) -> Option<T>) -> Option<T> {

@@ -124,7 +124,7 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
             replica.send_message(target, NO_RESPONSE, Body::Raft(RaftRequest::Append(request)));
             return Some(Ok(Ok(last.map(Into::into))));
         }
-        if !self.may_send(has_entries) {
+        if !self.may_send(has_entries, request.committed) {
             return Some(self.fail_stream());
         }
         // A stream's first request is a heartbeat or a probe, and always needs a prompt response.
@@ -147,13 +147,25 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
     /// A silent follower gets no heartbeats, so that a leader that can send but not receive is
     /// replaced. A follower with a full disk gets entries only if no quorum exists without it, or
     /// for a short time under a budget: it releases history only once it has applied the archive's updates.
-    fn may_send(&self, has_entries: bool) -> bool {
+    fn may_send(&self, has_entries: bool, committed: Option<LogId>) -> bool {
+        if has_entries && self.is_reserve_spared(committed) {
+            return false;
+        }
         let peers = &self.replica.peers;
         peers.is_writable(self.target)
             || (peers.was_writable_recently(self.target)
                 && self.replica.node.config.disk.get_budget().is_strict())
             || (peers.is_reachable(self.target)
                 && !(has_entries && self.replica.has_writable_quorum()))
+    }
+
+    /// Returns whether the follower's backlog would use its file system's reserve, although no entry
+    /// awaits a commit. A full leader appends no content, so its followers keep up with it.
+    fn is_reserve_spared(&self, committed: Option<LogId>) -> bool {
+        let replica = self.replica;
+        replica.peers.is_file_system_full(self.target)
+            && !replica.node.is_disk_full()
+            && replica.get_history_end() <= committed
     }
 
     fn send_or_defer(&mut self, request: AppendRequest) -> bool {

@@ -8,7 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 use super::Raft;
-use crate::disk_room::reserve_append_room;
+use crate::disk_room::{report_full_file_system, reserve_append_room};
 use crate::message::{RaftRequest, Response};
 use crate::replica::{Replica, Requester};
 
@@ -63,6 +63,7 @@ async fn execute_request(replica: &Replica, raft: &Raft, request: RaftRequest) -
                 return None;
             }
             replica.record_leader_contact(request.vote.ballot);
+            report_full_file_system(replica, &request);
             // The leader repeats a request that gets no response.
             let _room = match request.entries.is_empty() {
                 true => None,

@@ -101,6 +101,46 @@ async fn erasures_leave_room_for_a_segment_and_removals_for_revocations() {
 }
 
 #[tokio::test]
+async fn full_follower_gets_no_backlog_that_no_commit_needs() {
+    stop_sibling_of_full_follower(false).await;
+}
+
+/// Known issue: the leader cannot commit that content without the follower's whole backlog.
+#[tokio::test]
+#[should_panic = "the backlog has used the reserve"]
+async fn uncommitted_content_sends_no_backlog_to_a_full_follower() {
+    stop_sibling_of_full_follower(true).await;
+}
+
+async fn stop_sibling_of_full_follower(has_uncommitted_content: bool) {
+    let station = start_stable_station().await;
+    let [leader, follower, sibling] = station.wait_for_roles().await;
+    let node = station.get_node(leader);
+    station.kill_node(follower).await;
+    station.start_node_with(follower, |config| config.reserved_disk_bytes = u64::MAX).await;
+    // The barrier's request tells the leader that the follower is full.
+    let consensus = &station.get_node(follower).consensus;
+    station.wait_for("a barrier", async || consensus.wait_for_read_barrier().await.ok()).await;
+    for _ in 0..20 {
+        station.commit_payload(vec![1; 1 << 20]).await;
+    }
+    let backlog_end = station.get_status(leader).last_log_index;
+
+    station.isolate_node(sibling);
+    if has_uncommitted_content {
+        node.propose("content", Priority::Normal).await.unwrap();
+    } else {
+        tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    }
+
+    let last_index = station.get_status(follower).last_log_index;
+    assert!(last_index < backlog_end, "the backlog has used the reserve");
+    station
+        .wait_for("a revocation", async || node.propose("revocation", Priority::High).await.ok())
+        .await;
+}
+
+#[tokio::test]
 async fn full_majority_commits_only_priority_proposals_and_resumes() {
     let station = start_stable_station().await;
     let [leader, second, third] = station.wait_for_roles().await;
