@@ -22,7 +22,8 @@ CLIENT_SOURCE = """
                     try:
                         await asyncio.wait_for(client.delegate_agent("worker", circles=[circle], lifetime=10), 10)
                     except (realmlog.RealmlogError, TimeoutError):
-                        return
+                        # Live grants hold standby room, which their expiry frees.
+                        continue
                     count += 1
             await asyncio.gather(*(issue_grants() for _ in range(64)))
         print(count)
