@@ -26,9 +26,19 @@ const MAX_INVITATIONS: usize = 64;
 const STATION_DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 const STATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Unredeemed invitations by the hash of their secret. A restart voids them.
-#[derive(Default)]
-pub(super) struct Invitations(Mutex<HashMap<Hash, (InvitationRequest, Instant)>>);
+/// Unredeemed invitations. A restart voids them.
+pub(super) struct Invitations {
+    by_secret_hash: Mutex<HashMap<Hash, (InvitationRequest, Instant)>>,
+    /// The hash of the operator token that can create them.
+    operator_token_hash: Hash,
+}
+
+impl Invitations {
+    pub fn new(operator_token: &str) -> Self {
+        let operator_token_hash = sha256(operator_token.as_bytes());
+        Self { by_secret_hash: Mutex::default(), operator_token_hash }
+    }
+}
 
 pub(super) async fn list_members(State(node): NodeState) -> Json<Vec<MemberView>> {
     let records = node.transport.directory().list_records();
@@ -82,7 +92,7 @@ pub(super) async fn create_invitation(
         ca_certificate_pem: load_built_in_authority(&node.config)?.unwrap_or_default(),
         secret: hex::encode(rand::random::<[u8; 32]>()),
     };
-    let mut invitations = invitations.0.lock().await;
+    let mut invitations = invitations.by_secret_hash.lock().await;
     invitations.retain(|_, (_, created_at)| created_at.elapsed() < INVITATION_LIFETIME);
     require!(
         invitations.len() < MAX_INVITATIONS,
@@ -99,8 +109,9 @@ pub(super) async fn redeem_invitation(
     headers: HeaderMap,
     Json(JoinRequest { peer_address, client_url }): Json<JoinRequest>,
 ) -> RouteResult<JoinResponse> {
+    let Invitations { by_secret_hash, operator_token_hash } = &*invitations;
     // Holding the lock to the end keeps two joins from taking one index.
-    let mut invitations = invitations.0.lock().await;
+    let mut invitations = by_secret_hash.lock().await;
     let token_hash = hash_bearer_token(&headers).unwrap_or(Hash::ZERO);
     let invitation = invitations
         .get(&token_hash)
@@ -110,6 +121,12 @@ pub(super) async fn redeem_invitation(
 
     let node_index = select_index(&node, *request)?;
     let secrets = node.config.identity().load_secrets()?;
+    // The holder of the replaced token must not receive the new one.
+    require!(
+        sha256(secrets.operator_token.as_bytes()) == *operator_token_hash,
+        Unauthenticated,
+        "the inviting node's operator.token has changed; restart that node and repeat `realmlog node invite`"
+    );
     let archive = node.config.archive.as_ref().map(|config| config.export_setup()).transpose()?;
     let address = NodeAddress { index: node_index, peer_address, client_url };
     check_address(&node, &address)?;

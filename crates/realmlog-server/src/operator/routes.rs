@@ -26,7 +26,7 @@ pub(super) type RouteResult<T> = Result<Json<T>, RouteError>;
 
 /// Builds `/health`, `/ready`, `/join`, `/metrics` and everything under `/operator`.
 pub(crate) fn build_router(node: &Arc<Node>, operator_token: &str) -> Router {
-    let invitations = axum::Extension(Arc::new(membership::Invitations::default()));
+    let invitations = axum::Extension(Arc::new(membership::Invitations::new(operator_token)));
     diagnostics::register_clock_handler(node);
     let operator_routes = Router::new()
         .route("/status", get(get_status))
