@@ -1,6 +1,6 @@
 //! `realmlog post` and `realmlog message`.
 
-use std::io::{self, BufRead};
+use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
@@ -99,9 +99,15 @@ pub async fn post_messages(arguments: PostArguments, session: &Session) -> Resul
 type Line = (usize, Result<Vec<u8>>);
 
 /// Sends the non-empty lines until the input or the receiver ends. Blocks.
-fn read_lines(reader: impl BufRead, sender: &mpsc::Sender<Line>) {
-    for (line_number, line) in (1..).zip(reader.split(b'\n')) {
-        let line = trim_line(line_number, line);
+fn read_lines(reader: impl Read, sender: &mpsc::Sender<Line>) {
+    let mut reader = BufReader::new(reader);
+    for line_number in 1.. {
+        let mut line = Vec::new();
+        let line = match reader.read_until(b'\n', &mut line) {
+            Ok(0) => return,
+            Ok(_) => trim_line(line_number, line, reader.buffer().first()),
+            Err(error) => Err(error.into()),
+        };
         if line.as_ref().is_ok_and(Vec::is_empty) {
             continue;
         }
@@ -111,9 +117,10 @@ fn read_lines(reader: impl BufRead, sender: &mpsc::Sender<Line>) {
     }
 }
 
-/// Removes the carriage return and the first line's byte order mark, which must be that of UTF-8.
-fn trim_line(line_number: usize, line: io::Result<Vec<u8>>) -> Result<Vec<u8>> {
-    let mut line = line?;
+/// Removes the line break and the first line's byte order mark, which must be that of UTF-8.
+/// `next_byte` follows `line`, if it has arrived.
+fn trim_line(line_number: usize, mut line: Vec<u8>, next_byte: Option<&u8>) -> Result<Vec<u8>> {
+    line.pop_if(|byte| *byte == b'\n');
     line.pop_if(|byte| *byte == b'\r');
     if let (1, Some((encoding, mark_length))) = (line_number, Encoding::for_bom(&line)) {
         require!(
@@ -124,6 +131,12 @@ fn trim_line(line_number: usize, line: io::Result<Vec<u8>>) -> Result<Vec<u8>> {
         );
         line.drain(..mark_length);
     }
+    // A line break of UTF-16 is LF and NUL, in either order.
+    require!(
+        ![line.first(), line.last(), next_byte].contains(&Some(&0)),
+        InvalidRequest,
+        "line {line_number} starts or ends with a NUL byte, as in UTF-16 text; save the input as UTF-8"
+    );
     Ok(line)
 }
 
