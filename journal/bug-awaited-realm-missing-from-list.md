@@ -10,4 +10,4 @@
 
 **Test.** `recovering_station_lacks_an_awaited_realm_without_a_head`.
 
-**Not covered.** A realm that is still awaited after the recovery has ended, as in the known issue `replayed_realm`.
+**After the recovery** the same held for a realm that was still awaited. The check now covers it (`recovered_station_lacks_an_awaited_realm_without_a_head`).

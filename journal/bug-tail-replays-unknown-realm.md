@@ -1,12 +1,16 @@
-# `tail --all` replays a realm that its node did not know (open)
+# `tail --all` replayed a realm that its node did not know (partly open)
 
 **Found by** a model, as the cost of [bug-unrelated-outage-blocks-tail.md](bug-unrelated-outage-blocks-tail.md).
 
-**How it showed.** A node has lost its mirror and floors, and the realm's station is down. A stream that starts then delivers the realm's old events once the station returns. Nothing is skipped.
+**How it showed.** A node had lost its mirror and floors, and the realm's station was down. A stream that started then delivered the realm's old events once the station returned. Nothing was skipped.
 
-**Cause.** The realm gets no cursor, and a realm without one starts at its first event, like one that the person has just joined.
+**Cause.** The realm got no cursor, and a realm without one starts at its first event, like one that the person has just joined.
 
-**Not fixed.** Two fixes were assessed, and neither was built. Skipping by commit time loses events if the clocks differ.
-Replicating the set of stations that the organization has mirrored, and waiting for their reports, blocks every such stream for good once one of them is gone.
+**Fix.** An annotation records each station of which the organization has mirrored a realm: at an acceptance, and otherwise within a second. `has_all_known_realms` needs their reports, so the stream waits for the station, as it does for a realm that the node stores and cannot serve.
+Skipping by commit time instead would lose events if the clocks differ.
 
-**Test.** `known/tail_replays_unknown_realm`, which is expected to fail.
+**Cost.** While every node lacks its floors, a silent station that the organization once mirrored keeps such streams from starting, until it answers, is denied or is withdrawn. Streams with saved cursors are not affected.
+
+**Tests.** `known/tail_replays_unknown_realm`, which used to require a start during the outage and now also allows the wait, and `known/denied_station_blocks_tail`.
+
+**Open.** After `--skip-unreachable`, only the skipped organization may know of a realm that began after the backup. No reachable copy names it, and [waiting for every skipped organization](bug-skipped-outsider-blocks-tail.md) was a bug too. `known/tail_replays_skipped_members_realm` is expected to fail.

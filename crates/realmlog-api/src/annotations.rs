@@ -40,6 +40,8 @@ pub(crate) enum AnnotationKey {
     MemberNameChange(RealmId, Identity, u32),
     /// The key epoch of the last recovery before the offer of an enrolment code, if there was one.
     EnrolmentOfferEpoch(PublicKey),
+    /// The organization has mirrored a realm of this station.
+    MirroredStation(OrganizationId),
 }
 
 impl AnnotationKey {

@@ -15,6 +15,7 @@ mod display_names;
 mod error;
 mod event_pages;
 mod extract;
+mod mirrored_stations;
 mod outbox;
 mod outsiders;
 mod pipeline;
@@ -69,6 +70,8 @@ pub trait NodeView: DisplayNameSender + Send + Sync + 'static {
     fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, SiblingDenials>;
     /// Fails if the node accepts no more commits of `realm` from its station.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
+    /// Returns whether the mirror policy lists `station` in `denied_stations`.
+    fn is_station_denied(&self, station: &OrganizationId) -> bool;
     /// Returns why `realm` has been unable to commit or catch up for some time, if it has.
     fn get_stall_reason(&self, realm: &RealmId) -> Option<String>;
     /// Applies the commits that the node has received and deferred. Called before each read.
@@ -128,6 +131,7 @@ impl Api {
             heavy_runtime: Arc::new(SideRuntime::start("connections")?),
         });
         tokio::spawn(acceptance::record_earlier_realms_at_start(Arc::downgrade(&state)));
+        tokio::spawn(mirrored_stations::record_mirrored_stations(Arc::downgrade(&state)));
         tokio::spawn(display_names::deliver_display_names(Arc::downgrade(&state)));
         Ok(Self { router: routes::build_router(state.clone(), extra_routes), state })
     }

@@ -215,6 +215,10 @@ impl NodeView for Node {
         })
     }
 
+    fn is_station_denied(&self, station: &OrganizationId) -> bool {
+        self.config.federation.mirror_policy.denied_stations.contains(station)
+    }
+
     fn get_stall_reason(&self, realm: &RealmId) -> Option<String> {
         self.stalls.get_stall(realm).map(|stall| stall.cause)
     }

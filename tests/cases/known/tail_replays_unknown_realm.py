@@ -20,6 +20,8 @@ def run_scenario():
     if IS_CONTROL:
         station.start_server()
     member.start_server()
+    # The node refuses every list for its first 30 s.
+    retry_cli("realm", "list", "-c", "beta", timeout_seconds=90)
     command = [BINARY, "tail", "--all", "-c", "beta", "--retry-timeout", "90s"]
     start_process(command, "tail.log", stdout=open("tail.txt", "w"))
 
@@ -28,9 +30,11 @@ def run_scenario():
         time.sleep(0.5)
         return text in Path("tail.txt").read_text()
 
-    wait_until(lambda: is_streamed("own", "own-post", "beta"), 90, "the stream has started")
     if not IS_CONTROL:
+        # The stream may start now, or wait for the station.
+        wait_until(lambda: is_streamed("own", "own-post", "beta"), 5)
         station.start_server()
+    wait_until(lambda: is_streamed("own", "own-post", "beta"), 90, "the stream has started")
     wait_until(lambda: is_streamed(realm, "new-post", "alpha"), 60, "the stream follows the realm")
     has_old_post = "old-post" in Path("tail.txt").read_text()
     return not has_old_post, f"the stream has the earlier post: {has_old_post}"

@@ -77,7 +77,8 @@ pub(super) async fn build_realm_list(
     state.node.wait_for_catch_up(None).await?;
     state.record_earlier_realms().await?;
     let (mut views, may_lack_realms) = (Vec::new(), state.station.may_lack_realms());
-    let mut has_all_known_realms = !may_lack_realms || state.station.has_all_known_realms();
+    let mut has_all_known_realms = !may_lack_realms
+        || (!state.is_awaiting_mirrored_station()? && state.station.has_all_known_realms());
     let person = reader.bundle.get_identity();
     let list_realms = || async {
         match &query.reference {
@@ -184,6 +185,9 @@ async fn accept_realm(
         InvalidSignature,
         "the acceptance of realm {realm} is not signed by the token's key"
     );
+    state
+        .record_stations(Vec::from_iter(state.ledgers.get_head(&realm).map(|head| head.station)))
+        .await?;
     state.store_acceptance(bundle.get_identity(), realm).await?;
     Ok(state.encode_response(&realm, RealmView { is_pending: false, ..view }))
 }

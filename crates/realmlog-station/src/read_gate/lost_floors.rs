@@ -51,6 +51,10 @@ impl StationReports {
         self.reports.get(&head.station)?.commit_counts.get(&head.realm).copied()
     }
 
+    pub fn has_report(&self, station: &OrganizationId) -> bool {
+        self.reports.contains_key(station)
+    }
+
     /// Returns whether the station of `head` has stated that it does not govern that realm.
     fn is_omitted_by_station(&self, head: &RealmHead) -> bool {
         let report = self.reports.get(&head.station).filter(|report| report.is_complete);
@@ -240,7 +244,9 @@ impl Node {
                 *lowest_count = commit_count.min(*lowest_count);
             }
         }
-        report.commit_counts.len() > previous_length
+        let has_new_realms = report.commit_counts.len() > previous_length;
+        state.reports.has_all_known_realms &= !has_new_realms;
+        has_new_realms
     }
 
     /// Gives a floor to each of `realms` that passes the gate, and removes it from them. Returns

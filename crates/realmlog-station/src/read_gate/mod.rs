@@ -344,10 +344,21 @@ impl Station {
         let has_closed_realm = is_recovering
             && !(self.list_unreadable_realms().is_empty()
                 && node.list_realms_awaiting_commits().is_empty());
+        if has_closed_realm || node.is_awaiting_released_realm() {
+            return false;
+        }
         let state = node.read_gate.state.read();
-        !has_closed_realm
-            && (state.floors.get_header().is_complete || state.reports.has_all_known_realms)
+        (state.floors.get_header().is_complete || state.reports.has_all_known_realms)
             && state.floors.list_floors().all(|floor| node.has_reached_floor(floor))
+    }
+
+    /// Lists the other organizations that have not reported their heads since the floors were lost.
+    pub fn list_unreported_stations(&self) -> Vec<realmlog_protocol::OrganizationId> {
+        let mut stations = self.list_other_organizations();
+        let state = self.node.read_gate.state.read();
+        stations
+            .retain(|id| !state.floors.get_header().is_complete && !state.reports.has_report(id));
+        stations
     }
 
     /// Returns once this node can never again serve a state of `realms` before the current one.
