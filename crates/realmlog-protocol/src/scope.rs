@@ -28,6 +28,14 @@ impl Scope {
     pub const ANY: Self =
         Self { realms: Selection::Any, circles: Selection::Any, actions: Selection::Any };
 
+    /// Returns the scope of an offboarding's temporary key. A station refuses a `member.leave` under
+    /// it that would leave a circle's other members without an admin.
+    pub fn for_offboarding() -> Self {
+        use Permission::*;
+        let actions = vec![Read, RecordPut, MemberAdd, MemberSetRole, MemberLeave, MemberRemove];
+        Self { actions: Selection::Only(actions), ..Self::ANY }
+    }
+
     /// Returns whether each list has at most [`MAX_SCOPE_ITEMS`] items.
     pub fn is_within_limits(&self) -> bool {
         let counts =

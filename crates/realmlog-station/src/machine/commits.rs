@@ -14,6 +14,7 @@ impl Machine {
         applied: &mut Applied,
     ) -> Result<(), Failure> {
         let role_changes = self.repeat_role_refusals(&entries, applied)?;
+        self.refuse_last_admin_departures(&entries, applied)?;
         if applied.entry_verdicts.iter().any(Result::is_err) {
             entries = entries.select_entries(|index| applied.entry_verdicts[index].is_ok());
         }

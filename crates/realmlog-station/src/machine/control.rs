@@ -59,6 +59,10 @@ impl Machine {
     ) -> Result<Vec<Result<u64, Rejection>>, Failure> {
         let mut state = self.shared.state.write();
         state.check_operational()?;
+        let refusals = events.iter().map(|event| self.refuse_outdated_grant(&state.control, event));
+        let refusals = refusals.collect::<Result<Vec<_>, _>>()?;
+        let events = events.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_none());
+        let events = &Vec::from_iter(events.map(|(event, _)| event.clone()));
         let find_target = |event: &VerifiedControlEvent| match &event.get_event().action {
             ControlAction::Revoke(grant) => find_person(&state.control, grant),
             _ => None,
@@ -80,7 +84,11 @@ impl Machine {
         let targets = targets.into_iter().zip(&outcome.verdicts);
         let persons = targets.filter_map(|(person, verdict)| person.filter(|_| verdict.is_ok()));
         self.record_revoked_persons(batch, &state, persons.collect())?;
-        Ok(outcome.verdicts)
+        let mut verdicts = outcome.verdicts.into_iter();
+        Ok(refusals
+            .into_iter()
+            .filter_map(|refusal| refusal.map(Err).or_else(|| verdicts.next()))
+            .collect())
     }
 
     pub(super) fn commit_identity(

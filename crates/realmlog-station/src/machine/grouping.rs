@@ -31,6 +31,8 @@ pub(super) struct GroupMember {
     pub is_redaction: bool,
     /// Whether the action is `member.set_role` or `member.remove`.
     pub is_role_change: bool,
+    /// Whether the action is `member.leave`.
+    pub is_departure: bool,
 }
 
 impl GroupedEntries {
@@ -57,7 +59,15 @@ impl GroupedEntries {
             let is_redaction = matches!(event.action, Action::MessageRedact(_));
             let is_role_change =
                 matches!(event.action, Action::MemberSetRole { .. } | Action::MemberRemove { .. });
-            GroupMember { group_index, entry_index, rules_version, is_redaction, is_role_change }
+            let is_departure = matches!(event.action, Action::MemberLeave);
+            GroupMember {
+                group_index,
+                entry_index,
+                rules_version,
+                is_redaction,
+                is_role_change,
+                is_departure,
+            }
         };
         let members: Vec<_> = entries.iter().map(assign_group).collect();
         let ids = list_entry_evidence(entries.iter().map(|(entry, _)| entry.get_entry()));

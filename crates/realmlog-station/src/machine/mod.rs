@@ -8,6 +8,7 @@ mod entry_list;
 mod generations;
 mod grouping;
 mod import;
+mod last_admins;
 mod proposal;
 mod realm_marks;
 mod records;

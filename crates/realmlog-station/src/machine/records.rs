@@ -37,7 +37,7 @@ pub(crate) enum RecordKey {
     ArchiveSecret,
     /// The recovery under this key epoch has taken this step. Empty, unless it skipped the whole store.
     ArchiveRecovery(KeyEpoch, ArchiveStep),
-    /// The time of the latest revocation that left this person without a grant.
+    /// The time and commit number of the latest revocation that left this person without a grant.
     PersonRevocation(PersonId),
     /// The checkpoints of this organization that ones of other key epochs have replaced, oldest first.
     ReplacedCheckpoints(OrganizationId),

@@ -58,17 +58,26 @@ pub async fn hand_over_circles(
 
 /// Makes `member` an owner of the root circle of `realm`, whether or not they are in it.
 /// Fails with `last_owner` if `member` has no key.
-pub async fn appoint_owner(person: &Client, realm: RealmId, member: Identity) -> Result<()> {
+async fn appoint_owner(person: &Client, realm: RealmId, member: Identity) -> Result<()> {
     let (circle, role) = (realm.get_root_circle(), Role::Owner);
     require_owner_key(person, member).await?;
-    match person.send(realm, circle, Action::MemberAdd { member, role }, "").await {
-        Err(error) if error.code() == ErrorCode::AlreadyMember => {
-            person.send(realm, circle, Action::MemberSetRole { member, role }, "").await?
-        }
-        result => result?,
+    let was_member = match person.send(realm, circle, Action::MemberAdd { member, role }, "").await
+    {
+        Err(error) if error.code() == ErrorCode::AlreadyMember => true,
+        result => result.map(|_| false)?,
     };
+    if was_member {
+        person.send(realm, circle, Action::MemberSetRole { member, role }, "").await?;
+    }
     // The offboarding of `member` may have left the realm before that commit.
-    require_owner_key(person, member).await
+    let result = require_owner_key(person, member).await;
+    if !was_member && result.as_ref().is_err_and(|error| error.code() == ErrorCode::LastOwner) {
+        match person.send(realm, circle, Action::MemberRemove { member }, "").await {
+            Err(error) if error.code() != ErrorCode::UnknownMember => return Err(error),
+            _ => {}
+        }
+    }
+    result
 }
 
 async fn require_owner_key(person: &Client, new_owner: Identity) -> Result<()> {

@@ -17,21 +17,23 @@ use realmlog_client::{
 };
 use realmlog_protocol::{
     Action, ControlAction, ErrorCode, Grant, GrantId, Identity, OrganizationId, Permission,
-    PersonId, RealmId, Rejection, Scope, Selection, SigningKey, require,
+    PersonId, RealmId, Rejection, Scope, Selection, SigningKey, reject, require,
 };
 use serde::Serialize;
 use serde_json::json;
 
 use super::Session;
-use super::circle_succession::{appoint_owner, hand_over_circles};
+use super::circle_succession::hand_over_circles;
 use super::grant::{RevocationReport, load_root_key, revoke_grants, submit_grant};
 use super::holds::{HoldReleaser, HoldReport};
 use super::person::{create_renewal, list_person_grants};
 use super::realm::format_organization;
+use super::renewed_keys::revoke_remaining_keys;
 use crate::output::create_progress_bar;
 
 const TEMPORARY_KEY_LIFETIME: Duration = Duration::from_secs(60 * 60);
-const TEMPORARY_KEY_ACTIONS: [Permission; 5] = [
+/// The actions of the temporary keys of version 0.2.0.
+const LEGACY_KEY_ACTIONS: [Permission; 5] = [
     Permission::Read,
     Permission::RecordPut,
     Permission::MemberAdd,
@@ -115,6 +117,15 @@ pub async fn offboard_person(
             report.value["may_have_other_realms"] = json!(list.is_incomplete);
             report.value["unconfirmed_stations"] = json!(stations);
         }
+    }
+    // A renewal by version 0.2.0 can commit after the first revocation, and does not check again.
+    let (renewed_ids, _) = revoke_remaining_keys(grant, None, root_key.as_ref(), session).await?;
+    if let Some(id) = renewed_ids.first() {
+        let hint = format_repetition_hint(grant.person);
+        Err(reject!(
+            VersionConflict,
+            "grant {id} was issued during the offboarding and is revoked too; {hint}"
+        ))?;
     }
     if is_complete {
         fs::remove_file(pending_path)?;
@@ -206,17 +217,15 @@ async fn resolve_new_owner(client: &Client, reference: &str, leaver: &Grant) -> 
 pub fn is_temporary_grant(grant: &Grant) -> bool {
     // The factor allows for the clock of another administrator's machine.
     let max_expiry = get_time_after(2 * TEMPORARY_KEY_LIFETIME);
-    grant.scope == build_temporary_scope() && grant.is_expired_at(max_expiry)
-}
-
-fn build_temporary_scope() -> Scope {
-    Scope { actions: Selection::Only(TEMPORARY_KEY_ACTIONS.into()), ..Scope::ANY }
+    let legacy_scope = Scope { actions: Selection::Only(LEGACY_KEY_ACTIONS.into()), ..Scope::ANY };
+    [Scope::for_offboarding(), legacy_scope].contains(&grant.scope)
+        && grant.is_expired_at(max_expiry)
 }
 
 /// Gives `request` the terms of a temporary key.
 fn restrict_request(mut request: GrantRequest) -> GrantRequest {
     request.terms.delegation_depth = None;
-    request.with_scope(build_temporary_scope()).with_lifetime(TEMPORARY_KEY_LIFETIME)
+    request.with_scope(Scope::for_offboarding()).with_lifetime(TEMPORARY_KEY_LIFETIME)
 }
 
 fn get_pending_path(person: PersonId) -> Result<PathBuf> {
@@ -264,20 +273,24 @@ async fn leave_realm(
     realm: RealmId,
     new_owner: Option<Identity>,
 ) -> realmlog_client::Result<()> {
-    let send_action =
-        async |action| person.send(realm, realm.get_root_circle(), action, "").await.map(drop);
-    match hand_over_circles(person, realm, new_owner).await {
-        Err(error) if error.code() == ErrorCode::NotRealmMember => return Ok(()),
-        result => result?,
-    }
-    match (send_action(Action::MemberLeave).await, new_owner) {
-        (Err(error), Some(member)) if error.code() == ErrorCode::LastOwner => {
-            appoint_owner(person, realm, member).await?;
-            send_action(Action::MemberLeave).await
+    let send_departure =
+        async || person.send(realm, realm.get_root_circle(), Action::MemberLeave, "").await;
+    let leave = async {
+        hand_over_circles(person, realm, new_owner).await?;
+        match send_departure().await {
+            // Another owner or admin has left since the handover.
+            Err(error) if error.code() == ErrorCode::LastOwner && new_owner.is_some() => {
+                person.get_station_head(realm).await?;
+                hand_over_circles(person, realm, new_owner).await?;
+                send_departure().await
+            }
+            result => result,
         }
-        // The node has not yet applied an earlier removal.
-        (Err(error), _) if error.code() == ErrorCode::NotRealmMember => Ok(()),
-        (result, _) => result,
+    };
+    match leave.await {
+        // The list came from a node that had not yet applied an earlier removal.
+        Err(error) if error.code() == ErrorCode::NotRealmMember => Ok(()),
+        result => result.map(drop),
     }
 }
 
