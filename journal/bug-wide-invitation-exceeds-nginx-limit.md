@@ -1,11 +1,14 @@
-# A wide invitation exceeds a proxy's body limit (open)
+# A wide invitation exceeded a proxy's body limit
 
 **Found by** a model acting as tester.
 
-**Symptom.** An invitation to 4,000 circles fails with `request_too_large` behind nginx with default settings.
+**Symptom.** An invitation to 4,000 circles failed with `request_too_large` behind nginx with default settings.
 
 **Cause.** Since 2130c21 the additions of one member share a request, whatever its size.
 
-**Status.** Not fixed. A byte limit would split the invitation, and the member's streams would then silently skip events again (`bug-wide-invitation-skips-events.md`), which is worse than a refusal. A fix needs streams that deliver the backlog of a circle that is added later.
+**Fix.** All three SDKs compress an invitation above 1 MB. Its events differ only in circle, nonce and signature, so 4,096 of them take about half of the limit. A node of 0.2.0 answers `malformed`, and then gets the plain request.
+Splitting it instead would make the member's streams [skip events](bug-wide-invitation-skips-events.md).
 
-**Test.** `clients/wide_invitation_exceeds_nginx_limit`, expected to fail.
+**Tests.** `clients/wide_invitation_exceeds_nginx_limit`, `clients/wide_sdk_invitation_needs_compression` and `decompression_is_limited_by_ratio_and_size`.
+
+**Cost.** A query parameter of `/v1/batch`, and the dependency `miniz_oxide`. Behind such a proxy the node must be upgraded too.

@@ -8,6 +8,6 @@
 
 **Fix.** A batch is extended over consecutive additions of one member, up to the 4,096 events of a request.
 
-**Cost.** Such a request can exceed the window and 1 MB, so a proxy's body limit can refuse an invitation to very many circles.
+**Cost.** Such a request can exceed the window and 1 MB, so it [is compressed](bug-wide-invitation-exceeds-nginx-limit.md).
 
 **Test.** `clients/wide_invitation_skips_events` and `clients/wide_sdk_invitation_is_split`.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
-use realmlog_client::{BATCH_PATH, MAX_REQUEST_BYTES};
+use realmlog_client::{BATCH_PATH, COMPRESSED_BATCH_TARGET, MAX_REQUEST_BYTES};
 use realmlog_protocol::{reject, require};
 
 use crate::body_memory::{BodyKind, MIN_CHARGED_BYTES, create_eviction_error};
@@ -24,6 +24,8 @@ const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;
 /// What a header counts for beside its name and value.
 const HEADER_OVERHEAD_BYTES: usize = 64;
+/// Bounds the work and memory per received byte. An invitation's ratio is below 3.
+const MAX_COMPRESSION_RATIO: usize = 8;
 /// These routes and those below them must not wait behind long reads: writes, and health checks.
 const PRIORITY_PATHS: [&str; 8] = [
     BATCH_PATH,
@@ -67,13 +69,27 @@ pub(crate) async fn receive_request(
     let head_bytes = parts.method.as_str().len() + target_bytes + header_bytes;
     connection.record_request();
     let mut open_request = connection.open_request(REQUEST_OVERHEAD_BYTES + head_bytes);
-    match read_body(&mut open_request, body).await {
+    let mut result = read_body(&mut open_request, body).await;
+    if parts.uri.path_and_query().is_some_and(|target| target == COMPRESSED_BATCH_TARGET) {
+        result = result.and_then(|body| decompress_body(&body)).inspect(|body| {
+            open_request.set_byte_count(REQUEST_OVERHEAD_BYTES + head_bytes + body.len())
+        });
+    }
+    match result {
         Ok(body) => Ok((Request::from_parts(parts, body), open_request)),
         Err(error) => {
             let response = error.into_response();
             Err(charge_response(response, open_request, BodyKind::PriorityResponse).await.into())
         }
     }
+}
+
+fn decompress_body(body: &[u8]) -> Result<Bytes> {
+    let max_bytes = MAX_REQUEST_BYTES.min(body.len() * MAX_COMPRESSION_RATIO);
+    let result = miniz_oxide::inflate::decompress_to_vec_zlib_with_limit(body, max_bytes);
+    let create_error =
+        |_| reject!(Malformed, "the body is not the zlib encoding of at most {max_bytes} bytes");
+    Ok(result.map_err(create_error)?.into())
 }
 
 /// A large body counts as an upload until it is complete, and then in the backlog.
@@ -144,5 +160,23 @@ pub(crate) async fn charge_response(
             let response = ApiError::from(rejection).into_response();
             Box::pin(charge_response(response, connection.open_request(0), kind)).await
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use miniz_oxide::deflate::compress_to_vec_zlib;
+
+    use super::*;
+
+    #[test]
+    fn decompression_is_limited_by_ratio_and_size() {
+        let decompress = |byte_count, level| {
+            let body = decompress_body(&compress_to_vec_zlib(&vec![0; byte_count], level));
+            body.ok().map(|body| body.len())
+        };
+        assert_eq!(decompress(4096, 0), Some(4096));
+        assert_eq!(decompress(4096, 6), None);
+        assert_eq!(decompress(MAX_REQUEST_BYTES + 1, 0), None);
     }
 }

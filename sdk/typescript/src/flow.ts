@@ -6,7 +6,7 @@ import { RealmlogError } from "./errors.js";
 /** What an event counts for beside its body. It covers the header and the receipt. */
 const EVENT_OVERHEAD_BYTES = 1024;
 /** Batches stay below nginx's default `client_max_body_size` of 1 MiB. */
-const MAX_BATCH_BYTES = 1_000_000;
+export const MAX_BATCH_BYTES = 1_000_000;
 const MIN_WINDOW_BYTES = 64 << 10;
 const INITIAL_WINDOW_BYTES = 256 << 10;
 const MAX_WINDOW_BYTES = 16 << 20;

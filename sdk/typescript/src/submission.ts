@@ -1,6 +1,7 @@
 /** Signs events, and submits the same bytes until their outcome is known. */
 
 import { isDeepStrictEqual } from "node:util";
+import { deflateSync } from "node:zlib";
 import type { Backoff } from "./backoff.js";
 import { decode, encode, U32 } from "./borsh.js";
 import type { Connection } from "./connection.js";
@@ -13,7 +14,7 @@ import {
   RealmlogError,
   TransportError,
 } from "./errors.js";
-import { countBatch, measureCost, type SendWindow } from "./flow.js";
+import { countBatch, MAX_BATCH_BYTES, measureCost, type SendWindow } from "./flow.js";
 import { generateHex } from "./keys.js";
 import {
   type Action,
@@ -113,13 +114,27 @@ export function mayHaveBeenProcessed(error: RealmlogError): boolean {
   return !(error instanceof TransportError) || error.wasSent;
 }
 
-async function submitOnce(connection: Connection, submissions: Submission[]): Promise<Outcome[]> {
+/** Compresses a large invitation, which cannot be split to fit a proxy's body limit. */
+async function sendBatch(connection: Connection, submissions: Submission[]) {
   const body = Buffer.concat([
     encode(U32, submissions.length),
     ...submissions.map((submission) => submission.encoded),
   ]);
+  if (body.length > MAX_BATCH_BYTES && submissions.at(-1)?.action.type === "member.add") {
+    const request = { path: "/v1/batch?encoding=zlib", body: deflateSync(body) };
+    try {
+      return await connection.sendOnce(request);
+    } catch (error) {
+      // A node of version 0.2.0 cannot decode it.
+      if (!(error instanceof ApiError && error.code === "malformed")) throw error;
+    }
+  }
+  return connection.sendOnce({ path: "/v1/batch", body });
+}
+
+async function submitOnce(connection: Connection, submissions: Submission[]): Promise<Outcome[]> {
   try {
-    const response = await connection.sendOnce({ path: "/v1/batch", body });
+    const response = await sendBatch(connection, submissions);
     const outcomes = convertParseErrors("the batch response", () => decode(OUTCOMES, response));
     if (outcomes.length !== submissions.length) {
       throw new InvalidResponseError(

@@ -1,5 +1,6 @@
 //! Submits signed events, and repeats the same bytes until their outcome is known.
 
+use std::borrow::Borrow;
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tokio::time::{Instant, timeout};
 
 use super::attempts::{is_transient, is_unknown_realm, needs_retry};
 use super::flow::measure_cost;
+use crate::transport::MAX_BATCH_BYTES;
 use crate::{ClientError, Connection, MAX_BATCH_EVENTS, Result};
 
 /// How long a realm that the caller has not seen may take to reach the node.
@@ -35,11 +37,18 @@ impl Connection {
     pub(super) async fn send_batch(
         &self,
         station: Option<OrganizationId>,
-        submissions: &[impl BorshSerialize],
+        submissions: &[impl BorshSerialize + Borrow<Submission>],
     ) -> Result<Vec<Outcome>> {
         let node_index = self.transport().get_preferred_index();
         let success_count = self.0.success_count.load(Ordering::Relaxed);
-        let response = self.transport().submit_once(station, encode(&submissions)).await?;
+        let body = encode(&submissions);
+        let response = match submissions.last().map(|last| &last.borrow().event.action) {
+            // An invitation cannot be split to fit a proxy's body limit.
+            Some(Action::MemberAdd { .. }) if body.len() > MAX_BATCH_BYTES => {
+                Box::pin(self.transport().submit_compressed(station, body)).await?
+            }
+            _ => self.transport().submit_once(station, body).await?,
+        };
         let outcomes: Vec<Outcome> = decode(&response).map_err(ClientError::from_response)?;
         if outcomes.len() != submissions.len() {
             let message =

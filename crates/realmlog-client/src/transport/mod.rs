@@ -31,10 +31,11 @@ pub(crate) use self::pool::read_chunk;
 use self::pool::{ResponseBody, read_body};
 use self::upload::UploadRate;
 use crate::types::Problem;
-use crate::{ClientError, ConnectionOptions, Result};
+use crate::{COMPRESSED_BATCH_TARGET, ClientError, ConnectionOptions, Result};
 
 /// Batches stay below nginx's default `client_max_body_size` of 1 MiB.
 pub(crate) const MAX_BATCH_BYTES: usize = 1_000_000;
+const COMPRESSION_LEVEL: u8 = 6;
 const MAX_RESPONSE_BYTES: usize = 256 * 1024 * 1024;
 /// How long a node is passed over after a request to it failed.
 const FAILED_NODE_AVOIDANCE: Duration = Duration::from_secs(10);
@@ -148,6 +149,24 @@ impl Transport {
         let (index, byte_count) = (self.get_preferred_index(), body.len());
         let exchange = self.nodes[index].submit_batch(body.into(), self.may_pipeline, traffic);
         self.run_attempt(index, traffic, byte_count, exchange).await
+    }
+
+    /// Like [`Self::submit_once`] with a compressed `body`. Sends it plain if the node cannot decode that.
+    pub async fn submit_compressed(
+        &self,
+        station: Option<OrganizationId>,
+        body: Vec<u8>,
+    ) -> Result<Bytes> {
+        let compressed = miniz_oxide::deflate::compress_to_vec_zlib(&body, COMPRESSION_LEVEL);
+        let request = Request::post(COMPRESSED_BATCH_TARGET, compressed);
+        let (index, traffic) = (self.get_preferred_index(), Traffic::Submission(station));
+        let exchange = self.nodes[index].fetch_response(&request, traffic);
+        match self.run_attempt(index, traffic, request.body.len(), exchange).await {
+            Err(error) if error.code() == ErrorCode::Malformed => {
+                self.submit_once(station, body).await
+            }
+            result => result,
+        }
     }
 
     /// Makes one attempt and returns the whole response body.

@@ -147,16 +147,21 @@ impl Node {
         {
             return pipeline.send_request(body).await;
         }
-        Box::pin(async {
-            let Response { leader_url, body } =
-                self.open_response(&Request::post(BATCH_PATH, body), traffic).await?;
-            let body = match body {
-                Ok(body) => Ok(read_body(body, Duration::MAX).await?),
-                Err(failure) => Err(failure),
-            };
-            Ok(Response { leader_url, body })
-        })
-        .await
+        Box::pin(self.fetch_response(&Request::post(BATCH_PATH, body), traffic)).await
+    }
+
+    /// Returns once the whole response has arrived.
+    pub async fn fetch_response(
+        &self,
+        request: &Request,
+        traffic: Traffic,
+    ) -> io::Result<Response<Bytes>> {
+        let Response { leader_url, body } = self.open_response(request, traffic).await?;
+        let body = match body {
+            Ok(body) => Ok(read_body(body, Duration::MAX).await?),
+            Err(failure) => Err(failure),
+        };
+        Ok(Response { leader_url, body })
     }
 
     /// Returns once the headers of a successful response, or all of another one, have arrived.

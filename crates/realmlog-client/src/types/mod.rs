@@ -28,6 +28,8 @@ pub use submissions::*;
 pub const LEADER_HEADER: &str = "realmlog-leader";
 /// The path of the binary submission endpoint.
 pub const BATCH_PATH: &str = "/v1/batch";
+/// [`BATCH_PATH`] with the query that announces a body in zlib format.
+pub const COMPRESSED_BATCH_TARGET: &str = "/v1/batch?encoding=zlib";
 /// Bytes in one request body.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// Events or control events in one request.

@@ -2,6 +2,7 @@
 
 import secrets
 import time
+import zlib
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -18,7 +19,7 @@ from .errors import (
     TransportError,
     convert_parse_errors,
 )
-from .flow import Feedback, SendWindow, count_batch, measure_cost
+from .flow import MAX_BATCH_BYTES, Feedback, SendWindow, count_batch, measure_cost
 from .protocol import EVENT, OPTIONAL_BODY, OUTCOMES, Domain, Fields, compute_body_digest
 
 T = TypeVar("T")
@@ -129,12 +130,25 @@ def may_have_been_processed(error: RealmlogError) -> bool:
     return not isinstance(error, TransportError) or error.was_sent
 
 
+async def send_batch(connection: Connection, submissions: list[Submission]) -> bytes:
+    """Compress a large invitation, which cannot be split to fit a proxy's body limit."""
+    body = U32.encode(len(submissions)) + b"".join(item.encoded for item in submissions)
+    if len(body) > MAX_BATCH_BYTES and submissions[-1].action.get("type") == "member.add":
+        request = Request("/v1/batch", {"encoding": "zlib"}, body=zlib.compress(body))
+        try:
+            return await connection.send_once(request)
+        except ApiError as error:
+            # A node of version 0.2.0 cannot decode it.
+            if error.code != "malformed":
+                raise
+    return await connection.send_once(Request("/v1/batch", body=body))
+
+
 async def submit_once(
     connection: Connection, submissions: list[Submission]
 ) -> list[Fields | Failure]:
-    body = U32.encode(len(submissions)) + b"".join(item.encoded for item in submissions)
     try:
-        response = await connection.send_once(Request("/v1/batch", body=body))
+        response = await send_batch(connection, submissions)
         with convert_parse_errors("the response to /v1/batch"):
             outcomes = OUTCOMES.decode(response)
         if len(outcomes) != len(submissions):
