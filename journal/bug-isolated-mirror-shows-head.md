@@ -12,4 +12,7 @@
 
 **Cost.** While the station is unreachable, a removed member's client that names a commit retries, where it used to stop with `not_realm_member`.
 
-**Open.** A realm that is stopped on the node, or that its organization has left, keeps the old answers: no retry could confirm its head, so the client would retry for ever. `client-leads/left_realm_shows_last_commit` shows it, and is expected to fail.
+**A left realm** gets the same answer while its station is silent, because that station confirms the copy when it returns (`client-leads/left_realm_shows_last_commit`).
+
+**Open.** A stopped realm keeps the old answers, and so does a left one whose station has changed or is withdrawn. No retry could confirm its head, so `replica_behind` would make a removed member retry for ever,
+and `not_realm_member` would be wrong for a person whom a missing commit has added. `client-leads/transferred_left_realm_shows_last_commit` is expected to fail.

@@ -45,11 +45,11 @@ impl Reader {
     ) -> Result<()> {
         self.authorize(state).await?;
         let wait = tokio::time::timeout(STATION_HEAD_TIMEOUT, state.reach_current_commit(realm));
-        if code == ErrorCode::NotRealmMember && !matches!(wait.await, Ok(Some(()))) {
-            // No retry could confirm the head of a realm that this node does not follow.
-            let is_followed = state.node.check_realm(&realm).is_ok()
-                && state.ledgers.mirror.has_current_organization(&realm, &state.organization);
-            if is_followed && self.find_refusal_code(state, &realm).is_some() {
+        let result = if code == ErrorCode::NotRealmMember { wait.await } else { Ok(Some(())) };
+        if !matches!(result, Ok(Some(()))) {
+            if state.may_confirm_later(&realm, result.is_err())
+                && self.find_refusal_code(state, &realm).is_some()
+            {
                 return Err(reject!(
                     ReplicaBehind,
                     "the reader is no member of realm {realm} in this node's copy, and the station has not confirmed that the copy is current"
@@ -68,6 +68,18 @@ impl Reader {
 }
 
 impl ApiState {
+    /// Returns whether a retry of [`Self::reach_current_commit`] can succeed. For a realm that the
+    /// organization has left, that holds only after a timeout: its copy never names a later station.
+    fn may_confirm_later(&self, realm: &RealmId, has_timed_out: bool) -> bool {
+        let has_listed_station = || {
+            let stations = self.station.list_other_organizations();
+            self.ledgers.get_head(realm).is_some_and(|head| stations.contains(&head.station))
+        };
+        self.node.check_realm(realm).is_ok()
+            && (self.ledgers.mirror.has_current_organization(realm, &self.organization)
+                || (has_timed_out && has_listed_station()))
+    }
+
     /// Waits for every commit of `realm` that precedes the caller's last read barrier. Returns `None`
     /// if this node cannot confirm that it has them.
     async fn reach_current_commit(&self, realm: RealmId) -> Option<()> {
