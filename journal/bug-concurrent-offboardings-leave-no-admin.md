@@ -10,6 +10,7 @@
 
 **Cost.** An offboarding needs `--new-owner` also if the other admin's grant has only expired, or if they left with `--keep-memberships`.
 
-**Limit.** The grants of another organization cannot be read, so its admins always count. Two organizations that offboard a circle's two admins at the same moment can both succeed. That needs a check at the station, which has not been tried (`clients/two_organizations_offboard_both_admins`, expected to fail).
+**Across organizations.** The grants of another organization cannot be read, so its admins always count, and two organizations could still remove both. The station now refuses a `member.leave` under the temporary key's scope if it
+would leave such a circle. With `--new-owner` the command then repeats the handover. Realm rules, other departures and the 0.2.0 command are unchanged. An admin whom an earlier entry of the same proposal may remove does not count, which can cost a repetition.
 
-**Test.** The case.
+**Tests.** The case, `clients/two_organizations_offboard_both_admins`, `clients/new_owner_follows_departed_admin` and `clients/one_batch_offboards_both_admins`.

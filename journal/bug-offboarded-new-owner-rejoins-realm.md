@@ -12,4 +12,5 @@
 
 **Cost.** Two more reads per realm that gets a new owner.
 
-**Not covered.** If S leaves between the first check and the commit, S is a member again, without a key. O then remains an owner too.
+**If S left between the first check and the commit,** S was a member again, without a key. The command now removes a member whom it has just added, and its temporary key has `member.remove` for that (`clients/new_owner_undoes_offboarding`).
+A command that is killed between the two commits leaves S in the realm, like any later invitation.

@@ -11,6 +11,10 @@ and saves no file. So at least one of two commands sees the other. The Python an
 
 **Cost.** One more read in each command. Two overlapping rotations of one person can revoke each other's keys.
 
-**Limit.** Both commands must be of this release: [the station cannot refuse the grant](bug-renewal-restores-revoked-person.md). A rotation that is killed between its commit and its check leaves its grant live (`clients/interrupted_rotation_outlives_offboarding`, expected to fail).
+**A killed rotation, or a renewal by 0.2.0,** made no second check. The station now refuses a person's grant whose basis precedes the commit that left them without a grant. The offboarding also revokes the keys that appeared while it ran, and then fails so that it is repeated.
+A program that signs a person's last revocation and a new grant with one basis must sign the grant again.
 
-**Tests.** The case, and `clients/rotation_outlives_offboarding`, which forces eight orders.
+**Open.** A grant that is signed after the whole offboarding, or by the root, whose events have no basis, [equals a deliberate restoration](bug-renewal-restores-revoked-person.md). It stays live if its command is killed or of 0.2.0
+(`clients/paused_released_renewal_restores_person`, expected to fail). The grant's nonce could carry an earlier basis, but it already holds the lifetime.
+
+**Tests.** The case, `clients/rotation_outlives_offboarding`, which forces eight orders, `clients/interrupted_rotation_outlives_offboarding` and `clients/released_renewal_outlives_offboarding`.

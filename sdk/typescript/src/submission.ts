@@ -121,7 +121,7 @@ async function sendBatch(connection: Connection, submissions: Submission[]) {
     ...submissions.map((submission) => submission.encoded),
   ]);
   if (body.length > MAX_BATCH_BYTES && submissions.at(-1)?.action.type === "member.add") {
-    const request = { path: "/v1/batch?encoding=zlib", body: deflateSync(body) };
+    const request = { path: "/v1/batch", query: { encoding: "zlib" }, body: deflateSync(body) };
     try {
       return await connection.sendOnce(request);
     } catch (error) {

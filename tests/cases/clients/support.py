@@ -30,6 +30,7 @@ WORK_DIRECTORY = Path(tempfile.mkdtemp(prefix="realmlog-repro-"))
 os.chdir(WORK_DIRECTORY)
 os.environ.update(REALMLOG_HOME=str(WORK_DIRECTORY / "home"), REALMLOG_PASSPHRASE="repro-passphrase")
 processes, port_reservations, partitioned_nodes = [], [], []
+peer_stream_gates = []
 candidate_ports = random.sample(range(21000, 23000), 2000)
 
 
@@ -103,13 +104,24 @@ def is_socket_owner(node, local_port):
 
 
 def start_peer_proxy(node):
-    """Move the stopped node's peer listener behind a TCP proxy that discards the traffic of `partitioned_nodes`."""
+    """Move the stopped node's peer listener behind a TCP proxy that discards the traffic of `partitioned_nodes`.
+
+    Clearing an event of `peer_stream_gates` holds that stream's next chunk, and its later ones for 0.3 s more.
+    """
     listen_port, path = allocate_port(), node.directory / "node.toml"
     path.write_text(path.read_text().replace(f":{node.peer_port}", f":{listen_port}"))
 
     async def copy_stream(reader, writer, is_cut):
+        is_running = threading.Event()
+        is_running.set()
+        peer_stream_gates.append(is_running)
         with contextlib.suppress(OSError), contextlib.closing(writer):
             while chunk := await reader.read(1 << 18):
+                if not is_running.is_set():
+                    await asyncio.to_thread(is_running.wait)
+                    writer.write(chunk)
+                    await asyncio.sleep(0.3)
+                    continue
                 if not is_cut():
                     writer.write(chunk)
 

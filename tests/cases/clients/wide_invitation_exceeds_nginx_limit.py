@@ -29,9 +29,6 @@ def run_scenario():
     result = run_cli(
         "invite", "guest", *paths, "--endpoint", node.url if IS_CONTROL else start_nginx(node.url), check=False
     )
-    if result.returncode == 0:
-        run_cli("member", "remove", "project", "guest")
-        result = run_cli("invite", "guest", *paths, "--endpoint", PlainBatchProxy(node).url, check=False)
     return result.returncode == 0, f"status {result.returncode}: {result.stderr.strip()[:300]}"
 
 

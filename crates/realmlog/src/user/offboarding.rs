@@ -243,7 +243,7 @@ async fn offboard_realms(
 ) -> Result<(Vec<RealmOutcome>, RealmList)> {
     let (grant_id, bundle) = submit_grant(restrict_request(request), root_key, session).await?;
     let person = &Client::new(session.create_connection()?, Credential::new(key, bundle)?);
-    let list = match person.get_current_realm_list().await {
+    let list = match list_final_realms(person).await {
         Err(error) if error.code() == ErrorCode::UpgradeRequired => {
             RealmList { is_incomplete: true, ..person.get_realm_list().await? }
         }
@@ -266,6 +266,29 @@ async fn offboard_realms(
         outcomes.buffered(MAX_CONCURRENT_REALMS).inspect(|_| progress.inc(1)).collect().await;
     person.revoke_grant(grant_id).await?;
     Ok((outcomes, list))
+}
+
+/// Lists the realms of `person` once the partners' stations have stored the revocation. Until then,
+/// a `realm.create` that was admitted earlier can still commit there.
+async fn list_final_realms(person: &Client) -> realmlog_client::Result<RealmList> {
+    let list = person.get_current_realm_list().await?;
+    let directory = person.list_organizations().await?;
+    if list.is_incomplete || directory.len() < 2 {
+        return Ok(list);
+    }
+    // The node delivers all its revocations, whatever the count.
+    let mut stations = match person.wait_for_revocation(0).await {
+        // Only a station without partners waits for its archive.
+        Err(error) if error.code() == ErrorCode::StorageUnavailable => return Ok(list),
+        result => result?.unreachable,
+    };
+    // A withdrawn partner never answers.
+    stations.retain(|id| directory.iter().any(|organization| organization.id == *id));
+    let mut list = person.get_current_realm_list().await?;
+    stations.retain(|id| !list.unreachable_stations.contains(id));
+    list.is_incomplete |= !stations.is_empty();
+    list.unreachable_stations.extend(stations);
+    Ok(list)
 }
 
 async fn leave_realm(
