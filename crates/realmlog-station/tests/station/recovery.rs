@@ -211,6 +211,21 @@ async fn genesis_of_a_dropped_realm_does_not_commit_again() {
 }
 
 #[tokio::test]
+async fn recovered_station_lacks_an_awaited_realm_without_a_head() {
+    let cluster = Cluster::start(1).await;
+    let node = cluster.wait_for_leader().await;
+    let genesis = build_genesis(&cluster.add_signer(None).await, RULES_VERSION);
+
+    recover_dropped_realm(&cluster, RealmId(genesis.event.compute_id().0), || {}).await;
+
+    // The gate reopens in the background, in rounds of 100 ms.
+    for _ in 0..20 {
+        assert!(!node.station.has_all_known_realms());
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test]
 async fn recovering_station_lacks_an_awaited_realm_without_a_head() {
     let cluster = Cluster::start(1).await;
     let (node, peers) = (cluster.wait_for_leader().await, Arc::<UnreachablePeers>::default());

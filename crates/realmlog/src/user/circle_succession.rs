@@ -7,19 +7,23 @@ use super::offboarding::is_temporary_grant;
 
 /// Gives the role of `person` to `new_owner` in the root circle if no other owner has a key, and in
 /// each child circle that has other members and no other admin with a key. Fails with `last_owner`
-/// if a child circle would keep no admin, because adding `new_owner` would open its history.
+/// if it needs a `new_owner` and has none. It adds nobody to a child circle, which would open its history.
 pub async fn hand_over_circles(
     person: &Client,
     realm: RealmId,
     new_owner: Option<Identity>,
 ) -> Result<()> {
     let (identity, mut unmanaged_circles) = (person.credential().identity(), Vec::new());
+    let mut lacks_owner = false;
     for view in person.list_circles(realm).await?.circles {
         if view.parent.is_none() {
-            if let Some(member) = new_owner.filter(|_| view.role == Role::Owner) {
+            if view.role == Role::Owner {
                 let members = person.list_members(realm, view.id).await?.members;
                 if !has_other_key_holder(person, &members, Role::Owner).await? {
-                    appoint_owner(person, realm, member).await?;
+                    match new_owner {
+                        Some(member) => appoint_owner(person, realm, member).await?,
+                        None => lacks_owner = true,
+                    }
                 }
             }
             continue;
@@ -47,7 +51,8 @@ pub async fn hand_over_circles(
         }
     }
     if unmanaged_circles.is_empty() {
-        return Ok(());
+        let rejection = reject!(LastOwner, "the realm has no other owner with a live grant");
+        return if lacks_owner { Err(ClientError::Refused(rejection)) } else { Ok(()) };
     }
     Err(ClientError::Refused(reject!(
         LastOwner,

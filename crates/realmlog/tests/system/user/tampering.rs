@@ -4,9 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use axum::body::Bytes;
-use axum::http::{HeaderMap, Method, Uri};
-use realmlog_client::{BATCH_PATH, Client, ClientError, Connection, ConnectionOptions, Draft};
-use realmlog_protocol::{Action, ExpectedVersion, Outcome, Receipt, RecordBody, decode, encode};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use realmlog_client::{
+    BATCH_PATH, Client, ClientError, Connection, ConnectionOptions, Draft, Problem,
+};
+use realmlog_protocol::{
+    Action, Basis, ExpectedVersion, Outcome, Receipt, RecordBody, Role, decode, encode, reject,
+};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
@@ -45,6 +49,32 @@ async fn lost_response_is_retried_without_a_duplicate() {
     let head = client.get_head(project.realm).await.unwrap();
     client.post_message(project.realm, project.tasks, "once").await.unwrap();
     assert_eq!(client.get_head(project.realm).await.unwrap().event_count, head.event_count + 1);
+}
+
+#[tokio::test]
+async fn wide_invitation_is_sent_plain_only_after_malformed() {
+    let project = Project::start(1).await;
+    let requests = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let recorded_requests = requests.clone();
+    let refuse = move |uri: Uri, body: Bytes| async move {
+        if uri.path() == BATCH_PATH {
+            recorded_requests.lock().unwrap().push((uri.to_string(), body.len() > 1 << 20));
+        }
+        let problem = Problem::from(reject!(Malformed, "the body is not Borsh"));
+        (StatusCode::BAD_REQUEST, axum::Json(problem))
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let options = ConnectionOptions::new([format!("http://{}", listener.local_addr().unwrap())]);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(refuse)).into_future());
+    let credential = project.alice.credential();
+    let action = Action::MemberAdd { member: credential.identity(), role: Role::Reader };
+    let event =
+        credential.sign_event(project.realm, project.tasks, Basis::ZERO, action, Bytes::new());
+
+    Connection::new(options).unwrap().submit_once(&vec![event; 4096]).await.unwrap_err();
+
+    let expected = [("/v1/batch?encoding=zlib".to_owned(), false), (BATCH_PATH.to_owned(), true)];
+    assert_eq!(*requests.lock().unwrap(), expected);
 }
 
 /// The failures shrink the send window, and a retry that it cut would hide the put from the station.
