@@ -10,4 +10,5 @@
 
 **Test.** `recovering_station_lacks_an_awaited_realm_without_a_head`.
 
-**After the recovery** the same held for a realm that was still awaited. The check now covers it (`recovered_station_lacks_an_awaited_realm_without_a_head`).
+**Open.** The same holds for a realm that is still awaited after the recovery (`recovered_station_lacks_an_awaited_realm_without_a_head`, expected to fail). Such a realm usually never returns, and no command gives it up while it has no head,
+so counting it would block every `tail --all` of the organization for good. A fix needs that command first.

@@ -344,11 +344,9 @@ impl Station {
         let has_closed_realm = is_recovering
             && !(self.list_unreadable_realms().is_empty()
                 && node.list_realms_awaiting_commits().is_empty());
-        if has_closed_realm || node.is_awaiting_released_realm() {
-            return false;
-        }
         let state = node.read_gate.state.read();
-        (state.floors.get_header().is_complete || state.reports.has_all_known_realms)
+        !has_closed_realm
+            && (state.floors.get_header().is_complete || state.reports.has_all_known_realms)
             && state.floors.list_floors().all(|floor| node.has_reached_floor(floor))
     }
 

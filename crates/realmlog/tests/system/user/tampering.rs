@@ -58,7 +58,10 @@ async fn wide_invitation_is_sent_plain_only_after_malformed() {
     let recorded_requests = requests.clone();
     let refuse = move |uri: Uri, body: Bytes| async move {
         if uri.path() == BATCH_PATH {
-            recorded_requests.lock().unwrap().push((uri.to_string(), body.len() > 1 << 20));
+            recorded_requests
+                .lock()
+                .unwrap()
+                .push((uri.path_and_query().unwrap().to_string(), body.len() > 1 << 20));
         }
         let problem = Problem::from(reject!(Malformed, "the body is not Borsh"));
         (StatusCode::BAD_REQUEST, axum::Json(problem))
