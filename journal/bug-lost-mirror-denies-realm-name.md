@@ -6,8 +6,8 @@
 
 **Cause.** `GET /v1/realms?reference=` returned an empty list although a realm was below its floor.
 
-**Fix.** An empty result is `replica_behind` while a realm that the mirror policy allows is below its floor, unless `reference` is another whole id.
+**Fix.** An empty result is `replica_behind` while a realm that the mirror policy allows is below its floor, unless `reference` is another whole id. A node that has lost its floors too knows nothing of a realm whose station is silent, so the SDKs also report `not_found` only after a list without `is_incomplete`.
 
-**Cost.** In that state `realm create` and mistyped names fail with `replica_behind`. A node that has lost its floors too knows nothing of a realm whose station is silent. It still returns an empty list, and only `is_incomplete` of the realm list shows that. Failing there would block `realm create` while any organization is down.
+**Cost.** In that state `realm create` and mistyped names fail with `replica_behind`. Without floors, mistyped names fail that way until every station has answered, as unknown ids do. The route then still returns an empty list, and `realm create` can duplicate the lost realm's name: failing there would block it while any organization is down.
 
-**Test.** `clients/lost_mirror_denies_realm_name`, `clients/denied_lost_realm_allows_creation`.
+**Test.** `clients/lost_mirror_denies_realm_name`, `clients/lost_floors_deny_realm_name`, `clients/denied_lost_realm_allows_creation`.

@@ -4,6 +4,7 @@ import type { Connection } from "./connection.js";
 import { RealmlogError } from "./errors.js";
 import { encodeText, type NamedView, selectByName } from "./names.js";
 import { REALM_ACCEPTANCE } from "./protocol.js";
+import { fetchRealmList } from "./realm-lists.js";
 import type { Signer } from "./signer.js";
 import type { Head } from "./types.js";
 
@@ -17,17 +18,32 @@ function queryRealms(connection: Connection, signer: Signer, reference: string, 
   });
 }
 
+/** Repeats the query until it finds a realm or the node's list is complete. */
+async function findUnlistedRealms(connection: Connection, signer: Signer, reference: string) {
+  const backoff = connection.startBackoff();
+  for (;;) {
+    const nodeIndex = connection.preferredIndex;
+    const list = await fetchRealmList(connection, signer);
+    const views = await queryRealms(connection, signer, reference);
+    if (views.length > 0 || !list.is_incomplete) return views;
+    connection.preferNextNode(nodeIndex);
+    const message = `no node can tell yet whether realm "${reference}" exists`;
+    await backoff.waitOrThrow(new RealmlogError("replica_behind", message, true));
+  }
+}
+
 export async function resolveRealm(
   connection: Connection,
   signer: Signer,
   reference: string,
 ): Promise<RealmView> {
-  const views = await queryRealms(connection, signer, reference);
+  let views = await queryRealms(connection, signer, reference);
   if (views.length === 0) {
     // The answer only improves an error message, so a failure counts as no.
     const pending = await queryRealms(connection, signer, reference, "true").catch(() => []);
     const message = `realm "${reference}" is a pending invitation; use its id, or accept it`;
     if (pending.length > 0) throw new RealmlogError("not_found", message);
+    views = await findUnlistedRealms(connection, signer, reference);
   }
   return selectByName("realm", reference, views);
 }

@@ -88,6 +88,27 @@ impl Client {
         }
     }
 
+    /// Repeats [`Self::find_realms`] until it finds a realm or the node's list is complete.
+    pub(super) async fn find_unlisted_realms(&self, reference: &str) -> Result<Vec<RealmView>> {
+        let transport = self.connection.transport();
+        let mut backoff = transport.start_backoff();
+        loop {
+            let node_index = transport.get_preferred_index();
+            let list = match self.get_json("/v1/realm-list", &()).await {
+                Err(error) if error.code() == ErrorCode::NotFound => RealmList::default(),
+                result => result?,
+            };
+            let views = self.find_realms(reference).await?;
+            if !list.is_incomplete || !views.is_empty() {
+                return Ok(views);
+            }
+            transport.prefer_next_node(node_index);
+            let rejection =
+                reject!(ReplicaBehind, "no node can tell yet whether realm {reference:?} exists");
+            backoff.wait_or_fail(ClientError::Api(Box::new(rejection.into()))).await?;
+        }
+    }
+
     /// Reads a route that release 0.2.0 lacks. Tries each node once.
     async fn get_from_upgraded_node<T: DeserializeOwned>(
         &self,

@@ -193,7 +193,7 @@ impl Client {
         if let Ok(id) = reference.parse() {
             return Ok(id);
         }
-        let views = self.find_realms(reference).await?;
+        let mut views = self.find_realms(reference).await?;
         if views.is_empty()
             && self.query_realms(reference, Some(true)).await.is_ok_and(|views| !views.is_empty())
         {
@@ -201,6 +201,9 @@ impl Client {
                 "realm {reference:?} is a pending invitation; check it with `realmlog realm list`, \
                  and accept it with `realmlog realm accept`"
             )));
+        }
+        if views.is_empty() {
+            views = self.find_unlisted_realms(reference).await?;
         }
         let view = select_realm(reference, views)?;
         self.observe_head(view.id, &view.head);

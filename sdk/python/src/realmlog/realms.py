@@ -5,6 +5,7 @@ from .credential import sign_object
 from .errors import RealmlogError
 from .names import encode_text, select_by_name
 from .protocol import Domain, Fields
+from .realm_lists import fetch_realm_list
 from .signer import Signer
 
 
@@ -21,7 +22,24 @@ async def resolve_realm(connection: Connection, signer: Signer, reference: str) 
     if not views and await is_pending(connection, signer, reference):
         message = f"realm {reference!r} is a pending invitation; use its id, or accept it"
         raise RealmlogError("not_found", message)
+    views = views or await find_unlisted_realms(connection, signer, reference)
     return select_by_name("realm", reference, views)
+
+
+async def find_unlisted_realms(
+    connection: Connection, signer: Signer, reference: str
+) -> list[Fields]:
+    """Repeat the query until it finds a realm or the node's list is complete."""
+    backoff = connection.start_backoff()
+    while True:
+        node_index = connection.preferred_index
+        realm_list = await fetch_realm_list(connection, signer)
+        views = await query_realms(connection, signer, reference)
+        if views or not realm_list["is_incomplete"]:
+            return views
+        connection.prefer_next_node(node_index)
+        message = f"no node can tell yet whether realm {reference!r} exists"
+        await backoff.wait_or_raise(RealmlogError("replica_behind", message, retryable=True))
 
 
 async def is_pending(connection: Connection, signer: Signer, reference: str) -> bool:
