@@ -59,7 +59,7 @@ async fn redeem_enrolment(
         require!(
             find_later_recovery_time(&state, id)?.is_none(),
             Forbidden,
-            "the code expired when the station was recovered from a backup; ask your administrator for a new one"
+            "the code expired when the station was recovered from a backup; ask your administrator for a new one or, if they have already approved it, for `realmlog person rotate-key` with public key {subject_key}"
         );
         require!(
             time < view.expires_at,

@@ -68,7 +68,11 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
         let (id, evidence_id) =
             (roster.entries[&email].code.derive_id(), bundle.compute_id().unwrap_or_default());
         approvals.push(EnrolmentApproval { id, evidence_id });
+        roster.entries.entry(email.clone()).and_modify(|entry| entry.is_grant_confirmed = true);
         approved.push(email);
+    }
+    if !approved.is_empty() {
+        roster.save()?;
     }
     client.approve_enrolments(&approvals).await?;
 
@@ -102,9 +106,15 @@ async fn find_conflict(
         }));
     }
     let Some(attempt) = entry.approval_attempt else { return Ok(None) };
+    // A recovery can return the revocation of a grant that it has lost, which refuses only that id.
+    let has_lost_grant = entry.is_grant_confirmed && attempt.grant_id != grant.compute_id();
     match client.find_last_person_grant(attempt.person).await {
         // An earlier release lacks the route.
         Err(error) if error.code() == ErrorCode::NotFound => Ok(None),
+        Ok(None) if has_lost_grant => Ok(Some(reject!(
+            InvalidRequest,
+            "a recovery has lost the approval of {email:?}; its administrator can repeat it, or else run `realmlog enrolment remove` and import them"
+        ))),
         result => Ok(result?.map(|_| describe_revocation(email))),
     }
 }

@@ -41,6 +41,9 @@ pub struct RosterEntry {
     /// Saved before the grant is submitted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approval_attempt: Option<ApprovalAttempt>,
+    /// Whether the station has confirmed the grant of `approval_attempt`.
+    #[serde(default)]
+    pub is_grant_confirmed: bool,
 }
 
 /// The grant that an approval may have issued. Both ids depend on its administrator.
@@ -163,6 +166,7 @@ impl RosterEntry {
             grant_nonce: rand::random(),
             name_salt: rand::random(),
             approval_attempt: None,
+            is_grant_confirmed: false,
         }
     }
 
