@@ -4,10 +4,10 @@
 
 **Symptom.** A replacement node served bodies that its siblings had erased.
 
-**Cause.** `node join` copied only `[archive]` from the inviting node.
+**Cause.** `node join` copied only `[archive]` from the inviting node, and nothing compared the nodes' settings.
 
-**Fix.** It also copies `storage.message_retention`. operations.md names the settings that the operator must copy.
+**Fix.** It writes the inviting node's retention as `default_message_retention`. A `[storage]` table would break scripts that append their own. `doctor` compares the retention of siblings, which also finds nodes that joined earlier.
 
-**Cost.** With retention, the new `node.toml` has a `[storage]` table, so a script cannot append a second one. An inviting node of version 0.2.0 sends no retention.
+**Cost.** One setting, which version 0.2.0 refuses, and the sibling channel 55. An inviting node of version 0.2.0 sends no retention.
 
-**Test.** `operator/replaced_node_keeps_expired_messages`.
+**Test.** `operator/replaced_node_keeps_expired_messages`, `operator/doctor_ignores_unequal_retention` and `message_retention_overrides_its_default`.

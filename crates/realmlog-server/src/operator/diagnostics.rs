@@ -5,11 +5,14 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
+use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 use realmlog_federation::{FederationStatus, RealmCondition, RefusedHistory};
 use realmlog_protocol::{GrantKind, KeyStanding, decode, encode, judge_key};
 use realmlog_store::disk::BudgetLevel;
-use realmlog_transport::{Channel, Frame, Link, NodeAddress, NodeId, Priority, Session};
+use realmlog_transport::{
+    Channel, Frame, Link, NodeAddress, NodeId, Priority, Session, create_call_handler,
+};
 
 use super::Severity::{Failure, Warning};
 use super::routes::NodeState;
@@ -18,8 +21,12 @@ use crate::expiry::{DAY_SECONDS, ExpiringGrant, WARNING_SECONDS};
 use crate::node::Node;
 
 pub(crate) const CLOCK_CHANNEL: Channel = Channel::new(56, Priority::High);
+/// An empty request to a sibling, which answers with its `message_retention`.
+const RETENTION_CHANNEL: Channel = Channel::new(55, Priority::Normal);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CONCURRENT_PROBES: usize = 128;
+/// Few, since one answer suffices and each probe leaves a session open.
+const MAX_ISOLATION_PROBES: usize = 4;
 const MAX_CLOCK_OFFSET_MS: u64 = 1000;
 const MIN_AVAILABLE_DISK_PERCENT: u64 = 10;
 const MAX_LISTED_GRANTS: usize = 10;
@@ -32,6 +39,13 @@ pub(super) fn register_clock_handler(node: &Node) {
         }
     };
     node.transport.register(CLOCK_CHANNEL, Arc::new(handler));
+}
+
+pub(super) fn register_retention_handler(node: &Arc<Node>) {
+    let handler = create_call_handler(node, |node, _, (), responder| {
+        responder.respond(&encode(&format_retention(node)))
+    });
+    node.transport.register_internal(RETENTION_CHANNEL, handler);
 }
 
 pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>> {
@@ -49,7 +63,9 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     findings.extend(check_preserved_files(&node));
     findings.extend(super::archive::check_archive(&node));
     findings.extend(check_realms(&node));
-    findings.extend(check_peers(&node).await);
+    let (retention_findings, peer_findings) =
+        tokio::join!(check_retention(&node, &status), check_peers(&node));
+    findings.extend(retention_findings.into_iter().chain(peer_findings));
     Json(findings)
 }
 
@@ -282,14 +298,51 @@ fn check_realms(node: &Node) -> Vec<Finding> {
     findings
 }
 
+fn format_retention(node: &Node) -> String {
+    node.config
+        .storage
+        .message_retention
+        .map_or("unlimited".to_owned(), |period| period.to_string())
+}
+
+/// Reports each connected sibling with another `message_retention`. Version 0.2.0 does not answer.
+async fn check_retention(node: &Node, status: &NodeStatus) -> Vec<Finding> {
+    let expected = &format_retention(node);
+    let check_sibling = |index| async move {
+        let session = node.transport.get_session(Link::Sibling(index))?;
+        let response = session.call(RETENTION_CHANNEL, &[], PROBE_TIMEOUT).await.ok()?;
+        let actual = decode::<String>(&response).ok().filter(|actual| actual != expected)?;
+        let message =
+            format!("message_retention is {expected} on this node, but {actual} on node {index}");
+        Some(Finding::new("station", Warning, message))
+    };
+    let indexes = Vec::from_iter(status.nodes.iter().map(|address| address.index));
+    join_all(indexes.into_iter().map(check_sibling)).await.into_iter().flatten().collect()
+}
+
+/// Returns whether the directory lists other members, and none of their nodes accepts a connection.
+pub(super) async fn probe_isolation(State(node): NodeState) -> Json<bool> {
+    if node.transport.list_sessions().iter().any(|session| !session.is_own_organization()) {
+        return Json(false);
+    }
+    let mut peers = list_peers(&node);
+    peers.retain(|peer| peer.organization != node.transport.local_node().organization);
+    let connect = |&peer| node.transport.connect(Link::Bulk(peer), PROBE_TIMEOUT);
+    let probes = stream::iter(Vec::from_iter(peers.iter().map(connect)));
+    let search = probes.buffer_unordered(MAX_ISOLATION_PROBES).any(|result| ready(result.is_ok()));
+    Json(!peers.is_empty() && tokio::time::timeout(2 * PROBE_TIMEOUT, search).await != Ok(true))
+}
+
+fn list_peers(node: &Node) -> Vec<NodeId> {
+    let directory = node.transport.directory();
+    let records = directory.list_organizations();
+    let nodes = records.iter().flat_map(|record| directory.list_nodes(&record.id));
+    nodes.filter(|&peer| peer != node.transport.local_node()).collect()
+}
+
 /// Connects to every node of the directory and compares its clock with this node's.
 async fn check_peers(node: &Node) -> Vec<Finding> {
-    let (directory, local_node) = (node.transport.directory(), node.transport.local_node());
-    let peers = directory
-        .list_organizations()
-        .into_iter()
-        .flat_map(|record| directory.list_nodes(&record.id));
-    let peers: Vec<_> = peers.filter(|&peer| peer != local_node).collect();
+    let (peers, local_node) = (list_peers(node), node.transport.local_node());
     let probes: Vec<_> = peers.iter().map(|&peer| measure_clock_offset(node, peer)).collect();
     let offsets: Vec<_> = stream::iter(probes).buffered(MAX_CONCURRENT_PROBES).collect().await;
 

@@ -28,6 +28,7 @@ pub(super) type RouteResult<T> = Result<Json<T>, RouteError>;
 pub(crate) fn build_router(node: &Arc<Node>, operator_token: &str) -> Router {
     let invitations = axum::Extension(Arc::new(membership::Invitations::new(operator_token)));
     diagnostics::register_clock_handler(node);
+    diagnostics::register_retention_handler(node);
     let operator_routes = Router::new()
         .route("/status", get(get_status))
         .route("/counters", get(get_counters))
@@ -44,6 +45,7 @@ pub(crate) fn build_router(node: &Arc<Node>, operator_token: &str) -> Router {
         .route("/diagnostics", get(diagnostics::run_diagnostics))
         .route("/directory", get(membership::list_members).post(membership::import_directory))
         .route("/directory/file", get(async |State(node): NodeState| Json(node.export_directory())))
+        .route("/directory/isolation", get(diagnostics::probe_isolation))
         .route("/invitations", post(membership::create_invitation).layer(invitations.clone()))
         .route("/nodes", post(membership::set_address))
         .route("/nodes/{index}/removal", post(membership::remove_node))

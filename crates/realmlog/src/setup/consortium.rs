@@ -134,6 +134,13 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
             if let Err(error) = record_own_addresses(&node, directory, &directory_file).await {
                 eprintln!("the node has the file's entries, but the file lacks its own: {error:#}");
             }
+            // A node of version 0.2.0 lacks the route.
+            if node.get("/operator/directory/isolation").await.unwrap_or(false) {
+                eprintln!(
+                    "no other member answers at its listed addresses; unless they have yet to start or join, send {} to one of them for `realmlog consortium update`",
+                    directory_file.display()
+                );
+            }
             members
         }
         Command::List(config) => config.connect()?.get("/operator/directory").await?,

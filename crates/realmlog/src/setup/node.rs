@@ -152,15 +152,15 @@ async fn join_organization(token: JoinToken, node: &NewNodeArguments, json: bool
     let JoinResponse { node_index, secrets, directory, archive, message_retention } =
         inviter.post("/join", &JoinRequest { peer_address, client_url }).await?;
     let ArchiveSetup { config_table, secret_access_key } = archive.unwrap_or_default();
-    let storage_table =
-        message_retention.map(|period| format!("\n[storage]\nmessage_retention = {period:?}\n"));
+    let retention_line =
+        message_retention.map(|period| format!("default_message_retention = {period:?}\n"));
     let setup = NodeSetup {
         node_index,
         listen,
         secrets: &secrets,
         directory: &directory,
         initial_voters: &[],
-        extra_config: &(storage_table.unwrap_or_default() + &config_table),
+        extra_config: &(retention_line.unwrap_or_default() + &config_table),
     };
     setup.write(&node.node_directory)?;
     if let Some(secret) = secret_access_key {
