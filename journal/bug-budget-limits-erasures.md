@@ -12,6 +12,7 @@
 | `known/checkpoint_exceeds_budget` | 17.3 MiB, now 14.8 | A changed state is written whole beside the old one | The standby room holds each ledger's largest snapshot file |
 
 `erasures_leave_room_for_a_segment_and_removals_for_revocations` checks the first two rows quickly.
+`standby_room_lowers_the_warning_and_holds_a_checkpoint` checks that a checkpoint does not count twice, and that the node warns and drops history before it refuses content.
 
 **Cost.** Content, history and redactions stop earlier by the standby room. A full station commits the content that a valid removal follows in its request and realm.
 

@@ -61,12 +61,12 @@ impl Store {
             let previous = (*self.get_snapshots()).clone();
             let mut writer = SnapshotWriter::create(&self.directory, previous, position.number)?;
             write_values(&mut writer)?;
-            let snapshots = writer.finish(&self.directory)?;
+            let (snapshots, room) = writer.finish(&self.directory)?;
             let run = (!memtables.is_empty()).then(write_run).transpose()?;
             self.sync()?;
-            Ok((snapshots, run))
+            Ok((snapshots, run, room))
         };
-        let (snapshots, run) = match write_files() {
+        let (snapshots, run, _room) = match write_files() {
             Ok(files) => files,
             Err(error) => {
                 self.directory.remove_file(&get_snapshot_file_name(position.number))?;

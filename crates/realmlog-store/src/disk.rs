@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::budget::CheckpointRoom;
 pub use self::budget::{BudgetLevel, DiskBudget, RoomReservation, WriteClass};
 use self::counted_extent::CountedExtent;
 use self::name_log::NameLog;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::disk::{Disk, DiskFile};
+use crate::disk::{CheckpointRoom, Disk, DiskFile};
 use crate::error::{Result, StoreError};
 use crate::files::{
     RegionWriter, StoreDirectory, compute_checksum, format_file_name, read_required, start_checksum,
@@ -101,6 +101,7 @@ pub struct SnapshotWriter {
     file_number: u64,
     writer: RegionWriter,
     disk: Disk,
+    room: CheckpointRoom,
 }
 
 /// Appends one value to a checkpoint's file. A large value goes to the device in steps, because
@@ -113,9 +114,10 @@ pub struct ValueWriter<'a> {
 
 impl Write for ValueWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let SnapshotWriter { snapshots, file_number, writer, disk } = self.snapshot;
+        let SnapshotWriter { snapshots, file_number, writer, disk, room } = self.snapshot;
         let bytes = &bytes[..bytes.len().min(WRITE_BACK_BYTES as usize)];
         self.hasher.update(bytes);
+        room.record_write(bytes.len() as u64);
         writer.write(bytes)?;
         let range = self.written_back_end..writer.get_offset();
         if range.end - range.start >= WRITE_BACK_BYTES {
@@ -143,7 +145,8 @@ impl SnapshotWriter {
         let file = directory.create_file(&get_snapshot_file_name(file_number))?;
         let writer = RegionWriter::new(&file, 0);
         snapshots.files.insert(file_number, file);
-        Ok(Self { snapshots, file_number, writer, disk: directory.disk.clone() })
+        let (disk, room) = (directory.disk.clone(), CheckpointRoom::new(&directory.disk));
+        Ok(Self { snapshots, file_number, writer, disk, room })
     }
 
     /// Sets the value of `key`.
@@ -178,8 +181,12 @@ impl SnapshotWriter {
         self.snapshots.catalog.values.remove(key);
     }
 
-    /// Compacts sparse files into the new one, syncs it and returns the resulting values.
-    pub(crate) fn finish(mut self, directory: &StoreDirectory) -> Result<Snapshots> {
+    /// Compacts sparse files into the new one, syncs it and returns the resulting values. Drop the
+    /// room once the replaced files have been removed.
+    pub(crate) fn finish(
+        mut self,
+        directory: &StoreDirectory,
+    ) -> Result<(Snapshots, CheckpointRoom)> {
         let compacted_numbers = self.select_files_to_compact();
         let mut moved_values = self.snapshots.catalog.values.clone();
         moved_values.retain(|_, location| compacted_numbers.contains(&location.file_number));
@@ -194,7 +201,7 @@ impl SnapshotWriter {
         self.writer.flush()?;
         directory.sync_file(&self.snapshots.files[&self.file_number])?;
         self.snapshots.catalog.file_lengths.insert(self.file_number, self.writer.get_offset());
-        Ok(self.snapshots)
+        Ok((self.snapshots, self.room))
     }
 
     /// Selects the files that are at most half live, and the smallest ones beyond the file limit.

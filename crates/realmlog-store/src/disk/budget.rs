@@ -70,6 +70,8 @@ pub struct DiskBudget {
     deferred_bytes: AtomicU64,
     /// See [`DiskBudget::set_standby_bytes`].
     standby_bytes: AtomicU64,
+    /// The part of the standby room that checkpoints in progress have filled.
+    checkpoint_bytes: AtomicU64,
     /// The sum of all growth. It and `rename_count` tell a measurement what it may have missed.
     grown_bytes: AtomicU64,
     rename_count: AtomicU64,
@@ -89,6 +91,7 @@ impl Default for DiskBudget {
             reserved_bytes: 0.into(),
             deferred_bytes: 0.into(),
             standby_bytes: 0.into(),
+            checkpoint_bytes: 0.into(),
             grown_bytes: 0.into(),
             rename_count: 0.into(),
             is_strict: false.into(),
@@ -112,6 +115,29 @@ pub struct RoomReservation {
 impl Drop for RoomReservation {
     fn drop(&mut self) {
         self.budget.select_counter(self.is_deferred).fetch_sub(self.byte_count, Relaxed);
+    }
+}
+
+/// The bytes of one checkpoint, which count against the standby room until it is dropped.
+pub(crate) struct CheckpointRoom {
+    budget: Arc<DiskBudget>,
+    byte_count: u64,
+}
+
+impl CheckpointRoom {
+    pub fn new(disk: &Disk) -> Self {
+        Self { budget: Arc::clone(disk.get_budget()), byte_count: 0 }
+    }
+
+    pub fn record_write(&mut self, byte_count: u64) {
+        self.byte_count += byte_count;
+        self.budget.checkpoint_bytes.fetch_add(byte_count, Relaxed);
+    }
+}
+
+impl Drop for CheckpointRoom {
+    fn drop(&mut self) {
+        self.budget.checkpoint_bytes.fetch_sub(self.byte_count, Relaxed);
     }
 }
 
@@ -213,7 +239,8 @@ impl DiskBudget {
     /// Returns by how much the standby room lowers the limits of `class`.
     fn compute_standby_offset(&self, class: WriteClass) -> u64 {
         let is_lowered = class as u64 > WriteClass::Removal as u64 && self.is_strict();
-        if is_lowered { self.standby_bytes.load(Relaxed) } else { 0 }
+        let standby_bytes = if is_lowered { self.standby_bytes.load(Relaxed) } else { 0 };
+        standby_bytes.saturating_sub(self.checkpoint_bytes.load(Relaxed))
     }
 
     /// Returns the use from which `class` has no room.
@@ -284,9 +311,10 @@ impl DiskBudget {
     /// Returns the highest level that the use has reached.
     pub fn get_level(&self) -> BudgetLevel {
         let (used_bytes, tenth) = (self.count_committed_bytes(), self.get_limit_bytes() / 10);
+        let standby_bytes = self.compute_standby_offset(WriteClass::Content);
         if self.is_exhausted() {
             BudgetLevel::Exhausted
-        } else if used_bytes > 8 * tenth {
+        } else if used_bytes.saturating_add(standby_bytes) > 8 * tenth {
             BudgetLevel::Warning
         } else if used_bytes > 6 * tenth || self.is_shortage_injected() || self.is_room_awaited() {
             BudgetLevel::Short

@@ -3,7 +3,8 @@
 use std::fs;
 use std::io::ErrorKind;
 
-use realmlog_store::disk::{Disk, DiskFaults, WriteClass};
+use realmlog_store::disk::{BudgetLevel, Disk, DiskFaults, WriteClass};
+use realmlog_store::{SnapshotWriter, Store};
 
 #[test]
 fn power_loss_undoes_only_unsynced_changes() {
@@ -99,4 +100,25 @@ fn write_in_progress_does_not_count_twice_toward_exhaustion() {
     assert!(!budget.is_exhausted());
     let _unapplied_room = budget.reserve_deferred_room(700);
     assert!(budget.is_exhausted());
+}
+
+#[test]
+fn standby_room_lowers_the_warning_and_holds_a_checkpoint() {
+    let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+    let store = Store::open(directory.path(), disk.clone(), 1 << 20).unwrap();
+    let budget = disk.get_budget();
+    budget.update_usage(Some(20 << 20), || Ok((13 << 20, 1 << 30))).unwrap();
+    budget.set_standby_bytes(4 << 20);
+    let mut levels = vec![budget.get_level()];
+
+    let write_values = |writer: &mut SnapshotWriter| {
+        writer.put_value((0, [0; 32]), &vec![1; 4 << 20])?;
+        levels.push(budget.get_level());
+        Ok(())
+    };
+    store.write_checkpoint(&store.begin_checkpoint(), write_values).unwrap();
+
+    // This checkpoint has replaced no earlier copy.
+    levels.push(budget.get_level());
+    assert_eq!(levels, [BudgetLevel::Warning, BudgetLevel::Warning, BudgetLevel::Exhausted]);
 }
