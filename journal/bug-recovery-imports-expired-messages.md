@@ -13,4 +13,5 @@
 **Cost.** None.
 
 **Still open.** `known/recovery_restarts_retention`: a message that has not yet expired at the recovery gets a whole new period in the local files, as does one of the last 10 s before the backup.
-Ages belong to positions in an append-only log, so an older body behind a younger one needs an erasure by commit time.
+[Single erasures](bug-transfer-restarts-retention.md) could remove them, but the age marks were lost with the disk. Commit time is no proof without an archive, since retention may have been turned on later,
+and a member's record of the station's setting is unsigned.

@@ -139,6 +139,8 @@ impl Content {
         let Some(mut reader) = reader else { return Ok(None) };
         let Some(entry) = reader.read_entry(position)? else { return Ok(None) };
         let event = &entry.stored.entry.event;
-        Ok(reader.is_erased_without_redaction(event, body)?.then(|| event.compute_id()))
+        let is_unexplained =
+            !reader.may_have_expired(&entry) && reader.is_erased_without_redaction(event, body)?;
+        Ok(is_unexplained.then(|| event.compute_id()))
     }
 }
