@@ -25,6 +25,7 @@ pub struct LedgerHistory<'a> {
     recent_commits: &'a VecDeque<RecentCommit>,
     pub(crate) absent_keys: Option<&'a AbsentKeys>,
     min_basis: u64,
+    min_checked_basis: u64,
     /// The last commit read from the store, since V6 and V7 ask for the same basis.
     last_read: Cell<Option<(u64, RecentCommit)>>,
     error: Cell<Option<StoreError>>,
@@ -42,6 +43,13 @@ impl<'a> LedgerHistory<'a> {
             recent_commits,
             absent_keys: None,
             min_basis: if content.kind == LedgerKind::Mirror { view.oldest_basis } else { 0 },
+            // A station refuses an older basis in a new event. It imports only commits that it or its
+            // mirror has checked, and its state machine must not wait for the archive.
+            min_checked_basis: if content.kind == LedgerKind::Governed {
+                view.oldest_basis
+            } else {
+                0
+            },
             last_read: Cell::new(None),
             error: Cell::new(None),
         }
@@ -50,6 +58,11 @@ impl<'a> LedgerHistory<'a> {
     /// Refuses every basis that only some replicas still have.
     pub(crate) fn restrict_to_local_bases(self) -> Self {
         Self { min_basis: self.view.oldest_basis, ..self }
+    }
+
+    /// Looks up no basis that is dropped. Only for commits that this ledger has checked and stored.
+    pub(crate) fn skip_dropped_bases(self) -> Self {
+        Self { min_checked_basis: self.view.remote_commit_count, ..self }
     }
 
     /// Returns the storage error behind a [`Pending::HistoryUnavailable`], if there was one.
@@ -194,9 +207,7 @@ impl History for LedgerHistory<'_> {
         self.min_basis
     }
 
-    /// A station refuses an older basis in a new event. It imports only commits that it or its mirror
-    /// has checked, and its state machine must not wait for the archive.
     fn get_min_checked_basis(&self) -> u64 {
-        if self.content.kind == LedgerKind::Governed { self.view.oldest_basis } else { 0 }
+        self.min_checked_basis
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RecursiveRwLock, RwLock};
 use realmlog_core::{CommitError, EvidenceCache, Pending, VerifiedCommit, Verifier};
 use realmlog_protocol::{Commit, CommitRun, EvidenceId, Hash, RealmId};
 use realmlog_store::disk::Disk;
-use realmlog_store::{BodyLocation, LogEnds, Record, Store, StoreError, StoreReader};
+use realmlog_store::{BodyLocation, LogEnds, Record, Store, StoreReader};
 
 use crate::changes::ChangeLog;
 use crate::commit_facts::CommitFacts;
@@ -257,12 +257,9 @@ impl<'a> TailReplay<'a> {
         let mut reloader = EvidenceReloader::default();
         loop {
             let (state, history) = self.content.split_realm(realm, None);
+            let history = history.skip_dropped_bases();
             let verdict = state.apply_commit(commit, &history);
-            match history.into_result() {
-                // The commit arrives again once its basis can be fetched.
-                Err(StoreError::RemoteUnavailable(_)) => return Ok(verdict),
-                result => result?,
-            }
+            history.into_result()?;
             match &verdict {
                 Err(CommitError::Pending(Pending::MissingEvidence(id)))
                     if reloader.reload_evidence(self.content, self.evidence_cache, id)? => {}

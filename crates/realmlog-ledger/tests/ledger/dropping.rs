@@ -116,6 +116,36 @@ fn old_basis_gets_its_verdict_although_no_fetched_block_stays_cached() {
 }
 
 #[test]
+fn tail_with_a_dropped_basis_is_replayed_without_the_source() {
+    let mut fixture = Fixture::new();
+    let (owner, realm) = (fixture.owner.clone(), fixture.realm.id);
+    fixture.commit_posts(3, 3);
+    let delayed = fixture.build_entry(&owner, Action::MessagePost, "delayed");
+    fixture.commit_posts(20, 20);
+    let (mut mirror, source) = create_dropped_mirror(&fixture, true);
+    let bundle = fixture.cache.get_bundle(&delayed.0.event.evidence_id).unwrap();
+    mirror.disk.get_budget().set_usage(u64::MAX, 1 << 10);
+    wait_until("the stubs are dropped", || {
+        let verdict = mirror.read_state_with_history(&realm, |state, history| {
+            state.check_event(&delayed.0.event, &bundle, 0, history)
+        });
+        verdict.is_err()
+    });
+    // Within its budget, the mirror writes no checkpoint after the next commits.
+    reopen_with_source(&mut mirror, &source);
+    source.is_down.store(false, Ordering::Relaxed);
+    assert_eq!(fixture.commit_entries(vec![delayed]), [None]);
+    fixture.commit_posts(1, 1);
+    allow_remote_wait((), || fixture.synchronize(&mirror, true));
+    mirror.sync().unwrap();
+
+    mirror.reopen().unwrap();
+
+    let expected_number = fixture.governed.get_head(&realm).unwrap().number;
+    assert_eq!(mirror.get_head(&realm).unwrap().number, expected_number);
+}
+
+#[test]
 fn current_value_stays_local_until_it_is_replaced() {
     let mut fixture = Fixture::new();
     put_record(&mut fixture, "first value");
