@@ -22,7 +22,7 @@ pub(crate) fn find_removed_organization(entry: &Entry) -> Option<OrganizationId>
 impl Context {
     /// Succeeds if each body that the station's node at `link` has just denied is lost there, or is
     /// redacted in the mirror. The node was entitled to them when the mirror had `commit_count` commits.
-    pub(super) async fn confirm_denials(
+    pub async fn confirm_denials(
         self: &Arc<Self>,
         link: Link,
         realm: RealmId,

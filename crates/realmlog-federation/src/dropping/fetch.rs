@@ -1,7 +1,7 @@
 //! Fetches a block of dropped commits, which must hash to what the mirror has kept.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::FutureExt;
@@ -38,6 +38,7 @@ impl Context {
         number: u64,
     ) -> Result<Vec<RemoteCommit>> {
         let block = self.ledgers.mirror.locate_dropped_block(&realm, number)?;
+        let commit_count = self.get_next_number(&realm);
         let circles = self.list_entitled_circles(&realm);
         let (station_links, other_links) = self.list_block_sources(&realm);
         let mut commits = self.fetch_first_copy(realm, &block).await?;
@@ -60,7 +61,7 @@ impl Context {
             if let Ok(copy) = run_hedged(fetch, backups, fetch_backup).await {
                 merge_bodies(&mut commits, copy);
                 if is_authority && list_open_bodies(&mut commits, circles).next().is_some() {
-                    self.wait_for_redactions(*link, realm).await?;
+                    self.confirm_denials(*link, realm, commit_count).await?;
                     self.apply_own_erasures(&realm, &mut commits, circles)?;
                     list_open_bodies(&mut commits, circles)
                         .for_each(|(_, body)| *body = BodyStatus::Gone);
@@ -236,8 +237,8 @@ impl Context {
         circles: &HashSet<CircleId>,
     ) -> Result<()> {
         let mirror = &self.ledgers.mirror;
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let cutoff = mirror.get_message_retention().map(|retention| now.saturating_sub(retention));
+        let now = mirror.read_retention_time().map(Duration::from_millis);
+        let cutoff = now.and_then(|now| now.checked_sub(mirror.get_message_retention()?));
         for commit in &mut *commits {
             if Some(Duration::from_millis(commit.summary.timestamp)) < cutoff {
                 let messages = commit.entries.iter_mut().filter(|(entry, _)| {

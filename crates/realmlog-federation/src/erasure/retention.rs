@@ -22,10 +22,17 @@ struct StationExpiry {
 }
 
 impl StationExpiry {
-    /// Returns the commit time before which the station's messages have expired.
-    fn get_cutoff(self) -> Timestamp {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Timestamp;
+    /// Returns the commit time before which the station's messages have expired at `now`.
+    fn get_cutoff(self, now: Timestamp) -> Timestamp {
         self.retention_ms.map_or(0, |period| now.saturating_sub(period)).max(self.earlier_cutoff)
+    }
+
+    /// Returns the expiry after a change to `retention_ms`. A longer period makes the cutoff at `now`
+    /// permanent, so the result is `None` until a majority's clocks supply `now`.
+    fn change_retention(self, retention_ms: Option<u64>, now: Option<Timestamp>) -> Option<Self> {
+        let is_longer = retention_ms.unwrap_or(u64::MAX) > self.retention_ms.unwrap_or(u64::MAX);
+        let earlier_cutoff = if is_longer { self.get_cutoff(now?) } else { self.earlier_cutoff };
+        Some(Self { retention_ms, earlier_cutoff })
     }
 }
 
@@ -55,9 +62,9 @@ impl Context {
         {
             return ExpiryFilter::default();
         }
-        let (mut cutoffs, mut cutoff) = (Vec::new(), 0);
+        let (mut cutoffs, mut cutoff, now) = (Vec::new(), 0, self.read_expiry_time());
         for (start, station) in state.list_tenures().iter().rev() {
-            cutoff = self.read_station_expiry(station).get_cutoff().max(cutoff);
+            cutoff = self.read_station_expiry(station).get_cutoff(now).max(cutoff);
             cutoffs.push((*start, cutoff));
         }
         cutoffs.reverse();
@@ -77,7 +84,7 @@ impl Context {
             });
             let expiry = self.read_station_expiry(station);
             let max_cutoff = end_time.saturating_sub(expiry.retention_ms.unwrap_or(0));
-            expiry.get_cutoff().min(max_cutoff)
+            expiry.get_cutoff(self.read_expiry_time()).min(max_cutoff)
         });
         cutoffs.max().unwrap_or(0)
     }
@@ -103,9 +110,11 @@ impl Context {
         let max_count = if sender == self.organization { usize::MAX } else { 1 };
         for &(station, retention_ms) in retentions.iter().take(max_count) {
             let known = self.read_station_expiry(&station);
-            if known.retention_ms != retention_ms && [station, self.organization].contains(&sender)
+            if known.retention_ms != retention_ms
+                && [station, self.organization].contains(&sender)
+                && let Some(expiry) =
+                    known.change_retention(retention_ms, self.ledgers.mirror.read_retention_time())
             {
-                let expiry = StationExpiry { retention_ms, earlier_cutoff: known.get_cutoff() };
                 let mut batch = self.ledgers.mirror.begin_batch();
                 let value = Some(encode(&expiry).into());
                 batch.set_realm_metadata(&RealmId(station.0), METADATA_NAME, value)?;
@@ -113,6 +122,13 @@ impl Context {
             }
         }
         Ok(())
+    }
+
+    /// Returns the time by a majority's clocks, or else by this node's, so it must not be stored.
+    fn read_expiry_time(&self) -> Timestamp {
+        self.ledgers.mirror.read_retention_time().unwrap_or_else(|| {
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Timestamp
+        })
     }
 
     fn read_station_expiry(&self, station: &OrganizationId) -> StationExpiry {
