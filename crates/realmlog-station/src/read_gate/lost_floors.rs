@@ -209,6 +209,11 @@ impl Node {
             && !mirror.has_current_organization(realm, &self.organization)
     }
 
+    /// Such a realm gets no floor, because Raft keeps it from going back.
+    fn is_governed_by_own_station(&self, realm: &RealmId) -> bool {
+        self.ledgers.governed.get_head(realm).is_some_and(|head| head.station == self.organization)
+    }
+
     fn is_refused_by_policy(&self, realm: &RealmId) -> bool {
         let rejection = self.peers.get().and_then(|peers| peers.check_realm(realm).err());
         rejection.is_some_and(|rejection| rejection.code == ErrorCode::Forbidden)
@@ -226,12 +231,7 @@ impl Node {
     /// Returns whether `heads` has told this node anything new.
     fn store_report(&self, station: OrganizationId, heads: Option<StationHeads>) -> bool {
         let Some(StationHeads { mut commit_counts, is_complete }) = heads else { return false };
-        commit_counts.retain(|(realm, _)| {
-            self.ledgers
-                .governed
-                .get_head(realm)
-                .is_none_or(|head| head.station != self.organization)
-        });
+        commit_counts.retain(|(realm, _)| !self.is_governed_by_own_station(realm));
         let state = &mut *self.read_gate.state.write();
         let report = state.reports.reports.entry(station).or_default();
         let previous_length = report.commit_counts.len();
@@ -275,14 +275,16 @@ impl Node {
         // The gate opens during a recovery only after the operator has skipped these.
         let skipped_stations = self.list_unreported_organizations().unwrap_or_default();
         let is_closed_by_recovery = |realm: &RealmId| {
-            let governed = &self.ledgers.governed;
-            governed.get_head(realm).is_some_and(|head| head.station == self.organization)
-                && self.read_state().check_realm_complete(governed, realm).is_err()
+            self.is_governed_by_own_station(realm)
+                && self.read_state().check_realm_complete(&self.ledgers.governed, realm).is_err()
         };
         let has_only_closed_realms = realms.iter().all(is_closed_by_recovery);
         let state = &mut *gate.state.write();
         for report in state.reports.reports.values_mut() {
-            report.commit_counts.retain(|realm, _| state.floors.get_commit_count(realm).is_none());
+            report.commit_counts.retain(|realm, _| {
+                state.floors.get_commit_count(realm).is_none()
+                    && !self.is_governed_by_own_station(realm)
+            });
         }
         state.reports.has_waiting_realms = !realms.is_empty();
         state.reports.has_all_reports = true;
