@@ -30,8 +30,14 @@ def list_statuses(realm, node):
 
 def check_wrong_clock():
     create_organization("alpha")
-    configuration = '[storage]\ndisk_budget = "24 MiB"\nmin_local_history = "1s"\nmessage_retention = "1d"\n'
+    configuration = '[storage]\ndisk_budget = "24 MiB"\nmin_local_history = "1s"\n'
     nodes = create_organization("beta", 3, configuration)
+    for node in nodes:
+        node.stop_server()
+        with (node.directory / "node.toml").open("a") as file:
+            file.write('message_retention = "1d"\n')
+        node.start_server()
+        node.wait_until_ready(60)
     realm, bob = create_shared_realm()
     for index in range(POST_COUNT):
         run_cli("post", "project", f"{MARKER} {index}", "-c", "alpha")
