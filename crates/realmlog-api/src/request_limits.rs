@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Body;
-use axum::http::{Method, Request};
+use axum::http::{Method, Request, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -70,7 +70,7 @@ pub(crate) async fn receive_request(
     connection.record_request();
     let mut open_request = connection.open_request(REQUEST_OVERHEAD_BYTES + head_bytes);
     let mut result = read_body(&mut open_request, body).await;
-    if parts.uri.path_and_query().is_some_and(|target| target == COMPRESSED_BATCH_TARGET) {
+    if is_compressed_batch(&parts.uri) {
         result = result.and_then(|body| decompress_body(&body)).inspect(|body| {
             open_request.set_byte_count(REQUEST_OVERHEAD_BYTES + head_bytes + body.len())
         });
@@ -82,6 +82,10 @@ pub(crate) async fn receive_request(
             Err(charge_response(response, open_request, BodyKind::PriorityResponse).await.into())
         }
     }
+}
+
+pub(crate) fn is_compressed_batch(uri: &Uri) -> bool {
+    uri.path_and_query().is_some_and(|target| target == COMPRESSED_BATCH_TARGET)
 }
 
 fn decompress_body(body: &[u8]) -> Result<Bytes> {

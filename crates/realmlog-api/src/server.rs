@@ -22,7 +22,9 @@ use tower_service::Service;
 use crate::body_memory::BodyKind;
 use crate::connections::ClientConnection;
 use crate::placement::Placement;
-use crate::request_limits::{charge_response, classify_response, receive_request};
+use crate::request_limits::{
+    charge_response, classify_response, is_compressed_batch, receive_request,
+};
 use crate::{Api, ApiState, pipeline, routes};
 
 const MAX_CONCURRENT_STREAMS: u32 = 65_536;
@@ -113,7 +115,9 @@ impl Api {
         mut request: Request<Bytes>,
     ) -> Response {
         if request.method() == Method::POST && request.uri().path() == BATCH_PATH {
-            if let Err(error) = routes::check_query_is_empty(request.uri()) {
+            if !is_compressed_batch(request.uri())
+                && let Err(error) = routes::check_query_is_empty(request.uri())
+            {
                 return error.into_response();
             }
             let body = request.into_body();

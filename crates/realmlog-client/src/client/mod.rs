@@ -1,6 +1,7 @@
 //! One signer's view of its organization: the credential, the read token and each realm's basis.
 
 mod actions;
+mod circle_paths;
 mod current_views;
 mod display_names;
 mod enrolment;

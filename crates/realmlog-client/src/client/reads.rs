@@ -2,6 +2,7 @@
 
 use realmlog_protocol::{Action, CircleId, ErrorCode, EventId, Identity, OrganizationId, RealmId};
 
+use super::circle_paths::select_circle;
 use crate::transport::Request;
 use crate::{
     Author, CircleList, Client, ClientError, Denial, EventDetail, EventPage, EventQuery,
@@ -233,16 +234,7 @@ impl Client {
         realm: RealmId,
         circle_path: &str,
     ) -> Result<(RealmId, CircleId)> {
-        let mut circle = realm.get_root_circle();
-        let views = self.list_circles(realm).await?.circles;
-        for reference in circle_path.split_terminator('/') {
-            let children = views.iter().filter(|view| view.parent == Some(circle));
-            circle = select_by_name("circle", reference, children, |view| {
-                (view.id, view.name.as_deref())
-            })?
-            .id;
-        }
-        Ok((realm, circle))
+        Ok((realm, select_circle(realm, circle_path, &self.list_circles(realm).await?.circles)?))
     }
 
     async fn query_realms(&self, reference: &str, pending: Option<bool>) -> Result<Vec<RealmView>> {

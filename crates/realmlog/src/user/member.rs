@@ -106,10 +106,7 @@ async fn list_members(path: &CirclePath, client: &Client, session: &Session) -> 
 pub async fn invite_person(arguments: InviteArguments, session: &Session) -> Result<()> {
     let client = session.create_client()?;
     let member = client.resolve_new_member(&arguments.person).await?;
-    let targets = futures::future::try_join_all(
-        arguments.circles.iter().map(|path| client.resolve_circle(path)),
-    )
-    .await?;
+    let targets = client.resolve_circles(&arguments.circles).await?;
     let realm = targets[0].0;
     require!(
         targets.iter().all(|target| target.0 == realm),
