@@ -2,7 +2,7 @@
 //! The count of the control realm is the length of the revocation log.
 //!
 //! It is never synced, so it counts only in the kernel boot that wrote it, and never as a copy: its
-//! change time must be that of its last frame. Whatever goes wrong with it makes it incomplete.
+//! inode and change time must be those of its last frame. Whatever goes wrong with it makes it incomplete.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -26,6 +26,7 @@ type RealmKey = [u8; 8];
 /// The CRC-32 of its encoding follows each frame.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Frame {
+    /// Combined with the file's inode number.
     boot_id: u32,
     time_ms: u64,
     is_complete: bool,
@@ -54,8 +55,11 @@ impl HeadLog {
     pub fn open(path: &Path, is_restored: bool) -> Self {
         let mut state = State { boot_id: read_boot_id(), ..State::default() };
         let mut options = File::options();
-        match options.read(true).append(true).create(true).mode(0o600).open(path) {
-            Ok(mut file) => {
+        let file = options.read(true).append(true).create(true).mode(0o600).open(path);
+        match file.and_then(|file| Ok((file.metadata()?.ino(), file))) {
+            Ok((inode_number, mut file)) => {
+                // A copy that is made right after a write has a matching change time.
+                state.boot_id ^= crc32fast::hash(&inode_number.to_le_bytes());
                 let frames = read_frames(&mut file, state.boot_id).filter(|_| !is_restored);
                 for frame in frames.into_iter().flatten() {
                     state.commit_counts.extend(frame.commit_counts);
@@ -208,7 +212,8 @@ mod tests {
     fn damaged_or_restored_file_and_one_of_another_boot_are_incomplete() {
         let file = tempfile::NamedTempFile::new().unwrap();
         write_log(file.path(), 3);
-        assert!(read_frames(&mut file.reopen().unwrap(), read_boot_id() ^ 1).is_none());
+        let boot_id = HeadLog::open(file.path(), false).0.lock().boot_id;
+        assert!(read_frames(&mut file.reopen().unwrap(), boot_id ^ 1).is_none());
         let content = std::fs::read(file.path()).unwrap();
         let restore_content = |content: &[u8]| {
             std::fs::write(file.path(), content).unwrap();
@@ -221,5 +226,14 @@ mod tests {
         assert_eq!(restore_content(&content[..content.len() - 1]), None);
         std::thread::sleep(MAX_CHANGE_TIME_DIFFERENCE + Duration::from_millis(50));
         assert_eq!(restore_content(&content), None);
+    }
+
+    #[test]
+    fn copy_that_was_made_right_after_a_write_is_incomplete() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, copy_path] = ["heads.log", "copy.log"].map(|name| directory.path().join(name));
+        HeadLog::open(&path, false).set_complete(true);
+        std::fs::copy(&path, &copy_path).unwrap();
+        assert_eq!(HeadLog::open(&copy_path, false).list_keys(), None);
     }
 }
