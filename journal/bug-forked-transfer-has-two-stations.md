@@ -15,3 +15,6 @@ A skipped organization with both an owner's key and a station key of the lost pe
 **Tests.** `known/forked_transfer_has_two_stations`, `lost_transfer_stops_a_reopened_realm`, and the three `transfer_*_stops_no_realm` tests of forged reports.
 
 **What remains.** Until the report, the station cannot know of the transfer, which is the risk of `--reopen-all`. If it has meanwhile transferred its own history to a third station, that one continues.
+
+**Open.** A recovery cannot ask an organization that its restored directory lacks. If that one had taken the realm over, nobody even reported the fork. The recovered station now compares its log with that of a station which lists the realm, and both warn (`known/unknown_successor_is_unreported`).
+It does not stop (`known/unknown_successor_has_two_stations`, expected to fail). The same check was considered and not used: outside a recovery, it would let a retired station key and a revoked owner's key stop a realm at any later time.

@@ -18,6 +18,7 @@ impl Context {
     ) {
         if let (HeadsKind::Complete, Link::Organization(station)) = (kind, link) {
             self.report_commits_ahead(station, &heads);
+            self.compare_governed_heads(link, &heads);
         }
         heads.retain(|head| match self.ledgers.mirror.get_head(&head.realm) {
             Some(own) if own.number >= head.number => head

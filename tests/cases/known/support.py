@@ -389,11 +389,17 @@ def transfer_realm(realm, target_node, owner_context):
     run_cli("realm", "transfer", path, "-c", owner_context)
 
 
-def create_forked_transfer(transfer_count, post_count=1):
-    """Return the realm and beta's node, which has reported after `post_count` posts at the recovered alpha."""
-    (node,), (member,) = create_organization("alpha"), create_organization("beta")
+def create_forked_transfer(transfer_count, post_count=1, is_member_unknown=False):
+    """Return the realm and beta's node, which has reported after `post_count` posts at the recovered alpha.
+
+    With `is_member_unknown`, the restored `identity/` precedes beta's admission, so the recovery does not ask it.
+    """
+    (node,), (member,) = create_organization("alpha"), [None] if is_member_unknown else create_organization("beta")
     realm = create_realm("project", "alpha")
     node.run_command("station", "backup", "alpha.backup")
+    if is_member_unknown:
+        shutil.copytree(node.directory / "identity", "alpha-identity")
+        (member,) = create_organization("beta")
     invite_person("beta", "project", "alpha")
     for target in [] if IS_CONTROL else [member, node][:transfer_count]:
         transfer_realm(realm, target, "alpha")
@@ -402,8 +408,12 @@ def create_forked_transfer(transfer_count, post_count=1):
     retry_cli("post", realm, "lost", "-c", "beta")
 
     member.stop_server()
+    if is_member_unknown:
+        node.kill_server()
+        shutil.rmtree(node.directory / "identity")
+        os.rename("alpha-identity", node.directory / "identity")
     restore_backup(node, "alpha.backup")
-    recover_station(node, "alpha", "--wait", 2, "--skip-unreachable", "--reopen-all")
+    recover_station(node, "alpha", *[] if is_member_unknown else ["--wait", 2, "--skip-unreachable", "--reopen-all"])
     for _ in range(post_count):
         retry_cli("post", realm, "after the recovery", "-c", "alpha")
     member.start_server()

@@ -4,14 +4,37 @@
 use std::sync::Arc;
 
 use realmlog_protocol::{Action, OrganizationId, RealmId};
+use realmlog_transport::Link;
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::intake::Origin;
-use crate::wire::{MAX_PAGE_BYTES, PageRequest};
+use crate::wire::{AnnouncedHead, MAX_PAGE_BYTES, PageRequest};
 use crate::workers::run_remote_read;
 
+/// The most realms of one listing whose logs are compared.
+const MAX_COMPARED_REALMS: usize = 16;
+
 impl Context {
+    /// Reports the forks of the recovered realms that the station at `link` lists as its own. The
+    /// recovery may not have known that station. Outside a recovery, a retired key stops no realm.
+    pub fn compare_governed_heads(self: &Arc<Self>, link: Link, listing: &[AnnouncedHead]) {
+        let Some(station) = self.station.get() else { return };
+        let heads = listing.iter().filter(|head| {
+            station.find_last_kept_commit(&head.realm).is_some_and(|number| number < head.number)
+        });
+        let (context, heads) =
+            (self.clone(), Vec::from_iter(heads.take(MAX_COMPARED_REALMS).copied()));
+        if !heads.is_empty() {
+            self.spawn_peer_task(link, size_of_val(&heads[..]), async move {
+                for AnnouncedHead { realm, number, .. } in heads {
+                    context.detect_member_fork(realm, link.into(), number).await?;
+                }
+                Ok(())
+            });
+        }
+    }
+
     /// Stops `realm` if the forked log at `origin` is valid, continues the commits that the recovery has
     /// kept, and leaves this station in commit `number`. A retired station key alone cannot sign that.
     pub async fn detect_lost_transfer(
