@@ -13,7 +13,7 @@ use realmlog_transport::{Channel, Link, Priority};
 use tokio::time::sleep;
 
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{FederationError, Result};
 use crate::wire::{CommitReference, MAX_PAGE_BYTES};
 
 /// The request is the caller's transfer and its hash, and the response whether the log continues after it.
@@ -121,8 +121,13 @@ impl Context {
             return Ok(has_later_commit);
         }
         // Only this station can certify the removal of an organization that left in its tenure.
-        self.pull_commits(realm, Link::Bulk(self.transport.local_node()).into(), number).await?;
-        Ok(!self.has_mirrored_bodies(&realm) && self.get_next_number(&realm) > number)
+        let copy = self.pull_commits(realm, Link::Bulk(self.transport.local_node()).into(), number);
+        let has_ended = match copy.await {
+            // The mirror fetches the rest from the next station.
+            Err(FederationError::RealmStopped(_)) => self.is_copy_stalled(&realm).await,
+            result => result.map(|()| self.get_next_number(&realm) > number)?,
+        };
+        Ok(has_ended && !self.has_mirrored_bodies(&realm))
     }
 
     /// Returns whether the mirror of `realm` waits for the room that the governed copy occupies.

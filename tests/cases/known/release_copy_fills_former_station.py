@@ -31,6 +31,12 @@ def run_scenario():
         return any(copy["is_governed"] and copy["realm"] == realm for copy in former.get_disk_usage()["realms"])
 
     wait_until(lambda: not is_governed(), 50)
+    if not is_governed():
+        head_path = f"/realms/{realm}/head"
+        transfer_number = target.get_operator_json(head_path)["commit_number"] - 1
+        wait_until(
+            lambda: former.get_operator_json(head_path)["commit_number"] == transfer_number, 120, "the log at alpha"
+        )
     post = run_cli("post", other_realm, "after the transfer", "-c", "alpha", "--retry-timeout", "20s", check=False)
     return post.returncode == 0, (
         f"the use went from {initial_fraction:.0%} to {get_used_fraction():.0%}; alpha keeps its copy: {is_governed()}; "
