@@ -1,49 +1,10 @@
-"""A restored organization cannot confirm a realm that it had left while the station that ordered its removal is down.
+"""A restored organization cannot confirm a realm that it had left once the station that ordered its removal is gone.
 
-gamma removes alpha's person and transfers the realm to beta. alpha is restored, and gamma stops after its report.
+gamma removes alpha's person and transfers the realm to beta. alpha is restored, and gamma is withdrawn after its report.
 Although the recovery ends, alpha's realm lists stay incomplete, and no offboarding finishes.
 With `--control` gamma keeps running.
 """
 
-from support import *
+from left_realm import EXPECTED, run_case, run_scenario
 
-EXPECTED = "within 45 s of the recovery the realm list is complete, and the offboarding of an unrelated person finishes"
-
-
-def has_complete_list():
-    result = run_cli("realm", "list", "--json", "-c", "alpha", "--retry-timeout", "2s", check=False)
-    return result.returncode == 0 and not json.loads(result.stdout)["is_incomplete"]
-
-
-def get_recovery(node):
-    return node.get_operator_json("/operator/station/status")["recovery"]
-
-
-def run_scenario():
-    alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
-    (node,) = alpha.nodes
-    alpha.add_person("carol")
-    realm = create_realm("project", "gamma", [("beta", beta.person_reference), ("alpha", alpha.person_reference)])
-    run_cli("member", "remove", realm, alpha.person_reference, "-c", "gamma")
-    run_cli("post", realm, "after the removal", "-c", "gamma")
-    beta.nodes[0].run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
-    run_cli("realm", "transfer", "acceptance.json", "-c", "gamma")
-    retry_cli("post", realm, "at beta", "-c", "gamma")
-    node.run_command("station", "backup", "alpha.backup")
-
-    # Only beta announces the realm, so alpha learns of it after gamma's report.
-    beta.stop_servers()
-    alpha.restore_backup("alpha.backup")
-    alpha.recover_station("--wait", 1, check=False)
-    assert wait_until(lambda: len(get_recovery(node)["unreported_organizations"]) == 1, 60)
-    if not IS_CONTROL:
-        gamma.stop_servers()
-    beta.start_servers()
-    assert wait_until(lambda: get_recovery(node) is None, 60)
-
-    is_complete = wait_until(has_complete_list, 45)
-    has_left = run_cli_json("person", "offboard", "carol", "-c", "alpha-admin")["has_left_all_realms"]
-    return is_complete and has_left, f"the list is complete: {is_complete}; has_left_all_realms: {has_left}"
-
-
-run_case(run_scenario, EXPECTED)
+run_case(lambda: run_scenario(megabyte_count=0), EXPECTED)

@@ -106,9 +106,16 @@ impl ApiState {
         let Ok(heads) = self.station.fetch_station_heads(station).await else {
             return CatchUpResult::Unreachable;
         };
+        // A left realm can arrive only from the station that ordered the removal, which may be gone.
+        let is_absent = |realm: &RealmId| self.ledgers.get_head(realm).is_none();
+        let mut commit_counts = Vec::from_iter(&heads.commit_counts);
+        if commit_counts.iter().any(|(realm, _)| is_absent(realm)) {
+            let left_realms = self.station.fetch_left_realms(station).await;
+            commit_counts.retain(|(realm, _)| !(left_realms.contains(realm) && is_absent(realm)));
+        }
         let wait = async {
             let mut stopped_realms = Vec::new();
-            for (realm, commit_count) in &heads.commit_counts {
+            for (realm, commit_count) in commit_counts {
                 tokio::task::coop::consume_budget().await;
                 if self.node.check_realm(realm).is_ok() {
                     self.hub.wait_for_commit(*realm, commit_count.checked_sub(1)).await.ok()?;

@@ -46,16 +46,7 @@ impl Station {
     /// Returns the realms in which `station` states that this organization has no member any more.
     /// The set is empty if `station` does not answer, or if its build lacks the call.
     pub async fn fetch_left_realms(&self, station: OrganizationId) -> HashSet<RealmId> {
-        let fetch = async {
-            loop {
-                match self.node.race_station_heads(station, LEFT_REALMS_CHANNEL).await {
-                    Some(heads) => return heads.commit_counts,
-                    None => sleep(RETRY_DELAY).await,
-                }
-            }
-        };
-        let commit_counts = timeout(REQUEST_TIMEOUT, fetch).await.unwrap_or_default();
-        commit_counts.into_iter().map(|(realm, _)| realm).collect()
+        self.node.fetch_left_realms(station).await
     }
 
     /// Returns the heads of `station` as of a time after this call began, or fails with
@@ -69,6 +60,20 @@ impl Station {
 }
 
 impl Node {
+    /// See [`Station::fetch_left_realms`].
+    pub(super) async fn fetch_left_realms(&self, station: OrganizationId) -> HashSet<RealmId> {
+        let fetch = async {
+            loop {
+                match self.race_station_heads(station, LEFT_REALMS_CHANNEL).await {
+                    Some(heads) => return heads.commit_counts,
+                    None => sleep(RETRY_DELAY).await,
+                }
+            }
+        };
+        let commit_counts = timeout(REQUEST_TIMEOUT, fetch).await.unwrap_or_default();
+        commit_counts.into_iter().map(|(realm, _)| realm).collect()
+    }
+
     /// See [`Station::fetch_station_heads`].
     pub(crate) async fn fetch_station_heads(
         self: &Arc<Self>,

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use foldhash::{HashMap, HashSet};
+use futures::{StreamExt, stream};
 use realmlog_ledger::{ChangeCursor, RealmHead};
 use realmlog_protocol::{CommitHeader, ErrorCode, OrganizationId, RealmId, Timestamp};
 use tokio::task::JoinSet;
@@ -25,6 +26,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 /// No station reports a realm during its transfer, so all are asked again at this interval.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+/// How often a station is asked whether the organization has left the realms that have not arrived.
+const LEFT_REALMS_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_CALLS: usize = 64;
 
 #[derive(Default)]
@@ -32,6 +35,16 @@ struct StationReport {
     /// The lowest reported commit count of each realm that has no floor yet.
     commit_counts: HashMap<RealmId, u64>,
     is_complete: bool,
+    /// Those realms in which, by a later answer, this organization has no member any more.
+    left_realms: HashSet<RealmId>,
+}
+
+impl StationReport {
+    /// Lists the realms without a floor, except those that the organization has left. Only the station
+    /// that ordered its removal can certify the last commit that it may receive, and that one may be down.
+    fn list_awaited_realms(&self) -> impl Iterator<Item = &RealmId> {
+        self.commit_counts.keys().filter(|realm| !self.left_realms.contains(realm))
+    }
 }
 
 /// What other stations have reported since the floors were lost.
@@ -78,8 +91,18 @@ impl StationReports {
             && self.reports.values().all(|report| !report.commit_counts.contains_key(realm))
     }
 
+    /// Returns whether the reports are complete, and each realm that the node lacks has no own member.
+    pub fn lack_only_left_realms(&self) -> bool {
+        self.has_all_reports
+            && !self.has_waiting_realms
+            && self
+                .reports
+                .values()
+                .all(|report| report.is_complete && report.list_awaited_realms().next().is_none())
+    }
+
     /// Returns whether every station has reported, and every realm passes the gate.
-    pub fn are_resolved(&self) -> bool {
+    fn are_resolved(&self) -> bool {
         self.has_all_reports
             && !self.has_waiting_realms
             && self.reports.values().all(|report| report.commit_counts.is_empty())
@@ -121,6 +144,7 @@ pub(super) async fn supervise_floors(node: Arc<Node>, mut is_first_start: bool) 
         let has_other_id = || node.consensus.get_status().raft_id != status.raft_id;
         tokio::select! {
             () = recover_floors(&node) => {}
+            () = poll_left_realms(&node) => {}
             _ = mode.wait_for(|mode| mode.is_halted) => {}
             () = async { while health.changed().await.is_ok() && !has_other_id() {} } => {}
         }
@@ -181,6 +205,26 @@ async fn recover_floors(node: &Arc<Node>) {
             }
         }
         sleep(ROUND_INTERVAL).await;
+    }
+    std::future::pending().await
+}
+
+/// Fills [`StationReport::left_realms`] until every realm has a floor. Never returns.
+async fn poll_left_realms(node: &Node) {
+    while !node.read_gate.state.read().floors.get_header().is_complete {
+        sleep(LEFT_REALMS_INTERVAL).await;
+        let stations =
+            Vec::from_iter(node.read_gate.state.read().reports.reports.iter().filter_map(
+                |(station, report)| report.list_awaited_realms().next().map(|_| *station),
+            ));
+        let update_report = async |station| {
+            let mut realms = node.fetch_left_realms(station).await;
+            if let Some(report) = node.read_gate.state.write().reports.reports.get_mut(&station) {
+                realms.retain(|realm| report.commit_counts.contains_key(realm));
+                report.left_realms.extend(realms);
+            }
+        };
+        stream::iter(stations).for_each_concurrent(MAX_CONCURRENT_CALLS, update_report).await;
     }
     std::future::pending().await
 }
@@ -294,11 +338,10 @@ impl Node {
                 awaited_stations.entry(record.id).or_default();
             }
         }
-        let reports = &state.reports;
-        let mut awaited_realms =
-            reports.reports.values().flat_map(|report| report.commit_counts.keys()).chain(&*realms);
+        let reported_realms =
+            state.reports.reports.values().flat_map(StationReport::list_awaited_realms);
         state.reports.has_all_known_realms =
-            awaited_realms.all(|realm| self.is_refused_by_policy(realm));
+            reported_realms.chain(&*realms).all(|realm| self.is_refused_by_policy(realm));
         let reports = &state.reports.reports;
         let has_expected_reports = records.iter().all(|record| {
             record.id == self.organization

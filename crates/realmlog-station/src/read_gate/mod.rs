@@ -284,7 +284,7 @@ impl Node {
     }
 
     fn has_reached_all_floors(&self, state: &GateState) -> bool {
-        (state.floors.get_header().is_complete || state.reports.are_resolved())
+        (state.floors.get_header().is_complete || state.reports.lack_only_left_realms())
             && state.floors.list_floors().all(|floor| self.has_reached_floor(floor))
     }
 }
