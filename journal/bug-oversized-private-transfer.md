@@ -11,5 +11,5 @@ With `message_retention` at the new station, no body counted at all.
 
 **Cost.** A foreign circle's body counts although the station has lost it in a restore. So does an expired one in the first 4 s after two organizations first connect, before the station has announced its retention.
 
-**What remains.** A tester (a model) found that a station which has just turned retention on still holds messages that the check counts as expired (`known/new_retention_hides_transfer_size`, expected to fail).
-No fix has been tried. The station would have to announce how far it has expired messages, not only its period.
+**A second fix.** A tester (a model) found that a station which has just turned retention on still holds messages that the check counts as expired (`known/new_retention_hides_transfer_size`).
+That station now [measures its own copy](bug-oversized-transfer-blocks-realm.md) and refuses the transfer.

@@ -12,5 +12,7 @@
 
 **Tests.** The case, and `transfer::node_settings::station_without_an_archive_accepts_no_realm_whose_bodies_exceed_its_budget`.
 
-**What remains.** The estimate lacks growth after the acceptance (`known/growth_after_acceptance_blocks_realm`, expected to fail).
-Such an import still waits for a larger budget or an archive.
+**A second fix.** That estimate lacks growth after the acceptance (`known/growth_after_acceptance_blocks_realm`). Before it orders the transfer of a realm of 1 MiB or more, its station now asks the new one for its room on channel 50, measures its own copy, and refuses with `limit_exceeded`.
+That delays such a transfer by one call, by 2 s if the new station is silent, and by the measurement if the realm may not fit.
+
+**What remains.** Without an answer, or if the measurement takes over 4 s, the transfer commits unchecked. Such an import can still wait for a larger budget or an archive.

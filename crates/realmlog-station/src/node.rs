@@ -16,7 +16,9 @@ use crate::generations::Generations;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
-use crate::pipeline::{AcceptanceAnswers, MessageRegistry, ResponsePool, UndecidedEvents};
+use crate::pipeline::{
+    AcceptanceAnswers, MessageRegistry, ResponsePool, TransferVerdicts, UndecidedEvents,
+};
 use crate::read_gate::ReadGate;
 use crate::replication::DeferredProposals;
 use crate::scheduling::{Budget, SendWindows, Sender, WorkQueue};
@@ -41,6 +43,7 @@ pub(crate) struct Node {
     pub deferred_proposals: DeferredProposals,
     pub response_pool: ResponsePool,
     pub acceptance_answers: AcceptanceAnswers,
+    pub transfer_verdicts: TransferVerdicts,
     /// What the events of each other organization have added to a nearly full disk.
     pub disk_shares: realmlog_store::disk::DiskShares<OrganizationId>,
     pub send_windows: SendWindows,

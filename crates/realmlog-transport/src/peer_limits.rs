@@ -52,8 +52,8 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         27 | 33 | 59 => (512 << 10, HandlerQuota),
         // Requests for stored bodies.
         44 => (16 << 10, HandlerQuota),
-        // A former station's questions about later commits, and pending transfers.
-        45 | 49 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
+        // A former station's questions about later commits, pending transfers and their room.
+        45 | 49 | 50 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         // Federation streams.
         32 => (MAX_FRAME_BYTES, HandlerQuota),
         // Erasure summaries, and requests for redactions.

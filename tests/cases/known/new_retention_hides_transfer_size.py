@@ -28,9 +28,10 @@ def run_scenario():
     acceptance = target.run_command("station", "accept-transfer", realm, "--output", "acceptance.json", check=False)
     if acceptance.returncode:
         return "disk_budget" in acceptance.stderr, f"accept-transfer: {summarize_result(acceptance)}"
-    run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
+    transfer = run_cli("realm", "transfer", "acceptance.json", "-c", "alpha", check=False)
+    assert transfer.returncode == 0 or "disk_budget" in transfer.stderr, summarize_result(transfer)
     post = run_cli("post", realm, "after the transfer", "-c", "alpha", "--retry-timeout", "40s", check=False)
     return post.returncode == 0, f"the post: {summarize_result(post)}; {get_doctor_line(target, 'realms')}"
 
 
-run_case(run_scenario, "accept-transfer refuses the realm, or the realm takes a post after the transfer")
+run_case(run_scenario, "accept-transfer refuses the realm, or the realm takes a post after the transfer or its refusal")

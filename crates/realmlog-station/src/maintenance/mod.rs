@@ -13,6 +13,7 @@ mod import_room;
 mod jobs;
 mod key_epochs;
 mod message_expiry;
+mod next_station_room;
 mod pending_transfers;
 mod recovered_releases;
 mod recovery;
@@ -58,6 +59,7 @@ pub(crate) struct Maintenance {
     /// Why the last attempt to take over each transferred realm failed.
     transfer_failures: parking_lot::Mutex<HashMap<RealmId, Rejection>>,
     head_checks: Arc<Semaphore>,
+    size_measurements: Arc<Semaphore>,
     observations: recovery_progress::RecoveryObservations,
 }
 
@@ -75,6 +77,9 @@ impl Default for Maintenance {
             incomplete_grants: Default::default(),
             transfer_failures: Default::default(),
             head_checks: Arc::new(Semaphore::new(recovery::MAX_HEAD_CHECKS)),
+            size_measurements: Arc::new(Semaphore::new(
+                next_station_room::MAX_CONCURRENT_MEASUREMENTS,
+            )),
             observations: Default::default(),
         }
     }
@@ -90,6 +95,7 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     recovery::register_checkpoint_handler(node);
     versions::register_version_handlers(node);
     transfers::register_mirror_listener(node);
+    next_station_room::register_transfer_room_handler(node);
     pending_transfers::register_pending_transfer_handler(node);
     import_room::register_room_handler(node);
     archive_access::register_access_handler(node);

@@ -54,7 +54,7 @@ impl Node {
 
 /// Returns the bytes that an import of `realm` stores. The mirror's own count lacks the bodies of foreign
 /// circles, and includes erased ones. A log that cannot be read in time is extrapolated.
-fn measure_import(
+pub(super) fn measure_import(
     mirror: &Ledger,
     realm: &RealmId,
     expiry_cutoff: Timestamp,
@@ -121,7 +121,7 @@ fn measure_commit(
 }
 
 /// Returns the bytes that the other realms of `governed` leave for an import of `realm`.
-fn measure_room(governed: &Ledger, realm: &RealmId) -> Result<u64, LedgerError> {
+pub(super) fn measure_room(governed: &Ledger, realm: &RealmId) -> Result<u64, LedgerError> {
     let heads = governed.list_heads().into_iter().filter(|head| head.realm != *realm);
     let usages = heads.filter_map(|head| governed.get_realm_usage(&head.realm));
     // The sum includes expired bodies, and the files include released realms until a compaction.

@@ -17,6 +17,7 @@ mod redaction_rules;
 mod responses;
 mod retired_acceptances;
 mod sequencing;
+mod transfer_sizes;
 mod verification;
 pub(crate) mod wire;
 
@@ -36,6 +37,7 @@ pub(crate) use responses::ResponsePool;
 pub(crate) use retired_acceptances::{AcceptanceAnswers, find_acceptance};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, yield_now};
+pub(crate) use transfer_sizes::TransferVerdicts;
 
 use self::carry_over::ReadyJobs;
 use self::sequencing::Sequence;
@@ -283,6 +285,7 @@ fn build_verified_cycle(node: &Arc<Node>, mut batch: Batch) -> Cycle {
     let _pin = node.evidence.pin_evidence(ids.clone());
     missing_evidence::defer_requests(node, &mut batch.requests, &ids);
     retired_acceptances::defer_transfers(node, &mut batch.requests);
+    transfer_sizes::defer_transfers(node, &mut batch.requests);
     let mut cycle = Cycle::new(batch);
     verification::verify_peer_entries(node, &mut cycle);
     local_rules::refuse_noncurrent_keys(node, &mut cycle);

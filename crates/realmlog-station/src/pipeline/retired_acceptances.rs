@@ -14,7 +14,7 @@ use realmlog_transport::{Channel, Link, Priority, create_call_handler};
 use tokio::time::Instant;
 
 use crate::node::Node;
-use crate::scheduling::{Request, Work};
+use crate::scheduling::Request;
 
 /// The request is the hash of an acceptance, and the response whether the station has recorded it.
 const ACCEPTANCE_CHANNEL: Channel = Channel::new(24, Priority::Normal);
@@ -80,12 +80,7 @@ pub(super) fn register_acceptance_handler(node: &Arc<Node>) {
 /// Takes the requests with a retired key's acceptance, and queues them again with the answers.
 pub(super) fn defer_transfers(node: &Arc<Node>, requests: &mut Vec<Request>) {
     let list_questions = |request: &Request| -> Vec<_> {
-        let events = request.jobs.iter().filter_map(|job| match &job.item {
-            Work::Bare(event) => Some(&event.content),
-            Work::Verified(event) => Some(&event.get_event().content),
-            Work::Admitted(entry) => Some(&entry[0].event.content),
-            Work::Lookup(_) => None,
-        });
+        let events = request.jobs.iter().filter_map(|job| job.item.get_event());
         let retired = events.filter(|event| node.has_retired_acceptance(&event.action));
         // The events are unverified, and the transport keeps dialing each organization that it has called.
         let is_listed =

@@ -113,6 +113,7 @@ pub(super) fn continue_sequence(
                     node.acceptance_answers.is_confirmed(event),
                 )
             })
+            .and_then(|()| node.transfer_verdicts.check_event(entry.get_event()))
             .and_then(|()| check_hold(node, &entry.get_event().action))
             .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {
