@@ -9,13 +9,7 @@
 **Fix.** A damaged leader that has tried to hand over, and leads again, tells the node. The node scrubs its own ledger. If that is damaged too, it promises to move its files to `preserved/`, and the leader admits it.
 The files are kept because the two copies may be damaged in different places.
 
-**Open.** These cases in `known/` are expected to fail. A rejoin would delete bytes that may have no other copy, or fill the disk. A fix needs a repair of single items from siblings, which was not attempted.
-
-| Case | The node waits because |
-|---|---|
-| `only_intact_ledger_blocks_rejoin` | An operator can still recover the station from its ledger |
-| `earlier_preserved_files_block_rejoin` | Repeated recoveries must not fill the disk |
-| `preserved_ledger_blocks_rejoin`, found by a model that reviewed the fix | The snapshot does not fit beside the preserved ledger |
+Three situations [still blocked the rejoin](bug-damaged-bodies-block-rejoin.md).
 
 **Cost.** The node holds two ledgers until an operator removes one. Two new messages between siblings; an earlier build drops them and waits as before.
 

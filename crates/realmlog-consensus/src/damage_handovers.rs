@@ -41,14 +41,24 @@ pub(crate) async fn hand_over_to_next_voter(
     result
 }
 
-/// Returns the attempts for `target` by voter, without the ids of this node and of the target's.
+/// Returns whether replica `id` reports no history, as a voter does after the recovery of a majority.
+pub(crate) fn is_replica_empty(replica: &Replica, id: RaftId) -> bool {
+    let reports = replica.node.collect_reports();
+    reports.get(&get_node_index(id)).is_some_and(|report| {
+        report.raft_id == id && !report.has_data && report.usable_last.is_none()
+    })
+}
+
+/// Returns the attempts for `target` by voter, without empty voters and the ids of this node and of the target's.
 fn count_handovers(replica: &Replica, target: RaftId) -> BTreeMap<RaftId, u32> {
     let (membership, mut counts) = (replica.get_membership(), replica.handover_counts.lock());
     counts.retain(|(target, _), _| membership.members.contains(target));
     let excluded_indexes = [replica.raft_id, target].map(get_node_index);
     let voters = membership.voter_sets.last().into_iter().flatten().copied();
     voters
-        .filter(|id| !excluded_indexes.contains(&get_node_index(*id)))
+        .filter(|id| {
+            !excluded_indexes.contains(&get_node_index(*id)) && !is_replica_empty(replica, *id)
+        })
         .map(|id| (id, counts.get(&(target, id)).copied().unwrap_or(0)))
         .collect()
 }

@@ -30,8 +30,11 @@ pub(crate) fn dispatch_message(node: &Arc<Node>, sender: NodeIndex, bytes: &[u8]
         Body::Command(command) => {
             commands::handle_forwarded(node, sender, message.request_id, command)
         }
-        Body::Response(response @ Response::Command(_)) => {
+        Body::Response(response @ (Response::Command(_) | Response::Item(_))) => {
             node.responses.deliver_response(message.request_id, response)
+        }
+        Body::ReadItem { raft_id, key } => {
+            recovery::handle_item_request(node, sender, message.request_id, raft_id, key)
         }
         Body::PreservationRequest(offered_id) => {
             recovery::handle_preservation_request(node, sender, offered_id)
@@ -71,6 +74,7 @@ fn dispatch_to_replica(running: &RunningReplica, Message { header, request_id, b
         Body::FileSystemFull => replica.peers.record_full_file_system(header.sender),
         Body::Report { .. }
         | Body::Command(_)
+        | Body::ReadItem { .. }
         | Body::PreservationRequest(_)
         | Body::PreservationPromise(_) => {}
     }

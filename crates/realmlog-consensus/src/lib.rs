@@ -48,7 +48,8 @@ pub use network::{MessageClass, Network};
 pub use proposals::Priority;
 pub use recovery::{begin_move, check_unsealed, finish_move, get_preserved_directory, initialize};
 pub use state_machine::{
-    CheckpointJob, CommittedProposal, Snapshot, SnapshotFile, StateMachine, StateMachineError,
+    CheckpointJob, CommittedProposal, ItemStore, Snapshot, SnapshotFile, StateMachine,
+    StateMachineError,
 };
 pub use status::{Health, Member, RecoveryReason, Role, Status};
 pub use wal::{is_log_left_open, read_boot_id};

@@ -141,6 +141,7 @@ pub(crate) struct MachineHost {
     disk: Disk,
     machine: tokio::sync::Mutex<GuardedMachine>,
     checkpoint: Mutex<AppliedState>,
+    pub item_store: Option<Arc<dyn crate::ItemStore>>,
     pub applied: watch::Sender<AppliedState>,
 }
 
@@ -159,6 +160,7 @@ impl MachineHost {
         };
         Ok(Self {
             operation_lock: Mutex::new(()),
+            item_store: machine.get_item_store(),
             disk,
             machine: tokio::sync::Mutex::new(GuardedMachine {
                 machine: Box::new(machine),

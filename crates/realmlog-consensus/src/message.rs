@@ -73,6 +73,12 @@ pub(crate) enum Body {
     /// The sender has received committed entries while its file system is full. An earlier build
     /// drops it.
     FileSystemFull,
+    /// Asks the node that has or offers `raft_id` for an item that is damaged in the leader's state.
+    /// An earlier build drops it.
+    ReadItem {
+        raft_id: RaftId,
+        key: Bytes,
+    },
 }
 
 /// An operator's request, forwarded to the node that can execute it.
@@ -120,14 +126,26 @@ pub(crate) enum SnapshotStep {
 pub(crate) enum Response {
     Command(Result<(), ConsensusError>),
     Appended(Option<LogId>),
-    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    Conflict {
+        log_id: LogId,
+        hint: Option<Vec<LogId>>,
+    },
     HigherVote(Vote),
-    Vote { vote: Vote, last: Option<LogId>, is_granted: bool },
+    Vote {
+        vote: Vote,
+        last: Option<LogId>,
+        is_granted: bool,
+    },
     SnapshotStepDone,
     SnapshotInstalled(Vote),
     SnapshotFailed(String),
-    LeaderConfirmed { voter: RaftId, ballot: Ballot },
+    LeaderConfirmed {
+        voter: RaftId,
+        ballot: Ballot,
+    },
     ReadIndex(ReadBarrier),
+    /// `None` if the node's files may hold a copy that it cannot supply.
+    Item(Option<Option<Bytes>>),
 }
 
 impl Message {
@@ -139,7 +157,7 @@ impl Message {
             {
                 MessageClass::Log
             }
-            Body::Snapshot { .. } => MessageClass::Snapshot,
+            Body::Snapshot { .. } | Body::Response(Response::Item(_)) => MessageClass::Snapshot,
             _ => MessageClass::Control,
         }
     }

@@ -16,14 +16,14 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::damage_handovers::{hand_over_to_next_voter, has_untried_voter};
+use crate::damage_handovers::{hand_over_to_next_voter, has_untried_voter, is_replica_empty};
 use crate::disk_room::{discard_outdated_state, wait_for_snapshot_room};
 use crate::machine_host::{AppliedState, MachineHost};
 use crate::message::{Body, NO_RESPONSE, Response, SnapshotStep};
 use crate::node::run_blocking;
 use crate::raft::{self, Raft};
 use crate::records::{RaftId, Vote, get_node_index};
-use crate::recovery::remove_directory;
+use crate::recovery::{collect_damaged_items, remove_directory};
 use crate::replica::{Replica, Requester};
 use crate::{ConsensusConfig, MessageClass, SnapshotFile, StateMachineError};
 
@@ -85,16 +85,21 @@ pub(crate) async fn send_snapshot(
 
 impl Sender<'_> {
     /// Ends the transfer and lets another voter lead, so that one damaged disk does not become a
-    /// majority. Only a learner gets the damaged copy, and only if no voter has a better one.
+    /// majority. Only a learner or an empty voter gets the damaged copy, if no voter has a better one.
     async fn handle_damage(&self, reason: String) -> io::Result<()> {
         let (membership, target) = (self.replica.get_membership(), self.target);
         let is_best_copy = !has_untried_voter(self.replica, target);
-        let is_sent = is_best_copy && !membership.is_voter(target);
+        let is_sent = is_best_copy
+            && (!membership.is_voter(target) || is_replica_empty(self.replica, target));
         tracing::error!(reason, is_sent, "this node's snapshot is damaged");
         if is_sent {
             return Ok(());
         }
         if is_best_copy {
+            // A voter answers only with intact items, so the next transfer then succeeds.
+            if collect_damaged_items(&self.replica.node, &[target]).await.is_ok() {
+                return Err(io::Error::other(reason));
+            }
             self.request_preservation().await;
         }
         self.start_handover();

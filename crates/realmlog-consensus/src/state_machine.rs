@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -37,6 +38,11 @@ pub trait StateMachine: Send + 'static {
         false
     }
 
+    /// Returns the access to the items of the state that another replica can repair, if it has such.
+    fn get_item_store(&self) -> Option<Arc<dyn ItemStore>> {
+        None
+    }
+
     /// Opens the files of the last durable checkpoint, to send them to another replica.
     fn export_snapshot(&mut self) -> Result<Snapshot, StateMachineError>;
 
@@ -49,6 +55,18 @@ pub trait StateMachine: Send + 'static {
 
     /// Like `reset`, but moves the files to `output_directory`, which does not exist yet.
     fn move_state(&mut self, output_directory: &Path) -> Result<(), StateMachineError>;
+}
+
+/// Items of a state whose keys are equal on all replicas. Called on a blocking thread, while entries are applied.
+pub trait ItemStore: Send + Sync {
+    /// Verifies the last checkpoint, and fails on any other damage than that of the items with these keys.
+    fn list_damaged_items(&self) -> Result<Vec<Bytes>, StateMachineError>;
+
+    /// Returns the content of the item with `key`, if the state has it intact.
+    fn read_item(&self, key: &[u8]) -> Result<Option<Bytes>, StateMachineError>;
+
+    /// Durably replaces the item with `key` by another replica's `content`.
+    fn repair_item(&self, key: &[u8], content: &Bytes) -> Result<(), StateMachineError>;
 }
 
 /// The blocking half of a checkpoint: writes and fsyncs what `begin_checkpoint` captured.

@@ -124,12 +124,15 @@ async fn run_phase(
             // Reports of corruption concern the data that was just discarded.
             node.requests.lock().doubts.clear();
         }
-        Transition::Seed(plan) => {
+        Transition::Seed(mut plan) => {
             tracing::info!(
                 generation = plan.lineage.generation,
                 "starting a lineage from this node's log"
             );
             let inspection = inspect_disk(node).await?;
+            if inspection.is_state_usable {
+                recovery::repair_seed(node, &mut plan).await?;
+            }
             run_blocking(move || recovery::create_seed_log(&blocking_node, &inspection, plan))
                 .await?;
         }

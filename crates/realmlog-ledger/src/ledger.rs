@@ -86,6 +86,8 @@ pub(crate) struct Shared {
     pub disk: Disk,
     pub options: LedgerOptions,
     pub content: RecursiveRwLock<Content>,
+    /// Held by each maintenance task and each repair of a body. Taken before `content`.
+    pub maintenance_lock: Mutex<()>,
     pub retention_clock: OnceLock<RetentionClock>,
     pub failure_handler: RwLock<Option<FailureHandler>>,
     pub damage_handler: RwLock<Option<DamageHandler>>,
@@ -134,6 +136,7 @@ impl Ledger {
             disk,
             options,
             content: RecursiveRwLock::new(content),
+            maintenance_lock: Mutex::new(()),
             retention_clock: OnceLock::new(),
             failure_handler: RwLock::new(None),
             damage_handler: RwLock::new(None),

@@ -7,6 +7,7 @@ mod applied;
 mod apply;
 mod batch;
 mod bodies;
+mod body_repair;
 mod build;
 mod changes;
 mod checkpoint;

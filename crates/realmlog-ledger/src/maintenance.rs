@@ -145,7 +145,7 @@ impl Shared {
 
     /// Runs one task. A failed fsync fails the ledger; other errors leave the task for later.
     fn run_task(&self, name: &str, task: impl FnOnce(&Content) -> Result<(), StoreError>) {
-        let content = self.lock_content();
+        let (_guard, content) = (self.maintenance_lock.lock(), self.lock_content());
         if content.failure.get().is_some() {
             return;
         }

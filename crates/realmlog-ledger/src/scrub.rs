@@ -9,7 +9,6 @@ use realmlog_store::{BodyLocation, Result, StoreError, filter_local};
 use crate::content::Content;
 use crate::erasure::decode_body_locations;
 use crate::ledger::Ledger;
-use crate::realm_reader::RealmReader;
 
 /// A step ends with the record that takes it over this size.
 const MAX_STEP_BYTES: u64 = 1 << 20;
@@ -134,10 +133,9 @@ impl Content {
         if self.store.is_body_expired(body) {
             return Ok(None);
         }
-        let reader =
-            self.inspect_realm(&realm, |realm| RealmReader::new(self, &realm.summary.view));
-        let Some(mut reader) = reader else { return Ok(None) };
-        let Some(entry) = reader.read_entry(position)? else { return Ok(None) };
+        let Some((reader, entry)) = self.find_local_entry(&realm, position)? else {
+            return Ok(None);
+        };
         let event = &entry.stored.entry.event;
         let is_unexplained =
             !reader.may_have_expired(&entry) && reader.is_erased_without_redaction(event, body)?;

@@ -191,7 +191,10 @@ impl Store {
     }
 
     /// Removes and returns those of the sorted `bodies` whose file an export has open.
-    fn extract_exported_bodies(&self, bodies: &mut Vec<BodyLocation>) -> Result<Vec<BodyLocation>> {
+    pub(crate) fn extract_exported_bodies(
+        &self,
+        bodies: &mut Vec<BodyLocation>,
+    ) -> Result<Vec<BodyLocation>> {
         let manifest = self.manifest.lock();
         let find_segment = |body: &BodyLocation| {
             let starts = &manifest.logs[body.log as usize].segment_starts;
@@ -213,7 +216,7 @@ impl Store {
     }
 
     /// Calls `modify` with the file offsets of the ascending `ranges`, and syncs each file once.
-    fn modify_ranges(
+    pub(crate) fn modify_ranges(
         &self,
         log: BodyLog,
         ranges: impl Iterator<Item = Range<u64>>,

@@ -2,6 +2,7 @@
 //!
 //! `docs/storage.md` describes the files.
 
+mod body_repair;
 mod checkpoint;
 pub mod codec;
 pub mod disk;

@@ -22,16 +22,19 @@ pub(crate) enum Doubt {
     LostCommit,
     /// The log is intact, but the disk cannot hold a snapshot beside the state.
     NoRoom,
+    /// The log is intact, but the node needs a snapshot, and only a learner gets a damaged one.
+    NoIntactSnapshot,
 }
 
 impl Doubt {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Stale,
         Self::CorruptLog,
         Self::CorruptState,
         Self::Removed,
         Self::LostCommit,
         Self::NoRoom,
+        Self::NoIntactSnapshot,
     ];
 
     fn get_marker_path(self, config: &ConsensusConfig) -> PathBuf {
@@ -42,12 +45,15 @@ impl Doubt {
             Self::Removed => "doubt-removed",
             Self::LostCommit => "doubt-lost-commit",
             Self::NoRoom => "doubt-no-room",
+            Self::NoIntactSnapshot => "doubt-no-intact-snapshot",
         })
     }
 
     pub fn get_reason(self) -> RecoveryReason {
         match self {
-            Self::Stale | Self::LostCommit | Self::NoRoom => RecoveryReason::Stale,
+            Self::Stale | Self::LostCommit | Self::NoRoom | Self::NoIntactSnapshot => {
+                RecoveryReason::Stale
+            }
             Self::CorruptLog | Self::CorruptState => RecoveryReason::Corrupt,
             Self::Removed => RecoveryReason::Removed,
         }

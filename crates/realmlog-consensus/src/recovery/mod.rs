@@ -11,6 +11,7 @@
 mod damage_check;
 mod directory;
 mod inspection;
+mod item_repair;
 mod planning;
 mod preservation;
 mod rebuild;
@@ -27,6 +28,7 @@ pub(crate) use self::directory::{
     Doubt, get_log_directory, read_init_marker, record_doubt, remove_directory, remove_init_marker,
 };
 pub(crate) use self::inspection::{Inspection, inspect_disk};
+pub(crate) use self::item_repair::{collect_damaged_items, handle_item_request, repair_seed};
 pub(crate) use self::planning::{Decision, SeedPlan, StationView};
 pub use self::preservation::get_preserved_directory;
 pub(crate) use self::preservation::{PreservationState, handle_preservation_request};

@@ -4,6 +4,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use realmlog_store::disk::WriteClass;
+
 use super::{Doubt, Inspection, get_log_directory};
 use crate::message::{Body, Header, Message, NO_RESPONSE};
 use crate::node::{Node, Phase};
@@ -20,6 +22,8 @@ pub(crate) struct PreservationState {
     damaged_id: Option<RaftId>,
     /// If the node joins under this id, it must preserve its state.
     pub promised_id: Option<RaftId>,
+    /// The offered id under which this node's state has lacked an item that is damaged at the leader.
+    pub unsupplied_item_id: Option<RaftId>,
 }
 
 /// Promises to preserve a damaged state. An intact one stays in place, since the station can be
@@ -30,10 +34,6 @@ pub(crate) fn handle_preservation_request(node: &Arc<Node>, leader: NodeIndex, o
         Phase::Recovering(report) if report.raft_id == offered_id => None,
         Phase::Running(running) if running.replica.raft_id == offered_id => Some(running),
         _ => return,
-    };
-    let has_preserved_files = || {
-        std::fs::read_dir(get_preserved_directory(&node.config.directory))
-            .is_ok_and(|mut entries| entries.next().is_some())
     };
     let mut state = node.preservation.lock();
     if state.verified_id.replace(offered_id) != Some(offered_id) {
@@ -50,7 +50,7 @@ pub(crate) fn handle_preservation_request(node: &Arc<Node>, leader: NodeIndex, o
             // The next request repeats the verification.
             Err(_) => node.preservation.lock().verified_id = None,
         });
-    } else if state.damaged_id == Some(offered_id) && !has_preserved_files() {
+    } else if state.damaged_id == Some(offered_id) && !has_preserved_files(node) {
         if let Some(running) = running {
             drop(state);
             if running.replica.is_dispensable() {
@@ -70,6 +70,19 @@ pub(crate) fn handle_preservation_request(node: &Arc<Node>, leader: NodeIndex, o
 /// that has preserved files. Only an operator removes them.
 pub fn get_preserved_directory(consensus_directory: &Path) -> PathBuf {
     consensus_directory.with_file_name("preserved")
+}
+
+fn has_preserved_files(node: &Node) -> bool {
+    std::fs::read_dir(get_preserved_directory(&node.config.directory))
+        .is_ok_and(|mut entries| entries.next().is_some())
+}
+
+/// Preserves the log, which may hold an item that is damaged at the leader. The state has no intact
+/// copy of it, and is preserved only if that cannot fill the disk.
+pub(super) fn preserve_item_sources(node: &Node) -> Result<(), StateMachineError> {
+    let budget = node.config.disk.get_budget();
+    let has_room = budget.get_used_bytes() <= budget.get_class_limit(WriteClass::Bulk) / 2;
+    preserve_files(node, true, has_room && !has_preserved_files(node))
 }
 
 /// Moves a corrupt state, and links a log that is not usable to its end, into a new directory.

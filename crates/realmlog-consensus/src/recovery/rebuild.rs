@@ -3,7 +3,7 @@
 use std::io;
 
 use super::directory::replace_log;
-use super::preservation::{preserve_all_files, preserve_unusable_files};
+use super::preservation::{preserve_all_files, preserve_item_sources, preserve_unusable_files};
 use super::{Doubt, Inspection, SeedPlan};
 use crate::node::Node;
 use crate::records::{
@@ -21,10 +21,13 @@ pub(crate) fn create_empty_log(
     lineage: Lineage,
 ) -> Result<(), StateMachineError> {
     let is_promised = node.preservation.lock().promised_id == Some(raft_id);
+    let has_unsupplied_item = node.preservation.lock().unsupplied_item_id == Some(raft_id);
     // Within a lineage, a quorum holds every commit. The leader has verified its state unless it
     // has that promise.
     if inspection.doubts.contains(&Doubt::LostCommit) || is_promised {
         preserve_all_files(node)?;
+    } else if has_unsupplied_item && inspection.is_state_usable {
+        preserve_item_sources(node)?;
     } else if lineage != inspection.log.state.lineage {
         preserve_unusable_files(node, inspection)?;
     }

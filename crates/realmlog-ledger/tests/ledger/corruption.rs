@@ -128,3 +128,26 @@ fn damage_that_imitates_an_erasure_is_reported() {
     fs::write(path, &bytes).unwrap();
     assert_eq!(ledger.scrub_erasures(drop).unwrap(), Some((fixture.realm.id, post.event_id)));
 }
+
+#[test]
+fn damaged_body_is_repaired_only_with_its_own_bytes_and_not_during_an_export() {
+    let mut fixture = Fixture::new();
+    let position = fixture.commit_action(realmlog_protocol::Action::MessagePost, "text").position;
+    let (ledger, realm) = (&fixture.governed, &fixture.realm.id);
+    ledger.write_checkpoint("");
+    let bytes = ledger.read_intact_body(realm, position).unwrap().unwrap();
+    flip_bit(&ledger.list_files(".messages")[0], 10);
+    assert_eq!(ledger.list_damaged_bodies().unwrap(), [(*realm, position)]);
+    assert_eq!(ledger.read_intact_body(realm, position).unwrap(), None);
+
+    assert!(ledger.repair_body(realm, position, &vec![0; bytes.len()].into()).is_err());
+    let export = ledger.export_checkpoint().unwrap();
+    assert!(ledger.repair_body(realm, position, &bytes).is_err());
+    drop(export);
+    ledger.repair_body(realm, position, &bytes).unwrap();
+
+    ledger.scrub_files(drop).unwrap();
+    fixture.assert_all_entries(ledger);
+    flip_bit(&ledger.list_files(".records")[0], 10);
+    assert!(ledger.list_damaged_bodies().is_err());
+}

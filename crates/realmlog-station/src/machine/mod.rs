@@ -1,6 +1,7 @@
 //! The replicated state machine. Its state is a pure function of the Raft log: it depends on no
 //! clock, mirror or configuration, and never waits.
 
+mod body_items;
 mod commits;
 mod control;
 mod entries;
@@ -369,6 +370,10 @@ impl StateMachine for Machine {
 
     fn is_checkpoint_urgent(&self) -> bool {
         self.ledger.is_erasure_awaiting_checkpoint() || self.ledger.is_release_awaiting_checkpoint()
+    }
+
+    fn get_item_store(&self) -> Option<Arc<dyn realmlog_consensus::ItemStore>> {
+        Some(Arc::new(body_items::BodyItems(self.ledger.clone())))
     }
 
     fn export_snapshot(&mut self) -> Result<Snapshot, StateMachineError> {
