@@ -27,8 +27,8 @@ pub use control::{
 };
 pub use error::{CheckError, CommitError, Pending};
 pub use evidence::{
-    EvidenceCache, EvidencePin, HashedEvidence, IndexedRevocation, LogHandle, RevocationArchive,
-    VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
+    Branch, EvidenceCache, EvidencePin, HashedEvidence, IndexedRevocation, LogHandle,
+    RevocationArchive, VerifiedBundle, VerifiedCheckpoint, VerifiedStation,
 };
 pub use planted_bug::is_bug_planted;
 pub use realm::{

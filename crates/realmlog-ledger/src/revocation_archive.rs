@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
-use realmlog_core::{IndexedRevocation, LogHandle, RevocationArchive};
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_core::{Branch, IndexedRevocation, LogHandle, RevocationArchive};
 use realmlog_protocol::{EvidenceId, GrantId, OrganizationId};
 use realmlog_store::codec::{read_borsh, write_borsh};
 use realmlog_store::disk::Disk;
@@ -21,7 +22,13 @@ const CHECKPOINT_BYTES: u64 = 10 << 20;
 /// If checkpoints fall this far behind, the inserting thread waits for the disk.
 const MAX_UNSAVED_BYTES: u64 = 4 * CHECKPOINT_BYTES;
 
-/// A [`RevocationArchive`] in a directory of its own, at 144 bytes per entry.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum ArchiveRecord {
+    Entry(IndexedRevocation),
+    Branch { index: u32, branch: Branch },
+}
+
+/// A [`RevocationArchive`] in a directory of its own, at 145 bytes per entry.
 pub struct DiskRevocationArchive {
     store: Arc<Store>,
     /// The end of the records when the last checkpoint began.
@@ -55,16 +62,31 @@ impl DiskRevocationArchive {
         )
     }
 
-    /// Panics if a read fails, which stops the node: any answer could be a wrong verdict.
+    fn hash_branch_index(&self, index: u32) -> IndexKey {
+        self.store.get_key_hasher().hash_sequence_number(3, &[0; 32], index.into())
+    }
+
     fn find_entry(
         &self,
         key: IndexKey,
         is_match: impl Fn(&IndexedRevocation) -> bool,
     ) -> Option<IndexedRevocation> {
+        self.find_record(key, |record| match record {
+            ArchiveRecord::Entry(entry) if is_match(&entry) => Some(entry),
+            _ => None,
+        })
+    }
+
+    /// Panics if a read fails, which stops the node: any answer could be a wrong verdict.
+    fn find_record<T>(
+        &self,
+        key: IndexKey,
+        select: impl Fn(ArchiveRecord) -> Option<T>,
+    ) -> Option<T> {
         let result = self.store.find_by_key(key, 0, |location| {
             let mut reader = self.store.create_reader();
             let record = reader.read_record(location)?;
-            Ok(Some(reader.decode_record(&record, |input, _| read_borsh(input))?).filter(&is_match))
+            Ok(select(reader.decode_record(&record, |input, _| read_borsh(input))?))
         });
         result.unwrap_or_else(|error| {
             panic!("cannot read the revocation index, which a restart rebuilds: {error}")
@@ -103,10 +125,27 @@ impl RevocationArchive for DiskRevocationArchive {
     fn insert_entries(&self, entries: &[IndexedRevocation]) {
         let mut writer = self.store.lock_writer();
         for entry in entries {
-            let location = writer.append_record(|_, output| write_borsh(entry, output));
+            let location = writer
+                .append_record(|_, output| write_borsh(&ArchiveRecord::Entry(*entry), output));
             writer.insert_key(self.hash_id(&entry.id), location);
             writer.insert_key(self.hash_grant(&entry.organization, &entry.grant), location);
         }
+    }
+
+    fn insert_branches(&self, first_index: u32, branches: &[Branch]) {
+        let mut writer = self.store.lock_writer();
+        for (index, &branch) in (first_index..).zip(branches) {
+            let record = ArchiveRecord::Branch { index, branch };
+            let location = writer.append_record(|_, output| write_borsh(&record, output));
+            writer.insert_key(self.hash_branch_index(index), location);
+        }
+    }
+
+    fn find_branch(&self, expected_index: u32) -> Option<Branch> {
+        self.find_record(self.hash_branch_index(expected_index), |record| match record {
+            ArchiveRecord::Branch { index, branch } if index == expected_index => Some(branch),
+            _ => None,
+        })
     }
 
     fn flush_entries(&self) {

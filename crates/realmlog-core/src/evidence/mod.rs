@@ -18,5 +18,5 @@ pub(crate) use bundle::check_grant_link;
 pub use cache::{EvidenceCache, EvidencePin};
 pub use checkpoint::{VerifiedCheckpoint, VerifiedStation};
 pub use hashed::HashedEvidence;
-pub use revocation_branches::LogHandle;
+pub use revocation_branches::{Branch, LogHandle};
 pub use revocation_forest::{IndexedRevocation, RevocationArchive};

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::{EvidenceId, GrantId, OrganizationId, RevocationEntry};
 
-use super::revocation_branches::{Branches, LogHandle};
+use super::revocation_branches::{Branch, Branches, LogHandle};
 
 /// Entries that stay in memory before they move to the archive together. They fill hash tables of
 /// 2^14 slots and use 2.8 MB.
@@ -36,7 +36,13 @@ pub trait RevocationArchive: Send + Sync {
     /// Adds `entries` without blocking. Lookups find them from now on.
     fn insert_entries(&self, entries: &[IndexedRevocation]);
 
-    /// Moves inserted entries out of memory. It is called with no lock held, and may block.
+    /// Like [`Self::insert_entries`], for the branches with the indexes from `first_index` on.
+    fn insert_branches(&self, first_index: u32, branches: &[Branch]);
+
+    /// Returns the branch with `index`.
+    fn find_branch(&self, index: u32) -> Option<Branch>;
+
+    /// Moves inserted entries and branches out of memory. It is called with no lock held, and may block.
     fn flush_entries(&self);
 
     /// Returns the log of the entry `id`.
@@ -139,7 +145,11 @@ pub(crate) struct RevocationForest {
 
 impl RevocationForest {
     pub fn with_archive(archive: Arc<dyn RevocationArchive>) -> Self {
-        Self { archive: Some(archive), ..Self::default() }
+        Self {
+            branches: Branches::with_archive(archive.clone()),
+            archive: Some(archive),
+            ..Self::default()
+        }
     }
 
     /// Returns the log whose `revocation_hash` is `hash`.
@@ -199,7 +209,7 @@ impl RevocationForest {
     }
 
     pub fn contains_grant(&self, log: LogHandle, grant: &GrantId) -> bool {
-        let organization = self.branches.get_organization(log);
+        let organization = &self.branches.get_organization(log);
         let is_in_log = |entry| self.has_prefix(log, entry);
         let is_in_archive = |archive: &dyn RevocationArchive| {
             let read = || Some(archive.has_revocation(organization, grant, &is_in_log));
@@ -226,7 +236,7 @@ impl RevocationForest {
     }
 }
 
-fn read_through_cache<Key: Eq + std::hash::Hash, Value: Copy>(
+pub(super) fn read_through_cache<Key: Eq + std::hash::Hash, Value: Copy>(
     cache: &Mutex<HashMap<Key, Value>>,
     key: Key,
     read: impl FnOnce() -> Option<Value>,
@@ -244,21 +254,37 @@ fn read_through_cache<Key: Eq + std::hash::Hash, Value: Copy>(
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
     use realmlog_crypto::sha256;
 
     use super::*;
 
-    impl RevocationArchive for Mutex<Vec<IndexedRevocation>> {
+    #[derive(Default)]
+    pub struct MemoryArchive {
+        entries: Mutex<Vec<IndexedRevocation>>,
+        branches: Mutex<HashMap<u32, Branch>>,
+        /// The entries that an index by grant would have read.
+        read_count: Mutex<usize>,
+    }
+
+    impl RevocationArchive for MemoryArchive {
+        fn insert_branches(&self, first_index: u32, branches: &[Branch]) {
+            self.branches.lock().extend((first_index..).zip(branches.iter().copied()));
+        }
+
+        fn find_branch(&self, index: u32) -> Option<Branch> {
+            self.branches.lock().get(&index).copied()
+        }
+
         fn insert_entries(&self, entries: &[IndexedRevocation]) {
-            self.lock().extend(entries);
+            self.entries.lock().extend(entries);
         }
 
         fn flush_entries(&self) {}
 
         fn find_log(&self, id: &EvidenceId) -> Option<LogHandle> {
-            self.lock().iter().find(|entry| entry.id == *id).map(|entry| entry.log)
+            self.entries.lock().iter().find(|entry| entry.id == *id).map(|entry| entry.log)
         }
 
         fn has_revocation(
@@ -267,14 +293,19 @@ mod tests {
             grant: &GrantId,
             is_selected: &dyn Fn(LogHandle) -> bool,
         ) -> bool {
-            self.lock().iter().any(|entry| entry.grant == *grant && is_selected(entry.log))
+            self.entries
+                .lock()
+                .iter()
+                .filter(|entry| entry.grant == *grant)
+                .inspect(|_| *self.read_count.lock() += 1)
+                .any(|entry| is_selected(entry.log))
         }
     }
 
     fn check_random_tree(fork_probability: f64, archive_probability: f64) {
         let mut rng = StdRng::seed_from_u64(1);
         let make_grant = |index: u8| GrantId(sha256(&[index]));
-        let mut forest = RevocationForest::with_archive(Arc::new(Mutex::new(Vec::new())));
+        let mut forest = RevocationForest::with_archive(Arc::new(MemoryArchive::default()));
         let mut logs: Vec<(EvidenceId, Vec<(usize, u8)>)> = vec![(EvidenceId::ZERO, Vec::new())];
         for index in 1..300_usize {
             let is_fork = rng.random_bool(fork_probability);
@@ -313,6 +344,29 @@ mod tests {
                 assert_eq!(forest.contains_grant(handle, &make_grant(grant_index)), expected);
             }
         }
+    }
+
+    #[test]
+    #[should_panic = "known issue: a lookup reads every fork"]
+    fn lookup_does_not_read_every_fork() {
+        let archive = Arc::new(MemoryArchive::default());
+        let mut forest = RevocationForest::with_archive(archive.clone());
+        let (grant, mut log) = (GrantId(sha256(b"revoked in each fork")), LogHandle::EMPTY);
+        let mut previous = EvidenceId::ZERO;
+        for count in 1..=1_000_u64 {
+            let [id, _] = [GrantId(sha256(&count.to_le_bytes())), grant].map(|grant| {
+                let entry =
+                    RevocationEntry { organization: OrganizationId::ZERO, count, previous, grant };
+                let id = EvidenceId(sha256(&realmlog_protocol::encode(&entry)));
+                assert!(forest.insert_entry(id, &entry, log).is_none());
+                id
+            });
+            (previous, log) = (id, forest.get_handle(&id).unwrap());
+        }
+        forest.archive_recent_entries();
+
+        assert!(!forest.contains_grant(log, &grant));
+        assert!(*archive.read_count.lock() < 100, "known issue: a lookup reads every fork");
     }
 
     #[test]

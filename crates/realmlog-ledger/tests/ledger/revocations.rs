@@ -42,6 +42,16 @@ fn a_closure_yields_the_unknown_suffix_of_a_log_in_bounded_batches() {
 
 #[test]
 fn archived_entries_revoke_a_grant_only_in_the_logs_that_hold_them() {
+    check_archived_logs(0);
+}
+
+#[test]
+fn logs_on_archived_branches_give_the_same_answers() {
+    check_archived_logs(20_000);
+}
+
+/// Adds `fork_count` other forks both before and after the logs that it checks.
+fn check_archived_logs(fork_count: u32) {
     let root = tempfile::tempdir().unwrap();
     let create_cache = || {
         let archive = DiskRevocationArchive::create(&root.path().join("index"), Disk::new());
@@ -70,9 +80,16 @@ fn archived_entries_revoke_a_grant_only_in_the_logs_that_hold_them() {
     };
     let before = extend_log(keys.control.get_checkpoint(), list_grants(0..15_000));
     assert!(is_live(&before, &agent.evidence_id));
+    let add_forks = |first_index| {
+        for index in first_index..first_index + fork_count {
+            extend_log(before, list_grants(index..index + 1));
+        }
+    };
+    add_forks(100_000);
     let revoked = extend_log(before, vec![person.grant_id]);
     let fork = extend_log(before, list_grants(15_000..30_000));
     let later = extend_log(revoked, list_grants(15_000..85_000));
+    add_forks(200_000);
 
     let logs = [before, revoked, fork, later];
     assert_eq!(logs.map(|log| is_live(&log, &agent.evidence_id)), [true, false, true, false]);
