@@ -28,8 +28,6 @@ const MAX_PULL_DURATION: Duration = Duration::from_secs(512);
 /// [`MIN_PULL_DURATION`], since that would discard its pages in flight.
 const MAX_FAST_PULL_DURATION: Duration = Duration::from_secs(8);
 const MIN_FAST_EVENTS: u64 = 1_024;
-/// A dry run that is cancelled leaves nothing behind, so each such timeout doubles the time for the
-/// next one from any source, at most this often.
 const MAX_DRY_RUN_DOUBLINGS: u32 = 9;
 /// How long a realm lags before members are asked in place of its station or a sibling. A change of
 /// leader closes sessions for less, and would otherwise turn each of their pulls into five.
@@ -204,6 +202,37 @@ struct Pull {
     result: Option<Result<(), PullFailure>>,
 }
 
+/// The time that failed dry runs have used. They leave nothing behind, so their timeouts must grow.
+///
+/// A timeout that all sources share soon fits a long tenure, but each dishonest source doubles it.
+/// One per source is immune to that, but makes every honest source fail at each step. Each kind
+/// therefore gets half of the time.
+#[derive(Debug, Default)]
+struct DryRunTimes {
+    shared: Duration,
+    per_source: Duration,
+}
+
+impl DryRunTimes {
+    fn uses_shared_timeout(&self) -> bool {
+        self.shared <= self.per_source
+    }
+
+    fn get_timeout(&self, claim: &Claim) -> Duration {
+        let shared = if self.uses_shared_timeout() { self.shared } else { Duration::ZERO };
+        let [min_timeout, max_timeout] = [claim.failure_count, MAX_DRY_RUN_DOUBLINGS]
+            .map(|count| MIN_PULL_DURATION * (1 << count.min(MAX_DRY_RUN_DOUBLINGS)));
+        (MIN_PULL_DURATION + shared).clamp(min_timeout, max_timeout)
+    }
+
+    fn record_failure(&mut self, duration: Duration) {
+        match self.uses_shared_timeout() {
+            true => self.shared += duration,
+            false => self.per_source += duration,
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct CatchUpMachine {
     claims: Vec<Claim>,
@@ -212,7 +241,7 @@ pub(super) struct CatchUpMachine {
     round: Option<Round>,
     pull: Option<Pull>,
     last_error: Option<String>,
-    dry_run_timeout_count: u32,
+    dry_run_times: DryRunTimes,
 }
 
 impl CatchUpMachine {
@@ -310,12 +339,12 @@ impl CatchUpMachine {
         let pull_deadline = match self.pull.take_if(|pull| pull.result.is_some()) {
             None if self.pull.is_some() => self.supervise_pull(observation, now, &mut actions),
             ended => {
-                ended.into_iter().for_each(|pull| self.conclude_pull(pull, observation));
+                ended.into_iter().for_each(|pull| self.conclude_pull(pull, observation, now));
                 self.start_pull(observation, now, &mut actions)
             }
         };
         if self.claims.is_empty() && self.pull.is_none() && self.lagging_since.take().is_some() {
-            (self.last_error, self.dry_run_timeout_count) = (None, 0);
+            (self.last_error, self.dry_run_times) = (None, DryRunTimes::default());
             actions.push(Action::DiscardBufferedRuns);
         }
 
@@ -359,10 +388,8 @@ impl CatchUpMachine {
                 } else if matches!(pull.route, PullRoute::Retired(_))
                     && !self.claims.iter().any(|other| observation.is_authoritative(other.source))
                 {
-                    let doubling_count = self.dry_run_timeout_count.min(MAX_DRY_RUN_DOUBLINGS);
-                    let deadline = pull.started_at + MIN_PULL_DURATION * (1 << doubling_count);
+                    let deadline = pull.started_at + self.dry_run_times.get_timeout(claim);
                     round.has_dry_run_timeout |= now >= deadline;
-                    self.dry_run_timeout_count += u32::from(now >= deadline);
                     deadline
                 } else {
                     let duration = MIN_PULL_DURATION * (1 << claim.failure_count.min(8));
@@ -382,7 +409,7 @@ impl CatchUpMachine {
         Some(deadline)
     }
 
-    fn conclude_pull(&mut self, pull: Pull, observation: &Observation) {
+    fn conclude_pull(&mut self, pull: Pull, observation: &Observation, now: Instant) {
         let Some(round) = &mut self.round else { return };
         let failure = match pull.result {
             Some(Err(failure)) => failure,
@@ -397,6 +424,9 @@ impl CatchUpMachine {
                 message: "the source supplied no new commit".to_owned(),
             },
         };
+        if matches!(pull.route, PullRoute::Retired(_)) {
+            self.dry_run_times.record_failure(now - pull.started_at);
+        }
         if let (PullRoute::Direct(source), FailureKind::RetiredKey) = (pull.route, failure.kind) {
             round.routes.push_front(PullRoute::Retired(source));
         }

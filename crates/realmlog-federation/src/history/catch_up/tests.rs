@@ -409,7 +409,6 @@ fn a_long_retired_tenure_is_replayed_without_its_former_station() {
 }
 
 #[test]
-#[should_panic = "known issue: each dishonest source doubles the time limit"]
 fn dishonest_sources_delay_a_short_retired_tenure_by_seconds() {
     let mut sources = vec![Behaviour::LongRetired(Duration::from_secs(86_400)); 10];
     sources[STATION] = Behaviour::Disconnected;
@@ -419,10 +418,7 @@ fn dishonest_sources_delay_a_short_retired_tenure_by_seconds() {
     (1..sources.len()).for_each(|index| simulation.send_claim(index, HEAD_NUMBER));
     simulation.run_for(Duration::from_secs(120));
 
-    assert!(
-        simulation.observation.next_number > HEAD_NUMBER,
-        "known issue: each dishonest source doubles the time limit"
-    );
+    assert!(simulation.observation.next_number > HEAD_NUMBER);
 }
 
 #[test]
