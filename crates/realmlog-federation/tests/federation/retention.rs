@@ -49,9 +49,16 @@ async fn own_clock_of_a_member_neither_withholds_messages_nor_stores_a_cutoff() 
     *majority_time.lock() = Some(unexpired.timestamp);
     assert_eq!(list_served(&consortium).await, [false, true]);
 
+    // Member 2 always has a majority, and so shows when an announcement has arrived.
+    let other_mirror = consortium.get_gateway(2).ledgers.mirror.clone();
+    other_mirror.set_retention_clock(Box::new(|| Some(0..=0)));
+    let read_other_expiry = || other_mirror.get_realm_metadata(&key, "station_expiry");
     let previous_expiry = read_expiry();
+    wait_until("member 2 has stored the retention", || read_other_expiry() == previous_expiry)
+        .await;
     *majority_time.lock() = None;
     set_station_retention(&mut consortium, None).await;
+    wait_until("member 2 has stored the change", || read_other_expiry() != previous_expiry).await;
     tokio::time::sleep(Duration::from_secs(3)).await;
     *majority_time.lock() = Some(unexpired.timestamp);
     wait_until("the member has stored the change", || read_expiry() != previous_expiry).await;
