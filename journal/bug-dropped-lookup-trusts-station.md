@@ -11,3 +11,4 @@ A zero event id marks the stub, so the format is unchanged. History that 0.2.0 d
 
 **Open.** A station can still deny an event, and the member answers `not_found`: `source_cannot_deny_a_dropped_event`, which is expected to fail. Three fixes were assessed, and none was built.
 The same stub for every chunk keeps up to a quarter of the history's size. A scan after each denial downloads the realm for any unknown id. Filters per block must all be read for each unknown id.
+A denial that is cheap to verify needs an authenticated set of event ids in the state digest, which is a new `rules_version`.

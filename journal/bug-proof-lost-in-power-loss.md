@@ -1,4 +1,4 @@
-# A power loss soon after a misbehaviour proof forgot it (partly open)
+# A power loss soon after a misbehaviour proof forgot it
 
 **Found by** a model that read the code.
 
@@ -8,5 +8,6 @@
 
 **Cost.** A station that gets many of its realms quarantined causes up to one sync for each.
 
-**Open.** The node reports the quarantine before that sync ends: `reported_quarantine_survives_a_power_loss`, which is expected to fail. Two fixes were assessed, and neither was built.
-A sync under the mirror's writer lock would let any station stall all realms. A later report would show a stopped realm as healthy, and the proof would be lost all the same.
+**Second fix.** The node reported the verdict before that sync ended. It now stops the realm at once, and reports the verdict after the sync.
+In between the realm is readable, shows as catching up with the cause, and refuses events with the retryable `replica_behind`. A sync under the mirror's writer lock would have let any station stall all realms.
+If the sync fails, the verdict is reported all the same. The tests are `reported_quarantine_survives_a_power_loss` and `realm_refuses_events_with_a_retryable_error_while_its_proof_is_synced`.

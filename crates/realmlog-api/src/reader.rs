@@ -265,7 +265,8 @@ impl ContentVersion {
 /// station misbehaved stays readable, since its last applied commit is its last valid one.
 pub(crate) fn check_mirroring(node: &dyn NodeView, realm: &RealmId) -> Result<()> {
     node.check_realm(realm).or_else(|rejection| match rejection.code {
-        ErrorCode::Quarantined | ErrorCode::Diverged => Ok(()),
+        // `replica_behind` precedes both until the proof is durable.
+        ErrorCode::Quarantined | ErrorCode::Diverged | ErrorCode::ReplicaBehind => Ok(()),
         _ => Err(rejection.into()),
     })
 }

@@ -321,13 +321,13 @@ impl Federation {
 
     /// Fails if this node accepts no more commits of `realm`.
     pub fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection> {
-        let Some(condition) = self.0.get_stop_condition(realm) else { return Ok(()) };
+        let Some(condition) = self.0.get_reported_stop_condition(realm) else { return Ok(()) };
         let code = match condition {
             RealmCondition::Quarantined { .. } => ErrorCode::Quarantined,
             RealmCondition::Diverged { .. } => ErrorCode::Diverged,
             RealmCondition::UpgradeRequired { .. } => ErrorCode::UpgradeRequired,
             RealmCondition::RefusedByPolicy { .. } => ErrorCode::Forbidden,
-            RealmCondition::CatchingUp { .. } => return Ok(()),
+            RealmCondition::CatchingUp { .. } => ErrorCode::ReplicaBehind,
         };
         Err(Rejection::new(code, format!("realm {realm} {condition}")))
     }

@@ -89,9 +89,12 @@ impl Context {
                 continue;
             }
             let mirror = self.ledgers.mirror.clone();
+            let proof_count = self.incidents.count_unsynced_proofs();
             if let Ok(Err(error)) = tokio::task::spawn_blocking(move || mirror.sync()).await {
                 tracing::warn!(%error, "cannot sync the mirror ledger");
             }
+            // A failing disk must not hide a verdict.
+            self.incidents.finish_sync(proof_count);
             next_realm_sync_time = Instant::now() + MIN_SYNC_INTERVAL;
         }
     }

@@ -138,7 +138,7 @@ impl Context {
     }
 
     pub fn get_realm_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
-        self.get_stop_condition(realm)
+        self.get_reported_stop_condition(realm)
             .or_else(|| self.get_share_condition(realm))
             .or_else(|| self.get_catch_up_progress(realm))
     }
@@ -156,6 +156,25 @@ impl Context {
         self.incidents.get_condition(realm).or_else(|| {
             self.policy.get_condition(realm).filter(|_| !self.has_obsolete_refusal(realm))
         })
+    }
+
+    /// Like [`Self::get_stop_condition`], but returns `CatchingUp` for a verdict that a power loss can undo.
+    pub fn get_reported_stop_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
+        use RealmCondition::{CatchingUp, Diverged, Quarantined};
+        match self.get_stop_condition(realm)? {
+            Quarantined { .. } | Diverged { .. } if self.incidents.has_unsynced_proof(realm) => {
+                let commit_count = self.get_next_number(realm);
+                Some(CatchingUp {
+                    applied_commit_count: commit_count,
+                    target_commit_count: commit_count,
+                    events_per_second: 0.0,
+                    seconds_left: None,
+                    is_waiting_for_evidence: false,
+                    last_error: Some("a misbehaviour proof is being saved".to_owned()),
+                })
+            }
+            condition => Some(condition),
+        }
     }
 
     fn list_stopped_realms(&self) -> Vec<RealmId> {

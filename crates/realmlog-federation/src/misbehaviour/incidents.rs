@@ -59,9 +59,26 @@ pub(super) struct RealmRecord {
 pub(crate) struct Incidents {
     records: RwLock<HashMap<RealmId, RealmRecord>>,
     proof_bytes_by_station: Mutex<HashMap<OrganizationId, usize>>,
+    /// The realm of each proof whose sync has not ended, oldest first.
+    unsynced_realms: Mutex<Vec<RealmId>>,
 }
 
 impl Incidents {
+    pub fn has_unsynced_proof(&self, realm: &RealmId) -> bool {
+        self.unsynced_realms.lock().contains(realm)
+    }
+
+    /// Returns the number of proofs that a sync of the mirror covers if it starts now.
+    pub fn count_unsynced_proofs(&self) -> usize {
+        // A proof is written to the mirror under this lock.
+        let _records = self.records.read();
+        self.unsynced_realms.lock().len()
+    }
+
+    pub fn finish_sync(&self, proof_count: usize) {
+        self.unsynced_realms.lock().drain(..proof_count);
+    }
+
     pub(super) fn get_record(&self, realm: &RealmId) -> RealmRecord {
         self.records.read().get(realm).cloned().unwrap_or_default()
     }
@@ -179,6 +196,7 @@ impl Context {
                 );
                 self.counters.proofs_stored.add(1);
                 self.incidents.charge_proof(&mut incident);
+                self.incidents.unsynced_realms.lock().push(realm);
                 record.incident = Some(incident);
             }
             is_new

@@ -7,7 +7,9 @@ use realmlog_core::testing::TestRealm;
 use realmlog_federation::RealmCondition;
 use realmlog_federation::wire::{CertifiedHeaders, Message, MisbehaviourProof};
 use realmlog_ledger::{Ledger, LedgerKind};
-use realmlog_protocol::{Action, CertifiedRun, Commit, EvidenceObject, Hash, Resume, Signable};
+use realmlog_protocol::{
+    Action, CertifiedRun, Commit, ErrorCode, EvidenceObject, Hash, Resume, Signable,
+};
 use realmlog_store::disk::{Disk, DiskFaults};
 
 use crate::support::{Consortium, Organization, wait_until};
@@ -373,11 +375,27 @@ async fn proof_does_not_wait_for_the_interval_between_syncs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "known issue: a quarantine is reported before its proof is durable"]
 async fn reported_quarantine_survives_a_power_loss() {
     let faults = DiskFaults { sync_delay_ms: 5_000, ..DiskFaults::default() };
     assert!(
         is_proof_durable_after(Duration::ZERO, faults).await,
-        "known issue: a quarantine is reported before its proof is durable"
+        "a quarantine is reported before its proof is durable"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn realm_refuses_events_with_a_retryable_error_while_its_proof_is_synced() {
+    let (consortium, realm) = start_realm(&[1, 1, 1]).await;
+    let member = consortium.get_gateway(1);
+    member.disk.set_faults(DiskFaults { sync_delay_ms: 5_000, ..DiskFaults::default() });
+    let run = certify_invalid_run(&consortium, &realm, |commit| commit.state_digest = Hash::ZERO);
+    let get_error_code = || member.federation.check_realm(&realm.id).err().map(|error| error.code);
+
+    consortium.send_run(0, 1, &run).await;
+
+    wait_until("the realm is stopped", || get_error_code().is_some()).await;
+    assert_eq!(get_error_code(), Some(ErrorCode::ReplicaBehind));
+    member.disk.set_faults(DiskFaults::default());
+    wait_until("the realm is quarantined", || get_error_code() == Some(ErrorCode::Quarantined))
+        .await;
 }
