@@ -151,12 +151,16 @@ impl Shared {
         if self.claim_turn(&mut sweeps.last_pack_sweep) || sweeps.pack_credit_bytes > 0 {
             let spans = content.store.list_spans();
             let mut packs = spans.iter().filter(|span| span.is_compacted());
+            let compute_cost_bytes =
+                |span: &Span| span.stored_bytes.max(MIN_SWEEP_COST_BYTES) as i64;
+            let pass_cost_bytes = packs.clone().map(compute_cost_bytes).sum();
             let next =
                 packs.clone().find(|span| span.get_record_locations().end > sweeps.pack_location);
             if let Some(span) = next.or(packs.next()) {
                 sweeps.pack_location = span.get_record_locations().end;
-                let cost_bytes = span.stored_bytes.max(MIN_SWEEP_COST_BYTES) as i64;
-                sweeps.pack_credit_bytes = sweeps.pack_credit_bytes.max(0) - cost_bytes;
+                // The next release waits for these sweeps, and a second pass would free nothing.
+                sweeps.pack_credit_bytes =
+                    sweeps.pack_credit_bytes.clamp(0, pass_cost_bytes) - compute_cost_bytes(span);
                 self.sweep_span(content, span, true, now)?;
                 // On a slow node every call can be the turn of a sweep, so that alone must not end it.
                 if sweeps.pack_credit_bytes > 0 {

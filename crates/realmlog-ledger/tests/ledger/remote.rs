@@ -19,6 +19,8 @@ pub struct MemorySource {
     is_kept: AtomicBool,
     is_governed: AtomicBool,
     pub call_count: AtomicUsize,
+    /// The calls of `get_policy`, of which each scan of a span makes one per realm.
+    policy_call_count: AtomicUsize,
     /// Whether every lookup gets an empty answer.
     pub omits_matches: AtomicBool,
     /// Runs once, while the next compaction is being planned.
@@ -66,6 +68,7 @@ impl RemoteHistory for MemorySource {
     }
 
     fn get_policy(&self, _: &RealmId) -> ReleasePolicy {
+        self.policy_call_count.fetch_add(1, Ordering::Relaxed);
         match self.is_kept.load(Ordering::Relaxed) {
             true => ReleasePolicy::Keep,
             false if self.is_governed.load(Ordering::Relaxed) => {
@@ -171,6 +174,39 @@ fn every_kind_of_read_gives_the_same_answer_after_a_release() {
     assert!(!fixture.governed.has_text_on_disk("post 17"));
     assert!(sum_file_lengths(&fixture.governed, ".index") < index_bytes / 4);
     fixture.governed.scrub_files(drop).unwrap();
+}
+
+#[test]
+fn release_waits_for_at_most_one_pass_over_the_packs() {
+    let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+    let realm = fixture.realm.id;
+    reopen_with_source(&mut fixture.governed, &source);
+    for span_count in 1..=4 {
+        while fixture.governed.list_files(".records").len() <= span_count {
+            fixture.commit_posts(1, 1);
+            fixture.governed.write_checkpoint("");
+        }
+    }
+    let commit_count = source.copy_commits(&fixture.governed, &realm);
+    let ledger = &mut fixture.governed;
+    ledger.write_batch(|batch| {
+        batch.extend_remote_prefix(&realm, commit_count, Some(commit_count - 1))
+    });
+    ledger.write_checkpoint("");
+    let mut segment_paths = ledger.list_files(".records");
+    segment_paths.sort();
+    // A release of such a span earns 1,024 sweeps of a small pack, and no timed sweep follows the first.
+    ledger.options.span_bytes = 1 << 30;
+    ledger.options.maintenance_interval = Duration::from_secs(3600);
+    ledger.reopen().unwrap();
+    ledger.set_remote_history(source.clone());
+    ledger.confirm_remote_prefixes(ledger.mark_remote_prefixes());
+
+    ledger.disk.get_budget().set_usage(u64::MAX, 1 << 40);
+    wait_until("three spans are released", || !segment_paths[2].exists());
+
+    let scan_count = source.policy_call_count.load(Ordering::Relaxed);
+    assert!(scan_count < 500, "three releases took {scan_count} scans");
 }
 
 #[test]
