@@ -245,6 +245,12 @@ impl StartedArchive {
         wait_for_release(std::slice::from_ref(&node), "in the checkpoint").await;
     }
 
+    /// Waits until the node lists Alice's realms, with or without those of a stopped peer.
+    pub async fn wait_for_realm_list(&self) {
+        let alice = self.load_client("alice");
+        retry_until_ok(TIMEOUT, || async { Ok(alice.list_realms().await?) }).await.unwrap();
+    }
+
     /// Returns how many of Alice's realms are pending. Another person created one and invited her.
     pub async fn count_pending_realms(&self) -> usize {
         let views = self.load_client("alice").list_realms().await.unwrap();

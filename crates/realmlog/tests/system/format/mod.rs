@@ -43,6 +43,20 @@ async fn files_of_format_2_still_open() {
 }
 
 #[tokio::test]
+#[should_panic = "known issue: a membership of 0.1 is pending"]
+async fn membership_of_format_2_stays_accepted_if_its_station_returns_late() {
+    let path = Path::new(FROZEN_DIRECTORY).join("format-2.tar.gz");
+    let archive = StartedArchive::open(&path, Source::Backup, 2).await;
+    archive.wait_for_realm_list().await;
+
+    archive.recover_peer().await;
+    archive.check_answers().await;
+
+    let pending_count = archive.count_pending_realms().await;
+    assert!(pending_count == 0, "known issue: a membership of 0.1 is pending");
+}
+
+#[tokio::test]
 async fn files_of_format_3_still_open() {
     let path = Path::new(FROZEN_DIRECTORY).join("format-3.tar.gz");
     for source in [Source::DataDirectory, Source::Backup] {
