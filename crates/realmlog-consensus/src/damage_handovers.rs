@@ -41,12 +41,13 @@ pub(crate) async fn hand_over_to_next_voter(
     result
 }
 
-/// Returns whether replica `id` reports no history, as a voter does after the recovery of a majority.
+/// Returns whether the node of `id` reports no history, as after the loss of its disk or the recovery of
+/// a majority. It may report under a new id.
 pub(crate) fn is_replica_empty(replica: &Replica, id: RaftId) -> bool {
     let reports = replica.node.collect_reports();
-    reports.get(&get_node_index(id)).is_some_and(|report| {
-        report.raft_id == id && !report.has_data && report.usable_last.is_none()
-    })
+    reports
+        .get(&get_node_index(id))
+        .is_some_and(|report| !report.has_data && report.usable_last.is_none())
 }
 
 /// Returns the attempts for `target` by voter, without empty voters and the ids of this node and of the target's.
