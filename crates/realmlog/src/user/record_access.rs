@@ -107,8 +107,9 @@ impl RecordAccess<'_> {
             let entry = describe_read(Some((view.version, &view.value)));
             Some((self.compute_id(view.key.as_ref()?), entry))
         };
+        let is_named = self.seen_versions.get_worker_name().is_some();
         let listing = (
-            self.compute_listing_id(prefix.unwrap_or_default()),
+            self.compute_listing_id(prefix.unwrap_or_default(), is_named),
             Observation::Listing { head_version: head.to_record_version() },
         );
         self.store_reads(views.iter().filter_map(describe).chain([listing]).collect())
@@ -148,29 +149,51 @@ impl RecordAccess<'_> {
         self.send_write(key, value, RecordWrite { expected, hold, override_hold }).await
     }
 
-    /// Returns what a write of an unread record expects. If a listing of its prefix precedes the
-    /// record's version, the caller may have seen that it was absent.
+    /// Returns what a write of an unread record expects. After a listing of its prefix the record
+    /// must be absent, unless it is known to be older than that listing.
     async fn resolve_unread_version(&self, key: &str) -> Result<ExpectedVersion> {
-        let prefixes = (0..=key.len().min(MAX_PREFIX_BYTES)).filter_map(|length| key.get(..length));
-        let ids = Vec::from_iter(prefixes.map(|prefix| self.compute_listing_id(prefix)));
-        let head_version =
-            match self.seen_versions.find_first_listing(&ids).context(STORAGE_ERROR)? {
-                ReadState::Unread => return Ok(ExpectedVersion::Any),
-                ReadState::Seen(SeenVersion {
-                    version: ExpectedVersion::Exact(version), ..
-                }) => Some(version),
-                _ => None,
-            };
+        let heads = self.find_listing_heads(key)?;
+        if heads.is_empty() {
+            return Ok(ExpectedVersion::Any);
+        }
         self.client.wait_for_station_head(self.realm).await?;
         let Some(view) = self.client.get_record(self.realm, self.circle, key).await? else {
             return Ok(ExpectedVersion::Absent);
         };
-        match head_version {
-            Some(version) if view.version <= version => Ok(ExpectedVersion::Exact(view.version)),
-            Some(_) => Err(self.report_conflict(key, Observation::WriteConflict)),
-            // A command without a worker name stores no entry for its own write.
-            None if self.is_own_write(&view).await? => Ok(ExpectedVersion::Any),
-            None => Err(self.report_unknown_version(key)),
+        if self.seen_versions.is_worker() {
+            for head in heads {
+                require!(
+                    self.is_version_in_head(view.version, head).await?,
+                    VersionConflict,
+                    "record {key:?} may have been written after you listed its prefix; read it before you write"
+                );
+            }
+        // A command without a worker name stores no entry for its own write.
+        } else if !self.is_own_write(&view).await? {
+            return Err(self.report_unknown_version(key));
+        }
+        Ok(ExpectedVersion::Exact(view.version))
+    }
+
+    /// A caller without a worker name may have listed under any name or none.
+    fn find_listing_heads(&self, key: &str) -> Result<Vec<Option<u64>>> {
+        let prefixes = (0..=key.len().min(MAX_PREFIX_BYTES)).filter_map(|length| key.get(..length));
+        let mut ids =
+            Vec::from_iter(prefixes.clone().map(|prefix| self.compute_listing_id(prefix, true)));
+        if self.seen_versions.get_worker_name().is_none() {
+            ids.extend(prefixes.map(|prefix| self.compute_listing_id(prefix, false)));
+        }
+        self.seen_versions.find_listing_heads(&ids).context(STORAGE_ERROR)
+    }
+
+    /// Returns whether `version` is known to have been written at or before `head_version`.
+    async fn is_version_in_head(&self, version: u64, head_version: Option<u64>) -> Result<bool> {
+        let Some(head) = head_version.filter(|head| version <= *head) else { return Ok(false) };
+        let commit_number = Cursor::from_record_version(head).commit_number;
+        match self.client.wait_for_commit(self.realm, commit_number).await {
+            // A recovery has invalidated `head`, so it cannot be compared with current versions.
+            Err(error) if error.code() == ErrorCode::InvalidCursor => Ok(false),
+            result => Ok(result.map(|_| true)?),
         }
     }
 
@@ -394,10 +417,10 @@ impl RecordAccess<'_> {
     }
 
     /// The ids of one circle have the same first byte, so that one file holds all their entries.
-    fn compute_listing_id(&self, prefix: &str) -> Hash {
+    fn compute_listing_id(&self, prefix: &str, is_named: bool) -> Hash {
         let circle_id = self.compute_id("");
-        let mut id = Domain::RecordKey
-            .hash(&(circle_id, &prefix[..prefix.floor_char_boundary(MAX_PREFIX_BYTES)]));
+        let prefix = &prefix[..prefix.floor_char_boundary(MAX_PREFIX_BYTES)];
+        let mut id = Domain::RecordKey.hash(&(circle_id, prefix, is_named));
         id.0[0] = circle_id.0[0];
         id
     }

@@ -96,21 +96,21 @@ impl SeenVersions {
         find_snapshot_state(id).map_or_else(|| self.find_current_state(id), Ok)
     }
 
-    /// Returns the state of the earliest listing among the prefixes `ids`, of which there is at least one.
-    pub fn find_first_listing(&self, ids: &[Hash]) -> io::Result<ReadState> {
+    /// Returns the head version of the first listing of each listed prefix among `ids`, or `None`
+    /// where it is unknown. `ids` must not be empty.
+    pub fn find_listing_heads(&self, ids: &[Hash]) -> io::Result<Vec<Option<u64>>> {
         let stored_states = load_listing_states(ids, self.worker_name.as_deref())?;
         let states = ids.iter().zip(stored_states).map(|(id, state)| match state {
             ReadState::Seen(_) => state,
             _ => self.find_own_entry(*id).map_or(state, ReadState::Seen),
         });
-        let first_state = states.min_by_key(|state| match state {
+        let heads = states.filter(|state| *state != ReadState::Unread).map(|state| match state {
             ReadState::Seen(SeenVersion { version: ExpectedVersion::Exact(version), .. }) => {
-                *version
+                Some(version)
             }
-            ReadState::Unread => u64::MAX,
-            _ => 0,
+            _ => None,
         });
-        Ok(first_state.unwrap_or(ReadState::Unread))
+        Ok(heads.collect())
     }
 
     fn find_own_entry(&self, id: Hash) -> Option<SeenVersion> {
