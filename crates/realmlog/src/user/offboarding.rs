@@ -24,6 +24,7 @@ use serde_json::json;
 
 use super::Session;
 use super::circle_succession::hand_over_circles;
+use super::enrolment::record_offboarding;
 use super::grant::{RevocationReport, load_root_key, revoke_grants, submit_grant};
 use super::holds::{HoldReleaser, HoldReport};
 use super::person::{create_renewal, list_person_grants};
@@ -92,8 +93,12 @@ pub async fn offboard_person(
     // Servers do not list revoked grants, and a repetition of this command needs them.
     let pending_path = get_pending_path(grant.person)?;
     let write_result = write_json_file(&pending_path, &grants);
-    let mut report =
-        revoke_person(client, &grants, root_key.as_ref(), arguments.wait, session).await?;
+    let result = revoke_person(client, &grants, root_key.as_ref(), arguments.wait, session).await;
+    // The roster's lock must not delay the revocation, which may have committed despite an error.
+    if let Err(error) = record_offboarding(&grants) {
+        eprintln!("warning: cannot record the offboarding in the enrolment roster: {error:#}");
+    }
+    let mut report = result?;
     write_result.context("the keys are revoked, but no realm was left")?;
 
     let (key, mut is_complete) = (SigningKey::generate(), false);

@@ -2,12 +2,12 @@
 //!
 //! An earlier run may have ended between those steps. Its persons must not be enrolled again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_client::{Client, EnrolmentApproval, GrantRequest};
-use realmlog_protocol::{ErrorCode, EvidenceBundle, Grant, Rejection, reject, require};
+use realmlog_protocol::{ErrorCode, EvidenceBundle, Grant, PersonId, Rejection, reject, require};
 use serde_json::json;
 
 use super::roster::{
@@ -33,15 +33,17 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
 
     let (issuer, live_grants) = (client.credential(), fetch_person_grants(&client).await?);
     let enrolled_persons = fetch_persons_by_name(&client).await?;
+    roster.record_persons(&enrolled_persons)?;
     let (mut requests, mut skipped) = (BTreeMap::new(), BTreeMap::new());
     for (email, entry) in &mut roster.entries {
         let Some(Status::Redeemed(key)) = statuses.get(email) else { continue };
         let request = entry.create_grant_request(*key);
         let grant =
             Grant::new(issuer.organization_id(), Some(issuer.grant()), request.terms.clone());
-        let other_person = enrolled_persons.get(email).filter(|person| **person != grant.person);
-        let name_conflict = other_person.map(|person| {
-            reject!(InvalidRequest, "{email:?} is already enrolled as person {person}")
+        let other_person = entry.enrolled_person.filter(|person| *person != grant.person);
+        let name_conflict = other_person.map(|person| match enrolled_persons.contains_key(email) {
+            true => reject!(InvalidRequest, "{email:?} is already enrolled as person {person}"),
+            false => describe_revocation(email),
         });
         let conflict =
             find_conflict(&client, entry, &grant, live_grants.get(&grant.name_hash)).await?;
@@ -59,12 +61,24 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
     }
 
     let bundles = issue_unrevoked_grants(&client, requests.values().cloned().collect()).await?;
+    let duplicates = find_duplicate_persons(&client).await?;
     let (mut approved, mut approvals) = (Vec::new(), Vec::new());
     for (email, bundle) in requests.into_keys().zip(bundles) {
         let Some(bundle) = bundle else {
             skipped.insert(email.clone(), describe_revocation(&email));
             continue;
         };
+        // Of two concurrent approvals, at least the later one sees the other's grant here.
+        let grant = bundle.list_grants().next_back();
+        if let Some(grant) = grant.filter(|grant| duplicates.contains(&grant.person)) {
+            // The grant of an earlier run may be in use.
+            if !live_grants.contains_key(&grant.name_hash) {
+                client.revoke_grant(grant.compute_id()).await?;
+            }
+            let reason = reject!(InvalidRequest, "{email:?} is already enrolled as another person");
+            skipped.insert(email, reason);
+            continue;
+        }
         let (id, evidence_id) =
             (roster.entries[&email].code.derive_id(), bundle.compute_id().unwrap_or_default());
         approvals.push(EnrolmentApproval { id, evidence_id });
@@ -87,6 +101,16 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
         Some(reason) if !emails.is_empty() => Err(reason.into()),
         _ => Ok(()),
     }
+}
+
+/// Returns the persons with a live grant whose name another such person has, ignoring case.
+async fn find_duplicate_persons(client: &Client) -> Result<BTreeSet<PersonId>> {
+    let mut persons_by_name = BTreeMap::<_, BTreeSet<_>>::new();
+    for view in client.list_person_grants(None).await? {
+        let Some(name) = view.name else { continue };
+        persons_by_name.entry(name.to_lowercase()).or_default().insert(view.grant.person);
+    }
+    Ok(persons_by_name.into_values().filter(|persons| persons.len() > 1).flatten().collect())
 }
 
 /// Returns why `grant` must not be issued for `entry`, whose name `live_grant` has.

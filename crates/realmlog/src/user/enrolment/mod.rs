@@ -21,6 +21,7 @@ use realmlog_protocol::{ErrorCode, EvidenceBundle, GrantKind, SigningKey, reject
 use serde_json::json;
 
 use self::approval::approve_enrolments;
+pub use self::roster::record_offboarding;
 use self::roster::{Roster, RosterEntry, Status, fetch_person_grants, fetch_persons_by_name};
 use self::spreadsheet::{Person, format_csv, parse_people};
 use super::Session;
@@ -187,6 +188,7 @@ async fn offer_codes(
     let statuses = roster.fetch_statuses(client).await?;
     let (mut pending, mut offers) = (Vec::new(), Vec::new());
     let enrolled_persons = fetch_persons_by_name(client).await?;
+    roster.record_persons(&enrolled_persons)?;
     for person in people.iter().filter(|person| !enrolled_persons.contains_key(&person.email)) {
         match statuses.get(&person.email) {
             Some(Status::Redeemed(_) | Status::Approved(_)) => continue,
@@ -194,6 +196,13 @@ async fn offer_codes(
             Some(Status::Lost) => {
                 eprintln!(
                     "skipped {:?}: a recovery has lost their approval; unless they were offboarded, run `realmlog person rotate-key`, or `realmlog enrolment remove` and import them as a new person",
+                    person.email
+                );
+                continue;
+            }
+            Some(_) if roster.entries[&person.email].enrolled_person.is_some() => {
+                eprintln!(
+                    "skipped {:?}: they were enrolled and have no live grant; to enrol them as a new person, run `realmlog enrolment remove` and import them",
                     person.email
                 );
                 continue;

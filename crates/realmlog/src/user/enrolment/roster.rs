@@ -7,11 +7,12 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_client::files::{FileLock, lock_file, read_json_file, write_json_file};
 use realmlog_client::{
-    Client, Connection, EnrolmentCode, GrantQuery, GrantRequest, SaltedName, get_current_time,
-    get_home_directory,
+    Client, Connection, EnrolmentCode, GrantQuery, GrantRequest, GrantView, SaltedName,
+    get_current_time, get_home_directory,
 };
 use realmlog_protocol::{
-    ErrorCode, Grant, GrantId, GrantKind, GrantTerms, Hash, PersonId, PublicKey, Timestamp, require,
+    ErrorCode, Grant, GrantId, GrantKind, GrantTerms, Hash, OrganizationId, PersonId, PublicKey,
+    Timestamp, require,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +45,10 @@ pub struct RosterEntry {
     /// Whether the station has confirmed the grant of `approval_attempt`.
     #[serde(default)]
     pub is_grant_confirmed: bool,
+    /// The person who was last seen with this address as their name, however they were enrolled.
+    /// They may have been offboarded since, so the entry enrols no other person.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub enrolled_person: Option<PersonId>,
 }
 
 /// The grant that an approval may have issued. Both ids depend on its administrator.
@@ -102,7 +107,7 @@ impl Roster {
             Forbidden,
             "this command needs an administrator's credential"
         );
-        Ok(get_home_directory()?.join(format!("enrolment/{}.json", credential.organization_id())))
+        get_roster_path(credential.organization_id())
     }
 
     fn read_file(path: PathBuf, lock: Option<FileLock>) -> Result<Self> {
@@ -112,6 +117,17 @@ impl Roster {
 
     pub fn save(&self) -> Result<()> {
         Ok(write_json_file(&self.path, &self.entries)?)
+    }
+
+    /// Sets `enrolled_person` of each entry whose address is a key of `persons`, and saves any change.
+    pub fn record_persons(&mut self, persons: &BTreeMap<String, PersonId>) -> Result<()> {
+        let mut is_changed = false;
+        for (name, &person) in persons {
+            if let Some(entry) = self.entries.get_mut(name) {
+                is_changed |= entry.enrolled_person.replace(person) != Some(person);
+            }
+        }
+        if is_changed { self.save() } else { Ok(()) }
     }
 
     /// Returns the status of each entry, by email address.
@@ -153,8 +169,27 @@ pub async fn fetch_person_grants(client: &Client) -> Result<BTreeMap<Hash, Grant
 
 /// Returns the persons with a live grant by their name in lower case, whichever roster enrolled them.
 pub async fn fetch_persons_by_name(client: &Client) -> Result<BTreeMap<String, PersonId>> {
-    let views = client.list_person_grants(None).await?.into_iter();
-    Ok(views.filter_map(|view| Some((view.name?.to_lowercase(), view.grant.person))).collect())
+    Ok(index_persons_by_name(&client.list_person_grants(None).await?))
+}
+
+fn index_persons_by_name(views: &[GrantView]) -> BTreeMap<String, PersonId> {
+    let build_pair =
+        |view: &GrantView| Some((view.name.as_ref()?.to_lowercase(), view.grant.person));
+    views.iter().filter_map(build_pair).collect()
+}
+
+/// Prevents this machine's roster from enrolling the person of `grants` again. `grants` is not empty.
+pub fn record_offboarding(grants: &[GrantView]) -> Result<()> {
+    let path = get_roster_path(grants[0].grant.organization)?;
+    if !path.exists() {
+        return Ok(());
+    }
+    let lock = lock_file(&path)?;
+    Roster::read_file(path, Some(lock))?.record_persons(&index_persons_by_name(grants))
+}
+
+fn get_roster_path(organization: OrganizationId) -> Result<PathBuf> {
+    Ok(get_home_directory()?.join(format!("enrolment/{organization}.json")))
 }
 
 impl RosterEntry {
@@ -167,6 +202,7 @@ impl RosterEntry {
             name_salt: rand::random(),
             approval_attempt: None,
             is_grant_confirmed: false,
+            enrolled_person: None,
         }
     }
 
