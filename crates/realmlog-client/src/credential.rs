@@ -19,8 +19,18 @@ use crate::signed_lifetime::decode_lifetime;
 use crate::types::encoding::base64_borsh;
 use crate::{ClientError, Result};
 
+/// The longest time from signature to commit that is assumed of a grant whose nonce has no lifetime.
+const MAX_COMMIT_DELAY: Duration = Duration::from_secs(60);
+
+/// Returns the longest lifetime that the last grant of `bundle` can have been issued with, or `None`
+/// if it has no expiry.
+pub fn find_max_lifetime(bundle: &EvidenceBundle) -> Option<Duration> {
+    let lifetime = find_signed_lifetime(bundle)?;
+    decode_lifetime(bundle.list_grants().next_back()?.nonce).or(Some(lifetime + MAX_COMMIT_DELAY))
+}
+
 /// Returns the lifetime of the last grant of `bundle`, or `None` if it has no expiry.
-pub fn find_signed_lifetime(bundle: &EvidenceBundle) -> Option<Duration> {
+fn find_signed_lifetime(bundle: &EvidenceBundle) -> Option<Duration> {
     let Some(EvidenceObject::Grant(part)) = bundle.objects.last() else { return None };
     let grant = bundle.list_grants().next_back()?;
     let milliseconds = grant.expires_at?.saturating_sub(part.proof.summary.timestamp);
@@ -88,9 +98,10 @@ impl Credential {
         let file: CredentialFile = read_json_file(path)?;
         let credential = Self::new(file.key.into_key(path)?, file.bundle)
             .map_err(|error| ClientError::from_file(path, error))?;
-        // No signature covers `lifetime_ms`, so it can only shorten the lifetime.
-        let lifetimes = file.lifetime_ms.map(Duration::from_millis).zip(credential.find_lifetime());
-        Ok(credential.with_lifetime(lifetimes.map(|(recorded, signed)| recorded.min(signed))))
+        // No signature covers `lifetime_ms`, so a value that the grant rules out is ignored.
+        let max_lifetime = find_max_lifetime(credential.bundle());
+        let lifetime = file.lifetime_ms.map(Duration::from_millis);
+        Ok(credential.with_lifetime(lifetime.filter(|_| lifetime <= max_lifetime)))
     }
 
     /// Writes a credential file with mode 0600, replacing `path` atomically.

@@ -45,7 +45,7 @@ pub use client::{
 };
 pub use connection::{Attempts, Connection, ConnectionOptions, needs_retry};
 pub use contexts::{Context, Contexts, get_home_directory};
-pub use credential::{Credential, find_signed_lifetime, get_current_time, get_time_after};
+pub use credential::{Credential, find_max_lifetime, get_current_time, get_time_after};
 pub use error::{ClientError, Result, collect_write_results};
 pub use grant_proof::verify_grant;
 pub use grant_request::GrantRequest;

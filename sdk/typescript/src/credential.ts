@@ -20,6 +20,8 @@ import { decodeLifetime } from "./signed-lifetime.js";
 import { getTimeAfter } from "./types.js";
 
 const FILE_VERSION = 1;
+/** The longest assumed time from signature to commit of a grant whose nonce has no lifetime. */
+const MAX_COMMIT_DELAY_MS = 60_000;
 
 /** The key of a person or agent, and the evidence that its organization authorized it. */
 export class Credential {
@@ -70,9 +72,10 @@ export class Credential {
       const { version, secret_key, bundle, lifetime_ms } = JSON.parse(readFileSync(path, "utf8"));
       if (version !== FILE_VERSION) throw new TypeError(`unsupported version ${version}`);
       const signed = new Credential(new SigningKey(secret_key), Buffer.from(bundle, "base64"));
-      // No signature covers `lifetime_ms`, so it can only shorten the lifetime.
-      const isShorter = lifetime_ms && lifetime_ms < (signed.lifetimeMs ?? 0);
-      return isShorter ? new Credential(signed.key, signed.bundle, lifetime_ms) : signed;
+      // No signature covers `lifetime_ms`, so a value that the grant rules out is ignored.
+      const maxDelayMs = decodeLifetime(signed.grant.nonce) == null ? MAX_COMMIT_DELAY_MS : 0;
+      const isValid = lifetime_ms && lifetime_ms <= (signed.lifetimeMs ?? 0) + maxDelayMs;
+      return isValid ? new Credential(signed.key, signed.bundle, lifetime_ms) : signed;
     } catch (error) {
       // A SyntaxError quotes the file, which holds the secret key.
       const reason = error instanceof SyntaxError ? "invalid JSON" : error;

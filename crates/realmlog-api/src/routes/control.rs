@@ -8,7 +8,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use realmlog_client::{
     ControlCommit, ControlOutcome, ControlSubmission, EffectiveScope, GrantPage, GrantQuery,
-    GrantView, LatestLifetime, MAX_NAME_BYTES, RevocationDelivery, find_signed_lifetime,
+    GrantView, LatestLifetime, MAX_NAME_BYTES, RevocationDelivery, find_max_lifetime,
 };
 use realmlog_core::ControlState;
 use realmlog_protocol::{
@@ -236,7 +236,7 @@ async fn get_latest_lifetime(
     let latest =
         station.find_last_grant(move |grant| grant.get_actor() == actor, commit_count).await?;
     let bundle = load_bundle(latest.map_or(id, |grant| grant.compute_id()))?;
-    let lifetime = bundle.as_ref().and_then(find_signed_lifetime);
+    let lifetime = bundle.as_ref().and_then(find_max_lifetime);
     Ok(Json(LatestLifetime {
         lifetime_ms: lifetime.and_then(|lifetime| lifetime.as_millis().try_into().ok()),
     }))

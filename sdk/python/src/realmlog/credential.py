@@ -14,6 +14,8 @@ from .signed_lifetime import decode_lifetime
 from .types import Identity, get_time_after
 
 FILE_VERSION = 1
+# The most seconds from signature to commit that are assumed of a grant whose nonce has no lifetime.
+MAX_COMMIT_DELAY = 60
 
 
 def sign_object(key: SigningKey, domain: Domain, encoded: bytes) -> tuple[str, bytes]:
@@ -64,9 +66,13 @@ class Credential:
                 raise ValueError(f"version is {document['version']}, expected {FILE_VERSION}")
             key = SigningKey(bytes.fromhex(document["secret_key"]))
             credential = cls(key, base64.b64decode(document["bundle"]))
-            # No signature covers `lifetime_ms`, so it can only shorten the lifetime.
+            # No signature covers `lifetime_ms`, so a value that the grant rules out is ignored.
             if credential.lifetime and (lifetime_ms := document.get("lifetime_ms")):
-                credential.lifetime = min(credential.lifetime, lifetime_ms / 1000)
+                max_delay = (
+                    MAX_COMMIT_DELAY if decode_lifetime(credential.grant["nonce"]) is None else 0
+                )
+                if lifetime_ms / 1000 <= credential.lifetime + max_delay:
+                    credential.lifetime = lifetime_ms / 1000
             return credential
         except (OSError, ValueError, LookupError, TypeError) as error:
             message = f"cannot load credential file {path}: {type(error).__name__} {error}"
