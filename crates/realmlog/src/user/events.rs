@@ -136,8 +136,33 @@ pub async fn resolve_author(
     match select_by_name("member", prefix, members, |member| {
         (member.person, member.person_name.as_deref())
     }) {
+        Err(ClientError::NotFound(_)) => {}
+        member => return Ok(member?.get_identity()),
+    }
+    let members = list_past_members(client, realm).await?.into_iter();
+    let members = members.filter(|member| member.organization == organization);
+    match select_by_name("member", prefix, members, |member| (member.person, None)) {
         Err(ClientError::NotFound(_)) => Ok(result?),
-        member => Ok(member?.get_identity()),
+        member => Ok(member?),
+    }
+}
+
+/// Lists the subjects and authors of the readable `member.add` events. The authors include a creator
+/// who has left.
+async fn list_past_members(client: &Client, realm: RealmId) -> Result<BTreeSet<Identity>> {
+    let mut query = EventQuery { action: Some(Permission::MemberAdd), ..EventQuery::default() };
+    let mut members = BTreeSet::new();
+    loop {
+        let page = client.list_events(realm, &query).await?;
+        for event in &page.events {
+            if let Action::MemberAdd { member, .. } = event.action {
+                members.extend([member, event.author.get_identity()]);
+            }
+        }
+        if !page.has_more {
+            return Ok(members);
+        }
+        query.after = Some(page.cursor);
     }
 }
 
