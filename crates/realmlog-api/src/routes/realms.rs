@@ -51,7 +51,9 @@ async fn list_realms(
     require!(
         !(realms.is_empty() && may_lack_match),
         ReplicaBehind,
-        "this node is fetching realms again, and `reference` may name one of them"
+        "this node is fetching realms again, and `reference` may name one of them; if a realm \
+         that `realmlog doctor` reports cannot return, add its id to \
+         `federation.mirror_policy.denied_realms` in node.toml and restart the node"
     );
     Ok(Json(realms))
 }
