@@ -1,0 +1,11 @@
+# Nodes that all moved do not find each other
+
+**Found by** a model acting as tester.
+
+**Symptom.** All nodes get new peer addresses, each runs `node set-address` for itself, and the station does not become ready.
+
+**Cause.** No node knows a working address of a sibling.
+
+**Open.** No fix was implemented: the nodes would have to learn the addresses from another party. Running `set-address` for every node on one of them repairs it.
+
+**Test.** `operator/moved_nodes_do_not_find_each_other` is expected to fail.
