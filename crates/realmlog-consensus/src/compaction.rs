@@ -74,6 +74,7 @@ fn find_expired_end(replica: &Replica, raft: &Raft, shortage_start: &mut Option<
         *shortage_start = None;
         return end_index;
     }
+    replica.log_pins.retain_members(|id| replica.get_membership().members.contains(id));
     let pinned_index = replica.log_pins.advance_pins(end_index, |id| get_matched_index(raft, id));
     let keeps_more = replica.get_membership().members.iter().any(is_catching_up);
     let mut needed_index = if keeps_more { find_end(CATCH_UP_RETENTION_FACTOR) } else { end_index };

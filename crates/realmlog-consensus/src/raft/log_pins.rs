@@ -34,6 +34,11 @@ impl LogPins {
         self.0.lock().remove(&target);
     }
 
+    /// Ends the pins of the targets that have left the station.
+    pub fn retain_members(&self, is_member: impl Fn(&RaftId) -> bool) {
+        self.0.lock().retain(|target, _| is_member(target));
+    }
+
     /// Advances each pin past the entries that its target has stored, and ends those whose target
     /// needs none below `expired_end`. Returns the first index that is still pinned.
     pub fn advance_pins(

@@ -110,6 +110,33 @@ async fn transfer_that_outlasts_the_logs_age_limit_is_not_repeated() {
 }
 
 #[tokio::test]
+async fn leader_keeps_no_entries_for_a_removed_target() {
+    const MARKER: &str = "entry after the removal";
+    let station =
+        Station::start_with(3, |config| config.checkpoint_interval = Duration::from_secs(2)).await;
+    let follower = outdate_follower(&station, 1).await;
+    station.start_node(follower).await;
+    station
+        .wait_until("the installation", || !station.get_node(follower).history.lock().is_empty())
+        .await;
+    let leader = station.wait_for_leader().await;
+    let consensus = station.get_node(leader).consensus;
+
+    station.wait_for("the removal", async || consensus.remove_node(follower).await.ok()).await;
+
+    station.kill_node(follower).await;
+    station.commit_payload(MARKER).await;
+    let log_directory = station.get_directory(leader).join("raft/log");
+    let has_marker = || {
+        std::fs::read_dir(&log_directory).unwrap().any(|entry| {
+            let content = std::fs::read(entry.unwrap().path()).unwrap_or_default();
+            String::from_utf8_lossy(&content).contains(MARKER)
+        })
+    };
+    station.wait_until("the purge of the entry", || !has_marker()).await;
+}
+
+#[tokio::test]
 async fn crash_before_the_purge_of_a_higher_term_needs_no_recovery() {
     let station = Station::start(3).await;
     let [leader, second, third] = station.wait_for_roles().await;
