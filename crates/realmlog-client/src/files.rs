@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::replacement::{Access, replace_file};
-pub use self::replacement::{FileLock, check_file_is_creatable, lock_file};
+pub use self::replacement::{FileLock, check_file_is_creatable, create_directories, lock_file};
 use crate::types::encoding::base64_borsh;
 use crate::{ClientError, Result};
 

@@ -1,12 +1,12 @@
 //! The lock that gives one process a data directory, and tells others which process that is.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use realmlog_client::files::create_directories;
 
 const LOCK_FILE_NAME: &str = "lock";
 /// How long a caller waits for another process's lookup, or for the id of a new owner.
@@ -23,7 +23,7 @@ impl DataLock {
     pub fn acquire(data_directory: &Path) -> Result<Self> {
         let path = data_directory.join(LOCK_FILE_NAME);
         let open_file = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(data_directory)?;
+            create_directories(data_directory, 0o700)?;
             File::options().write(true).create(true).truncate(false).open(&path)
         };
         let mut file = open_file().with_context(|| format!("cannot open {}", path.display()))?;

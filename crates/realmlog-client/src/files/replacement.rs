@@ -55,6 +55,18 @@ pub fn check_file_is_creatable(path: &Path) -> Result<()> {
     check().map_err(|error| ClientError::from_file(path, error))
 }
 
+/// Durably creates `directory` and its missing ancestors with the permissions in `mode`.
+pub fn create_directories(directory: &Path, mode: u32) -> io::Result<()> {
+    let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
+    let missing_paths = Vec::from_iter(directory.ancestors().take_while(is_missing));
+    DirBuilder::new().recursive(true).mode(mode).create(directory)?;
+    missing_paths.into_iter().try_for_each(|path| match File::open(get_directory(path)) {
+        // A directory without read permission cannot be synced.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        parent => parent?.sync_all(),
+    })
+}
+
 pub(super) fn replace_file(path: &Path, content: &[u8], access: Access) -> io::Result<()> {
     let target = resolve_target(path)?;
     let directory = get_directory(&target.path);
@@ -110,7 +122,7 @@ impl Target {
 
 /// Creates the missing parent directories of `path` and follows its symbolic links.
 fn resolve_target(path: &Path) -> io::Result<Target> {
-    DirBuilder::new().recursive(true).mode(0o700).create(get_directory(path))?;
+    create_directories(get_directory(path), 0o700)?;
     let (mut path, mut link_owners) = (path.to_owned(), Vec::new());
     while link_owners.len() <= MAX_LINK_COUNT {
         let metadata = match fs::symlink_metadata(&path) {

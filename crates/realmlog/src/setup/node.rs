@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use realmlog_client::files::write_private_file;
+use realmlog_client::files::{create_directories, write_private_file};
 use realmlog_server::operator::{
     ArchiveSetup, InvitationRequest, JoinRequest, JoinResponse, JoinToken, NodeStatus,
     OperatorClient, derive_metrics_token,
@@ -144,7 +144,7 @@ async fn wait_until_ready(operator: &OperatorClient, timeout: Duration) -> Resul
 async fn join_organization(token: JoinToken, node: &NewNodeArguments, json: bool) -> Result<()> {
     // The token works once, so everything that can fail locally is tried first.
     check_directory_is_unused(&node.node_directory)?;
-    std::fs::create_dir_all(&node.node_directory)?;
+    create_directories(&node.node_directory, 0o777)?;
     let listen = node.select_listen_addresses()?;
     let NodeAddress { peer_address, client_url, .. } = node.build_address(0)?;
 
