@@ -195,8 +195,8 @@ pub async fn check_false_heads_do_not_stop_station(harness: &Harness, seed: u64)
     fixture.commit_posts(1).await.context(Violation::RealmStalled)
 }
 
-/// A mock station answers a real person's submissions with receipts that prove nothing. Nodes pass
-/// receipts on unchecked, so the SDK must refuse them.
+/// A mock station answers a real person's submissions with receipts that prove nothing. The person's
+/// node must not pass them on.
 pub async fn check_forged_receipt_is_not_reported(harness: &Harness, seed: u64) -> Result<()> {
     let (station, target) = (harness.start_peer(seed, "station").await?, &harness.beta);
     let client = target.enroll_person("receipt-holder").await?;

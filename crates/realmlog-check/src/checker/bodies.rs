@@ -29,13 +29,17 @@ pub fn check_bodies(history: &HistoryIndex, logs: &Logs, report: &mut Report) {
                 entry.read.cursor
             );
             let post = history.find_misdirected_post(entry.sent);
-            let confirmed_at = post.and_then(|post| history.confirmation_times.get(&post.id));
+            let Some(post) = post.and_then(|post| log.find_entry(post.id)) else { continue };
+            let (cursor, post_cursor) = (entry.read.cursor, post.read.cursor);
+            let is_post_redacted = log
+                .find_redaction(post)
+                .is_some_and(|other| other.read.cursor < cursor.max(post_cursor));
+            // Nothing else can erase an edit in the same wrong circle.
             check_rule!(
                 report,
                 "P6 misdirected_redaction",
-                confirmed_at.is_none_or(|time| *time >= entry.sent.signed_at)
-                    || log.covers_body(entry),
-                "redaction {id} committed in another circle than its confirmed post, and erases nothing"
+                is_post_redacted && (cursor < post_cursor || log.covers_body(entry)),
+                "redaction {id} committed in another circle than its post, and leaves that readable or erases nothing"
             );
         }
     }

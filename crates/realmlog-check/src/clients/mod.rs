@@ -3,6 +3,7 @@
 mod api;
 mod disk_scan;
 mod final_state;
+mod generations;
 mod grants;
 mod load;
 mod messages;

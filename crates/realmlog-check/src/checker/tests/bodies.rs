@@ -37,11 +37,35 @@ fn redaction_through_another_circle_covers_nothing_and_violates_p6() {
         history.commit_action(OWNER, CHILD_CIRCLE, Action::MessageRedact(history.get_message()));
         history.log[POST].body = ReadBody::Redacted;
     });
-    assert_violations(&[], |history| {
-        let message = history.get_message();
-        history.add_member(CHILD_CIRCLE);
-        history.commit_action(MEMBER, CHILD_CIRCLE, Action::MessageEdit(message));
-        history.commit_action(MEMBER, CHILD_CIRCLE, Action::MessageRedact(message));
+}
+
+#[test]
+fn misdirected_redaction_needs_an_edit_in_its_circle_and_a_redacted_post() {
+    let violation = &["P6 misdirected_redaction"][..];
+    for (has_edit, is_post_redacted, expected) in
+        [(true, true, &[][..]), (true, false, violation), (false, true, violation)]
+    {
+        assert_violations(expected, |history| {
+            let message = history.get_message();
+            history.add_member(CHILD_CIRCLE);
+            if has_edit {
+                history.commit_action(MEMBER, CHILD_CIRCLE, Action::MessageEdit(message));
+            }
+            if is_post_redacted {
+                history.redact_post();
+            }
+            history.commit_action(MEMBER, CHILD_CIRCLE, Action::MessageRedact(message));
+        });
+    }
+}
+
+#[test]
+fn post_after_its_misdirected_redaction_violates_p6() {
+    assert_violations(&["P6 misdirected_redaction"], |history| {
+        history.commit_post_after(|history, post| {
+            let message = MessageReference { author: get_identity(MEMBER), post: post.id };
+            history.commit_action(OWNER, CHILD_CIRCLE, Action::MessageRedact(message));
+        });
     });
 }
 
