@@ -6,8 +6,10 @@
 
 **Cause.** Only the volumes written during an adoption were marked as beginning no history. A supplement or a round after it therefore counted as the newest history, and the grants of other histories are ignored.
 
-**Fix.** Every volume has that mark that a station writes before its recovery lets it sign.
+**Fix.** After a skip, every volume has that mark until the station signs. Those volumes hold no grants, so the next round archives them in an unmarked one.
 
-**Cost.** None in the format. If a recovered station writes no further volume, the next recovery takes no grant from the marked ones, which have only those of the backup and of earlier volumes.
+A first version marked the volumes of every recovery, with their grants. A tester (a model) showed that a later recovery from an older backup then lost them.
 
-**Test.** `known/abandoned_recovery_loses_grants`.
+**Cost.** After `--skip-archive`, the backup's unarchived grants reach the archive up to one `interval` later.
+
+**Tests.** `known/abandoned_recovery_loses_grants` and `known/completed_recovery_loses_archived_grant`.

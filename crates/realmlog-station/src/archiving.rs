@@ -197,7 +197,7 @@ impl Node {
         let read_generation = read_assumed_generation;
         let signer = VolumeSigner { signing_key, identity, checkpoint, secret, read_generation };
         let mut round = Round::new(barrier.time_ms, signer);
-        if self.read_state().check_operational().is_err() {
+        if self.is_history_provisional()? {
             round.mark_as_adoption();
         }
         if self.has_machine_version(StationState::INTEGRITY_VERSION)? {
@@ -210,9 +210,13 @@ impl Node {
     /// Returns the damage that has kept the round from erasing a body.
     pub async fn write_round(&self, archive: &Arc<Archive>) -> Result<Option<String>, Rejection> {
         let _round_guard = self.maintenance.round_lock.lock().await;
+        let is_provisional = self.is_history_provisional()?;
         let mut round = self.begin_round().await?;
-        let (grants, grant_listing) =
-            self.list_new_grants(archive.archived_grant_end.load(Ordering::Relaxed))?;
+        let (grants, grant_listing) = match is_provisional {
+            // A recovery may ignore the grants of these volumes, so a later round archives them.
+            true => Default::default(),
+            false => self.list_new_grants(archive.archived_grant_end.load(Ordering::Relaxed))?,
+        };
         round.set_grants(grants);
         let mut grant_listing = Some(grant_listing);
         loop {

@@ -70,6 +70,30 @@ impl Context {
         Ok(true)
     }
 
+    /// Like [`Self::detect_member_fork`], for a station that cannot sign a proof. Its restored log can
+    /// conflict with a member's only if an earlier recovery has reopened `realm`.
+    pub async fn has_conflict_before_signing(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        last_number: u64,
+    ) -> Result<bool> {
+        let kept_number =
+            self.station.get().and_then(|station| station.find_last_kept_commit(&realm));
+        let number =
+            self.ledgers.governed.get_head(&realm).map_or(0, |head| head.number.min(last_number));
+        if kept_number.is_none_or(|kept_number| number <= kept_number)
+            || self.certify_commits(&[]).is_some()
+        {
+            return Ok(false);
+        }
+        match self.fetch_conflict(realm, origin, number).await {
+            Err(error @ FederationError::Transport(_)) => Err(error),
+            // A member that is recovering too, or has dropped that commit, may be waiting for this station.
+            result => Ok(matches!(result, Ok(Some(_)))),
+        }
+    }
+
     /// Returns a governed header up to `last_number`, and a run at `origin` that begins with another
     /// commit at that number and that this organization has certified.
     async fn find_own_conflict(

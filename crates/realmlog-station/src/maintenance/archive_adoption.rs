@@ -166,6 +166,14 @@ impl Node {
         .map(drop)
     }
 
+    /// Returns whether the station does not sign yet, and its recovery has not read all of the archive.
+    pub fn is_history_provisional(&self) -> Result<bool, Rejection> {
+        let is_operational = self.read_state().check_operational().is_ok();
+        Ok(!is_operational
+            && (self.require_adopted_archive().is_err()
+                || self.read_archive_skip()?.damage.is_some()))
+    }
+
     /// Fails while a recovery has yet to read the archive.
     pub fn require_adopted_archive(&self) -> Result<(), Rejection> {
         // `advance_recovery` restores the authority only after the adoption.
