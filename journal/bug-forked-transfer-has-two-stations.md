@@ -15,7 +15,7 @@ A skipped organization with both an owner's key and a station key of the lost pe
 **Tests.** `known/forked_transfer_has_two_stations`, `lost_transfer_stops_a_reopened_realm`, and the three `transfer_*_stops_no_realm` tests of forged reports.
 
 **A second fix.** A tester (a model) recovered again, from a backup between the reopening and the report. A station that did not sign yet compared no hashes, so the stop was lost (`known/recovery_undoes_lost_transfer_stop`). It now compares them in the realms that an earlier recovery has reopened.
-It cannot sign a proof then, so a member that first reports in the second recovery is still not told of the fork. That has no test.
+It [sends the proof](bug-second-recovery-hides-fork.md) once it signs.
 
 **What remains.** Until the report, the station cannot know of the transfer, which is the risk of `--reopen-all`. If it has meanwhile transferred its own history to a third station, that one continues.
 

@@ -48,6 +48,9 @@ pub trait StationLink: Send + Sync + 'static {
     /// have lost commits of that realm and still orders it.
     fn find_last_kept_commit(&self, realm: &RealmId) -> Option<u64>;
 
+    /// Returns whether commit `number` of `realm` follows a recovery that may have lost commits of it.
+    fn may_have_reused_position(&self, realm: &RealmId, number: u64) -> bool;
+
     /// Replicates a verified fork of the governed `realm`, which only `new_station` may continue.
     fn record_fork(
         &self,

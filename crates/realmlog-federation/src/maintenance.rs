@@ -36,6 +36,7 @@ impl Context {
                 self.recheck_heads_ahead();
             }
             self.send_heads_for_comparison(round);
+            self.prove_member_forks();
             self.send_cursors();
             self.store_urgent_evidence();
             self.store_pooled_evidence();

@@ -304,9 +304,7 @@ impl Context {
         min_key_epoch: KeyEpoch,
     ) -> Result<()> {
         let origin = self.build_recovery_origin(link, &realm, min_key_epoch);
-        if self.has_conflict_before_signing(realm, origin, number).await?
-            || self.detect_member_fork(realm, origin, number).await?
-        {
+        if self.detect_member_fork(realm, origin, number).await? {
             // The admissions after the fork say nothing about the keys of the lost commits.
             let origin = Origin { link, route: Route::Recovery { min_key_epoch } };
             return self.detect_lost_transfer(realm, origin, number).await;

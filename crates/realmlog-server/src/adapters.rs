@@ -37,6 +37,10 @@ impl StationLink for StationAdapter {
         self.0.report_peer_ahead(realm, commit_number, key_epoch);
     }
 
+    fn may_have_reused_position(&self, realm: &RealmId, number: u64) -> bool {
+        self.0.may_have_reused_position(realm, number)
+    }
+
     fn find_last_kept_commit(&self, realm: &RealmId) -> Option<u64> {
         self.0.find_last_kept_commit(realm)
     }

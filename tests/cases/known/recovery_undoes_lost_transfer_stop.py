@@ -35,7 +35,9 @@ def run_scenario():
     recover_station(node, "alpha")
     wait_until(lambda: post_message("alpha").returncode, 15, interval_seconds=1)
     stopped, continued = posts = [post_message(context) for context in ("alpha", "beta")]
-    return "diverged" in stopped.stderr and continued.returncode == 0, (
+    has_failure = wait_until(lambda: "had transferred it" in get_doctor_line(node, "realms"), 60, interval_seconds=1)
+    has_warning = wait_until(lambda: "has forked" in get_doctor_line(member, "realms"), 30, interval_seconds=1)
+    return "diverged" in stopped.stderr and continued.returncode == 0 and has_failure and has_warning, (
         f"posts: {list(map(summarize_result, posts))}; alpha's doctor: {get_doctor_line(node, 'realms')}"
     )
 

@@ -12,6 +12,7 @@ use realmlog_transport::{Link, Priority};
 use crate::RealmCondition;
 use crate::context::Context;
 use crate::error::Result;
+use crate::intake::Origin;
 use crate::wire::{Message, MisbehaviourProof, STREAM_CHANNEL};
 
 const METADATA_NAME: &str = "misbehaviour";
@@ -61,6 +62,8 @@ pub(crate) struct Incidents {
     proof_bytes_by_station: Mutex<HashMap<OrganizationId, usize>>,
     /// The realm of each proof whose sync has not ended, oldest first.
     unsynced_realms: Mutex<Vec<RealmId>>,
+    /// The source and commit number of each conflict that the station has found while it did not sign.
+    pub(super) unproven_forks: Mutex<HashMap<(RealmId, Link), (Origin, u64)>>,
 }
 
 impl Incidents {

@@ -17,7 +17,7 @@ use crate::workers::run_remote_read;
 
 impl Context {
     /// Returns whether the log at `origin`, which ends at `last_number`, conflicts with the governed
-    /// one. If so, stores the proof and sends it there. A station that does not sign finds no conflict.
+    /// one. If so, stores the proof and sends it there, as soon as the station signs.
     pub async fn detect_member_fork(
         self: &Arc<Self>,
         realm: RealmId,
@@ -32,7 +32,10 @@ impl Context {
         };
         // Hashes chain, so the highest common position decides.
         let number = head.number.min(last_number);
-        if !is_own_commit(number) || self.certify_commits(&[]).is_none() {
+        if self.certify_commits(&[]).is_none() {
+            return self.detect_unproven_fork(realm, origin, number).await;
+        }
+        if !is_own_commit(number) {
             return Ok(false);
         }
         let Some((header, run)) = self.find_own_conflict(realm, origin, number).await? else {
@@ -70,27 +73,42 @@ impl Context {
         Ok(true)
     }
 
-    /// Like [`Self::detect_member_fork`], for a station that cannot sign a proof. Its restored log can
-    /// conflict with a member's only if an earlier recovery has reopened `realm`.
-    pub async fn has_conflict_before_signing(
+    /// Like [`Self::detect_member_fork`] at the common commit `number`, for a station that cannot sign a
+    /// proof yet. Its restored log can conflict with a member's only after an earlier recovery.
+    async fn detect_unproven_fork(
         self: &Arc<Self>,
         realm: RealmId,
         origin: Origin,
-        last_number: u64,
+        number: u64,
     ) -> Result<bool> {
-        let kept_number =
-            self.station.get().and_then(|station| station.find_last_kept_commit(&realm));
-        let number =
-            self.ledgers.governed.get_head(&realm).map_or(0, |head| head.number.min(last_number));
-        if kept_number.is_none_or(|kept_number| number <= kept_number)
-            || self.certify_commits(&[]).is_some()
-        {
+        let station = self.station.get();
+        if !station.is_some_and(|station| station.may_have_reused_position(&realm, number)) {
             return Ok(false);
         }
         match self.fetch_conflict(realm, origin, number).await {
+            Ok(Some(_)) => {
+                self.incidents.unproven_forks.lock().insert((realm, origin.link), (origin, number));
+                Ok(true)
+            }
             Err(error @ FederationError::Transport(_)) => Err(error),
             // A member that is recovering too, or has dropped that commit, may be waiting for this station.
-            result => Ok(matches!(result, Ok(Some(_)))),
+            _ => Ok(false),
+        }
+    }
+
+    /// Once the station signs, proves the forks that it has found before. A peer that is unreachable
+    /// then is compared again when it connects.
+    pub fn prove_member_forks(self: &Arc<Self>) {
+        let forks = &self.incidents.unproven_forks;
+        if forks.lock().is_empty() || self.certify_commits(&[]).is_none() {
+            return;
+        }
+        let forks = std::mem::take(&mut *forks.lock());
+        for ((realm, link), (origin, number)) in forks {
+            let context = self.clone();
+            self.spawn_peer_task(link, size_of::<Origin>(), async move {
+                context.detect_member_fork(realm, origin, number).await.map(drop)
+            });
         }
     }
 

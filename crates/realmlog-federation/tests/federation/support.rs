@@ -89,6 +89,10 @@ impl StationLink for TestStation {
         self.commits_ahead.lock().push((realm, commit_number));
     }
 
+    fn may_have_reused_position(&self, _: &RealmId, _: u64) -> bool {
+        false
+    }
+
     fn find_last_kept_commit(&self, _: &RealmId) -> Option<u64> {
         *self.last_kept_commit.lock()
     }

@@ -17,6 +17,12 @@ impl Station {
         generation.first_commit.checked_sub(1).filter(|_| is_ordered && !generation.is_original())
     }
 
+    /// Returns whether commit `number` of `realm` follows a recovery that may have lost commits of it.
+    pub fn may_have_reused_position(&self, realm: &RealmId, number: u64) -> bool {
+        let generation = self.node.get_generation(realm);
+        !generation.is_original() && number >= generation.first_commit
+    }
+
     /// Records a verified fork of `realm`, one of whose histories `new_station` has received by a
     /// transfer. Any other station orders no further event of the realm.
     pub async fn record_fork(
