@@ -204,6 +204,9 @@ impl Machine {
             state.mark_incomplete(realm, head.number + 1);
             state.handoffs.remove(&realm);
             Catalog::schedule_sweep(&self.ledger, batch, realm)?;
+            if MarkKind::ExpiredBeforeTransfer.has_mark(&self.ledger, &realm) {
+                self.remove_marks(batch, MarkKind::ExpiredBeforeTransfer, &[realm])?;
+            }
             batch.drop_realm(&realm)?;
             self.counters.realms_released.add(1);
         }

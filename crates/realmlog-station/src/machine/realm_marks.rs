@@ -31,6 +31,8 @@ pub(crate) enum RealmMark {
     LostTransfer(OrganizationId),
     /// A former station of the realm has certified another history after a recovery.
     Forked,
+    /// The messages that the realm lacks in this many commits had expired before its transfer to this station.
+    ExpiredBeforeTransfer(u64),
 }
 
 /// The variant of a [`RealmMark`]. A realm has at most one mark of each kind.
@@ -44,6 +46,7 @@ pub(crate) enum MarkKind {
     UnknownGeneration,
     LostTransfer,
     Forked,
+    ExpiredBeforeTransfer,
 }
 
 impl RealmMark {
@@ -68,6 +71,7 @@ impl RealmMark {
             Self::UnknownGeneration(_) => MarkKind::UnknownGeneration,
             Self::LostTransfer(_) => MarkKind::LostTransfer,
             Self::Forked => MarkKind::Forked,
+            Self::ExpiredBeforeTransfer(_) => MarkKind::ExpiredBeforeTransfer,
         }
     }
 }
@@ -99,6 +103,7 @@ impl MarkKind {
             Self::UnknownGeneration => "recovery_unknown_generation",
             Self::LostTransfer => "recovery_lost_transfer",
             Self::Forked => "forked_by_former_station",
+            Self::ExpiredBeforeTransfer => "expired_before_transfer",
         }
     }
 }

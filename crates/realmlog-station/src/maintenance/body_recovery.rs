@@ -12,7 +12,7 @@ use realmlog_protocol::{
 use realmlog_transport::{Link, NodeId};
 
 use crate::errors::convert_ledger_error;
-use crate::machine::Command;
+use crate::machine::{Command, MarkKind, RealmMark, StationState};
 use crate::node::Node;
 
 fn is_message(event: &Event) -> bool {
@@ -88,7 +88,11 @@ impl Node {
     /// Returns the latest commit time of a message that is past retention. Returns `None` without an
     /// archive, because a message's age then does not count from its commit.
     fn compute_expiry_cutoff(&self) -> Option<Timestamp> {
-        self.maintenance.archive.get()?;
+        self.maintenance.archive.get().and_then(|_| self.compute_retention_start())
+    }
+
+    /// Returns the time `message_retention` ago.
+    fn compute_retention_start(&self) -> Option<Timestamp> {
         let retention = self.ledgers.governed.get_message_retention()?;
         let time_ms = *self.consensus.compute_time_bounds()?.start();
         time_ms.checked_sub(retention.as_millis().try_into().ok()?)
@@ -104,19 +108,52 @@ impl Node {
         }
     }
 
-    /// Leaves out the messages past retention, which a member without that setting still has.
+    /// Records the last message of the transferred `run` that `bodies` lacks and whose commit is past
+    /// retention. The ledger counts such a body as missing, so a recovery would import it.
+    pub(super) async fn mark_expired_messages(
+        &self,
+        run: &CommitRun,
+        bodies: &mut [Option<Body>],
+    ) -> Result<(), Rejection> {
+        // In a recovery, the former station may instead have deleted its copy after a lost takeover.
+        if !self.shared_state.mode.borrow().is_whole()
+            || !self.has_machine_version(StationState::INTEGRITY_VERSION)?
+        {
+            return Ok(());
+        }
+        let cutoff = self.peers.get().map_or(0, |peers| peers.find_expiry_cutoff(&run.realm));
+        // A transfer can precede the former station's first announcement of its retention.
+        let cutoff = cutoff.max(self.compute_retention_start().unwrap_or(0));
+        let expired_count = run.commits.partition_point(|commit| commit.timestamp < cutoff);
+        let end_number = run.first_number + expired_count as u64;
+        let last_number = (self.list_absent_bodies(run, bodies).iter())
+            .filter(|(_, entry, _)| is_message(entry))
+            .map(|(cursor, ..)| cursor.commit_number)
+            .rfind(|number| *number < end_number);
+        let Some(last_number) = last_number else { return Ok(()) };
+        self.add_marks(RealmMark::ExpiredBeforeTransfer(last_number + 1), &[run.realm]).await
+    }
+
+    /// Leaves out the messages past this or a former station's retention, which a member without that
+    /// setting still has.
     pub(super) fn select_unexpired_bodies(
         &self,
         realm: RealmId,
         bodies: Vec<(Cursor, Body)>,
     ) -> Result<Vec<(Cursor, Body)>, Rejection> {
         let ledger = &self.ledgers.governed;
-        let Some(cutoff) = self.compute_expiry_cutoff() else { return Ok(bodies) };
+        let cutoff = self.compute_expiry_cutoff();
+        let expired_count = match MarkKind::ExpiredBeforeTransfer.read_mark(ledger, &realm) {
+            Some(RealmMark::ExpiredBeforeTransfer(commit_count)) => commit_count,
+            _ if cutoff.is_none() => return Ok(bodies),
+            _ => 0,
+        };
         let mut unexpired_bodies = Vec::new();
         for (position, body) in bodies {
             let entry = ledger.read_entry(&realm, position).map_err(convert_ledger_error)?;
             let is_expired = entry.is_some_and(|stored| {
-                is_message(&stored.entry.event) && stored.timestamp <= cutoff
+                is_message(&stored.entry.event)
+                    && (Some(stored.timestamp) <= cutoff || position.commit_number < expired_count)
             });
             unexpired_bodies.extend((!is_expired).then_some((position, body)));
         }
