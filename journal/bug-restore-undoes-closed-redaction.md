@@ -12,4 +12,6 @@
 
 **Test.** `restore::revocations::recovery_takes_the_redactions_of_a_closed_realm_back_from_a_member`, and the case.
 
-**What remains.** The list is not in the archive, so a closed realm without a member elsewhere has no other copy of it. Members of an earlier build do not return it.
+**What remains.** The list is not in the archive, so a closed realm without a member elsewhere has no other copy of it.
+
+**Open.** A member of version 0.2.0 serves its mirror's list only to its siblings, so a recovery undoes a redaction that only such members hold (`known/released_member_withholds_closed_redaction`, expected to fail). No fix was tried.
