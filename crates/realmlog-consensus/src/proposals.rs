@@ -30,7 +30,7 @@ pub enum Priority {
     Normal,
     /// Redactions and removals of authority. They pass on a full disk, but leave a reserve.
     Erasure,
-    /// Valid removals of members. They may use most of that reserve.
+    /// Valid removals of members and releases of realms. They may use most of that reserve.
     Removal,
     /// Revocations and key rotations.
     High,
@@ -151,7 +151,7 @@ pub(crate) fn check_disk_space(
                 && replica.has_writable_quorum()
         }
         Priority::Erasure => {
-            has_room(WriteClass::Erasure, compute_erasure_margin(disk))
+            has_room(WriteClass::Erasure, compute_erasure_margin(replica))
                 && !replica.node.is_reserve_low()
         }
         Priority::Removal => {

@@ -82,13 +82,28 @@ async fn follower_that_has_just_filled_its_budget_still_gets_entries() {
 
 #[tokio::test]
 async fn erasures_leave_room_for_a_segment_and_removals_for_revocations() {
-    let station = Station::start(1).await;
-    let (node, budget_bytes) = (station.get_node(station.wait_for_leader().await), 16 << 20);
-    for (permille, refused, accepted) in [
+    let limits = [
         (920, Priority::Normal, Priority::Erasure),
         (950, Priority::Erasure, Priority::Removal),
         (980, Priority::Removal, Priority::High),
-    ] {
+    ];
+    assert_limits(&start_stable_station().await, limits).await;
+}
+
+#[tokio::test]
+async fn erasures_of_a_single_voter_leave_no_room_for_followers() {
+    let limits = [
+        (960, Priority::Normal, Priority::Erasure),
+        (968, Priority::Erasure, Priority::Removal),
+        (980, Priority::Removal, Priority::High),
+    ];
+    assert_limits(&Station::start(1).await, limits).await;
+}
+
+/// Each of `limits` is a use in permille of 16 MiB, a refused priority and an accepted one.
+async fn assert_limits(station: &Station, limits: [(u64, Priority, Priority); 3]) {
+    let (node, budget_bytes) = (station.get_node(station.wait_for_leader().await), 16 << 20);
+    for (permille, refused, accepted) in limits {
         let measure = || Ok((budget_bytes * permille / 1000, u64::MAX));
         let check_space = |priority| node.consensus.check_disk_space(priority, 1 << 10);
         // The allocation of a segment can add to the usage meanwhile.

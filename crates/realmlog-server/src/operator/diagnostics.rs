@@ -9,7 +9,7 @@ use futures::future::{join_all, ready};
 use futures::{StreamExt, stream};
 use realmlog_federation::{FederationStatus, RealmCondition, RefusedHistory};
 use realmlog_protocol::{GrantKind, KeyStanding, decode, encode, judge_key};
-use realmlog_store::disk::BudgetLevel;
+use realmlog_store::disk::{BudgetLevel, WriteClass};
 use realmlog_transport::{
     Channel, Frame, Link, NodeAddress, NodeId, Priority, Session, create_call_handler,
 };
@@ -230,8 +230,12 @@ fn check_disk(node: &Node, status: &NodeStatus) -> Finding {
     };
     let available_mib = status.disk_available_bytes >> 20;
     let (used_mib, budget_mib) = (budget.get_used_bytes() >> 20, budget.get_limit_bytes() >> 20);
+    let standby = match budget.compute_standby_offset(WriteClass::Content) >> 20 {
+        0 => String::new(),
+        standby_mib => format!(" and keeps {standby_mib} MiB as standby room"),
+    };
     let message = format!(
-        "{available_mib} MiB ({percent}%) is available, and the node uses {used_mib} of its {budget_mib} MiB{consequence}"
+        "{available_mib} MiB ({percent}%) is available, and the node uses {used_mib} of its {budget_mib} MiB{standby}{consequence}"
     );
     Finding::new("disk", severity, message)
 }

@@ -47,7 +47,7 @@ impl Node {
         // The transfer's job releases a realm only if its mirror is ahead.
         let _import_guard = self.maintenance.import_lock.lock().await;
         if governed.get_commit_count(&realm) == self.ledgers.mirror.get_commit_count(&realm) {
-            self.replicate_command(Command::ReleaseRealm(realm), Priority::Erasure).await?;
+            self.replicate_command(Command::ReleaseRealm(realm), Priority::Removal).await?;
             self.record_own_transfers(&realm).await?;
         }
         Ok(())

@@ -149,7 +149,7 @@ impl Node {
             result => result?,
         }
         let _import_guard = self.maintenance.import_lock.lock().await;
-        self.replicate_command(Command::ReleaseRealm(realm), Priority::Erasure).await.map(drop)
+        self.replicate_command(Command::ReleaseRealm(realm), Priority::Removal).await.map(drop)
     }
 
     /// Lists the mirror's heads that are ahead of what this station has governed. `is_relevant`

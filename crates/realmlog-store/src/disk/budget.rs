@@ -41,7 +41,7 @@ pub enum WriteClass {
     Mirror = 50,
     /// Redactions and removals of authority.
     Erasure = 35,
-    /// Valid removals of members.
+    /// Valid removals of members and releases of realms.
     Removal = 30,
     /// What the leader has already accepted: log entries and snapshots.
     Replication = 25,
@@ -231,14 +231,15 @@ impl DiskBudget {
     }
 
     /// Sets the room that removals, revocations and checkpoints may need at any time. Under a strict
-    /// budget, the classes before [`WriteClass::Removal`] leave it free.
+    /// budget, the classes before [`WriteClass::Erasure`] leave it free. Erasures may use it, since
+    /// they are what shrinks a state.
     pub fn set_standby_bytes(&self, byte_count: u64) {
         self.standby_bytes.store(byte_count, Relaxed);
     }
 
     /// Returns by how much the standby room lowers the limits of `class`.
-    fn compute_standby_offset(&self, class: WriteClass) -> u64 {
-        let is_lowered = class as u64 > WriteClass::Removal as u64 && self.is_strict();
+    pub fn compute_standby_offset(&self, class: WriteClass) -> u64 {
+        let is_lowered = class as u64 > WriteClass::Erasure as u64 && self.is_strict();
         let standby_bytes = if is_lowered { self.standby_bytes.load(Relaxed) } else { 0 };
         standby_bytes.saturating_sub(self.checkpoint_bytes.load(Relaxed))
     }

@@ -184,7 +184,7 @@ async fn full_station_answers_retries_and_keeps_the_order_of_a_forwarded_request
     );
 }
 
-/// Known issue: a request keeps its order, and the posts exceed the room of erasures.
+/// Known issue: a request keeps its order, and a full station refuses the posts.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic = "the removal did not commit"]
 async fn full_station_commits_a_removal_behind_large_posts() {
