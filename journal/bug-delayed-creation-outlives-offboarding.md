@@ -12,4 +12,6 @@
 
 **Cost.** Two more rounds of calls to other stations.
 
-**Not covered.** A station that shares no realm gets no revocations, because each would then store the whole log. An attempt to show the bug there failed.
+**Not covered.** A station that shares no realm gets no revocations, because each would then store the whole log. Attempts to show the bug there failed, so it has no case.
+A model held the event's connection with a proxy, after the last shared realm was left and with no shared realm ever, at each of the connection's third to sixth chunks. No realm escaped an offboarding that reported `has_left_all_realms`.
+In each run that read the station's `foreign_revocation_count`, it had the organization's revocations by the end.

@@ -12,4 +12,5 @@
 
 **Cost.** At the new station and at members, `doctor` warns of such a fork only on nodes that received the proof as leaders.
 
-**Not covered.** From reading, not reproduced: the former station itself can still send the proof to a leader that is replaying its tenure.
+**Open.** The former station itself still sends the proof to a leader whose mirror is within its tenure. `known/fork_proof_stops_lagging_member` is expected to fail:
+a member that was down during the transfer stays `diverged` after the new station returns. No fix was attempted.

@@ -12,4 +12,7 @@
 
 **Test.** `known/gapless_supplement_restores_released_realm`.
 
-**What remains.** The volume still counts as a return if its index or both copies of one of those manifests are damaged. By reading, so does an ordinary volume in which the first recovery archived the start of such a realm.
+**What remains.** The volume still counts as a return if its index or both copies of one of those manifests are damaged. So does an ordinary volume in which the first recovery archived the start of such a realm. No fix was attempted.
+
+- `known/ordinary_volume_restores_released_realm` is expected to fail. Its first recovery does not know the new station. One that asked or skipped that station did not archive the realm.
+- `known/damaged_index_restores_released_realm` failed in 2 of 4 runs, probably because a supplement must fall on a 16th volume.

@@ -11,3 +11,6 @@
 **Cost.** One more `request-key` and `certify`, unless the operator passes `--counter`.
 
 **Test.** `operator/second_restore_reuses_key_epoch`.
+
+**Open.** `known/lost_checkpoint_hides_reused_key_epoch` is expected to fail. A peer that was itself recovered from its archive has the commit under the first key and does not cause the halt, so the symptom returns. No fix was attempted.
+The halt did occur with a peer that is only a member, one that the restored directory lacks, and a skipped one once it returned. Without any peer, a cursor of the first recovery got `invalid_cursor`.
