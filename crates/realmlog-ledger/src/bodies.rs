@@ -131,9 +131,7 @@ impl RealmReader<'_> {
             return Ok(false);
         }
         if let Some(location) = self.locate_body(entry)? {
-            return Ok((was_stored
-                && (self.may_have_expired(entry)
-                    || self.is_erased_without_redaction(event, &location)?))
+            return Ok((was_stored && self.is_erased_without_redaction(event, &location)?)
                 || self.content.store.is_body_expired(&location));
         }
         let (realm, circle) = (&self.view.head.realm, event.get_body_circle(event.compute_id()));

@@ -22,7 +22,6 @@ use crate::erasure::{DroppedRealm, ErasureQueue};
 use crate::error::{LedgerError, Result};
 use crate::evidence::RecentIdSet;
 use crate::failure::LedgerFailure;
-use crate::inherited_ages::{EXPIRY_METADATA_NAME, StorageTimes};
 use crate::keys::{Key, REALM_STATE_NAMESPACE};
 use crate::ledger::LedgerKind;
 use crate::missing_bodies::MissingBodies;
@@ -59,8 +58,6 @@ pub(crate) struct Content {
     pub changes: Mutex<ChangeLog>,
     pub state: Mutex<LedgerState>,
     pub missing_bodies: Mutex<MissingBodies>,
-    /// What [`crate::Ledgers::save_inherited_ages`] has yet to save.
-    pub dropped_storage_times: Mutex<Vec<(RealmId, StorageTimes)>>,
     /// Ids that are known to be in the store.
     pub stored_evidence: Mutex<RecentIdSet>,
     pub remote: Arc<RemoteReads>,
@@ -193,11 +190,7 @@ impl Content {
         self.set_early_redactions(&mut realm, None);
         self.remove_deferred_redactions(id);
         self.remove_remote_prefix(id);
-        for name in [
-            closed_redactions::METADATA_NAME,
-            closed_redactions::CHAIN_METADATA_NAME,
-            EXPIRY_METADATA_NAME,
-        ] {
+        for name in [closed_redactions::METADATA_NAME, closed_redactions::CHAIN_METADATA_NAME] {
             self.state.lock().set_metadata(*id, name.to_owned(), None);
         }
         self.changes.lock().remove_realm(&realm);

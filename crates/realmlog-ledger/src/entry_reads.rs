@@ -287,7 +287,7 @@ impl RealmReader<'_> {
     }
 
     /// Like [`Self::scan_entries`], but skips the commits that have been released.
-    pub fn scan_local_entries(
+    fn scan_local_entries(
         &mut self,
         start: Cursor,
         mut visit: impl FnMut(&mut Self, LocatedEntry) -> Result<ControlFlow<()>, StoreError>,

@@ -93,8 +93,8 @@ impl Content {
     }
 
     /// Erases all redacted bodies and a bounded part of those of dropped realms. One thread at a
-    /// time may call it. With `has_retention`, it fills `dropped_storage_times`.
-    pub fn erase_queued_bodies(&self, has_retention: bool) -> Result<()> {
+    /// time may call it.
+    pub fn erase_queued_bodies(&self) -> Result<()> {
         self.expand_queued_edits()?;
         self.erase_redacted_bodies()?;
 
@@ -103,15 +103,8 @@ impl Content {
             let first = self.state.lock().erasures.dropped_realms.first().cloned();
             let Some(mut realm) = first.filter(|realm| self.is_drop_durable(realm)) else { break };
             let bodies = self.scan_dropped_realm(&mut realm, &mut remaining_bytes)?;
-            if !self.store.discard_bodies(bodies.iter().map(|(_, body)| *body).collect())? {
+            if !self.store.discard_bodies(bodies)? {
                 break;
-            }
-            if has_retention {
-                let find_time = self.store.load_storage_times();
-                let times = bodies
-                    .iter()
-                    .filter_map(|(position, body)| Some((*position, find_time(body)?)));
-                self.dropped_storage_times.lock().push((realm.id, times.collect()));
             }
             let unfinished = (!realm.unscanned_locations.is_empty()).then_some(realm);
             self.state.lock().erasures.dropped_realms.splice(..1, unfinished);
@@ -143,7 +136,7 @@ impl Content {
         &self,
         realm: &mut DroppedRealm,
         remaining_bytes: &mut u64,
-    ) -> Result<EntryBodies> {
+    ) -> Result<Vec<BodyLocation>> {
         let mut reader = self.store.create_reader();
         let mut bodies = Vec::new();
         while *remaining_bytes > 0
@@ -155,7 +148,7 @@ impl Content {
                 decode_body_locations(&mut reader, &record, find_realm)?
                 && id == realm.id
             {
-                bodies.extend(record_bodies);
+                bodies.extend(record_bodies.into_iter().map(|(_, body)| body));
             }
         }
         Ok(bodies)

@@ -27,7 +27,6 @@ mod evidence_closure;
 mod failure;
 mod history;
 mod history_reads;
-mod inherited_ages;
 mod keys;
 mod ledger;
 mod ledgers;

@@ -110,9 +110,7 @@ impl Shared {
             if is_erasure_due {
                 self.run_task("legacy redactions", Content::repeat_legacy_redactions);
                 self.run_task("legacy lookups", Content::look_up_legacy_redactions);
-                self.run_task("erasure", |content| {
-                    content.erase_queued_bodies(self.options.message_retention.is_some())
-                });
+                self.run_task("erasure", Content::erase_queued_bodies);
                 self.run_task("retention", |content| {
                     self.expire_bodies(content, &mut clock_behind_since)
                 });

@@ -66,7 +66,6 @@ impl Content {
             changes: Mutex::new(changes),
             missing_bodies: Mutex::default(),
             stored_evidence: Mutex::default(),
-            dropped_storage_times: Default::default(),
             remote: Arc::default(),
             write_gate: RwLock::new(()),
             creation_lock: Mutex::new(()),

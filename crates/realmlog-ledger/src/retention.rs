@@ -34,18 +34,13 @@ impl Ledger {
 impl Shared {
     /// Hides the remote messages past retention, which a cache can hold after their source has erased them.
     pub fn expire_remote_bodies(&self, content: &Content) {
-        if content.remote.source.get().is_some()
-            && let Some(time) = self.compute_first_unexpired_time()
+        if let Some(retention) = self.options.message_retention
+            && content.remote.source.get().is_some()
+            && let Some(now) = self.retention_clock.get().and_then(|clock| clock())
         {
-            content.remote.first_unexpired_time.store(time, Ordering::Relaxed);
+            let time = (u128::from(*now.start()) + 1).saturating_sub(retention.as_millis());
+            content.remote.first_unexpired_time.store(time as u64, Ordering::Relaxed);
         }
-    }
-
-    /// Returns the earliest time that is less than the retention period ago.
-    pub fn compute_first_unexpired_time(&self) -> Option<u64> {
-        let retention_ms = self.options.message_retention?.as_millis();
-        let time = *self.retention_clock.get()?()?.start();
-        Some((u128::from(time) + 1).saturating_sub(retention_ms) as u64)
     }
 
     /// `behind_since` is the first of the consecutive calls whose clock was behind the newest commit.

@@ -137,8 +137,6 @@ impl Content {
             return Ok(None);
         };
         let event = &entry.stored.entry.event;
-        let is_unexplained =
-            !reader.may_have_expired(&entry) && reader.is_erased_without_redaction(event, body)?;
-        Ok(is_unexplained.then(|| event.compute_id()))
+        Ok(reader.is_erased_without_redaction(event, body)?.then(|| event.compute_id()))
     }
 }

@@ -142,8 +142,7 @@ impl Store {
         }
         let is_expired = |mark: &&AgeMark| mark.time.saturating_add(retention_ms) <= min_time;
         let expired_count = marks.iter().take_while(is_expired).count();
-        let expired_mark = marks.drain(..expired_count).next_back();
-        let start = expired_mark.map_or(previous_start, |mark| mark.end);
+        let start = marks.drain(..expired_count).next_back().map_or(previous_start, |m| m.end);
         if !has_new_bodies && !has_future_mark && expired_count == 0 {
             return Ok(());
         }
@@ -161,22 +160,8 @@ impl Store {
         manifest.replace(&self.directory, next_manifest, || {
             self.state.lock().logs[log].forget_expired(start, expired_segment_count);
         })?;
-        if expired_mark.is_some() {
-            *self.last_expired_mark.lock() = expired_mark;
-        }
         let expired_prefix = std::iter::once(first_kept..start);
         self.modify_ranges(BodyLog::Messages, expired_prefix, DiskFile::zero_range)
-    }
-
-    /// Returns a function that gives a time by which a message body had been noted, even if it has
-    /// expired. Its result is `None` for other bodies, and for one without a note.
-    pub fn load_storage_times(&self) -> impl Fn(&BodyLocation) -> Option<u64> + use<> {
-        let manifest = self.manifest.lock();
-        let marks = [self.last_expired_mark.lock().as_slice(), &manifest.age_marks].concat();
-        move |body| {
-            let mark = marks.get(marks.partition_point(|mark| mark.end <= body.location))?;
-            (body.log == BodyLog::Messages).then_some(mark.time)
-        }
     }
 
     /// Returns the bytes that the store's files occupy on disk. A span that is being compacted counts

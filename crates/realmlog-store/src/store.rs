@@ -124,8 +124,6 @@ pub struct Store {
     pub(crate) manifest: Mutex<Manifest>,
     /// Ends of the message log that have no age mark yet, and when each was seen. Taken after `manifest`.
     pub(crate) unmarked_ends: Mutex<Vec<(u64, std::time::Instant)>>,
-    /// The last age mark that has left the manifest since the store was opened. Taken after `manifest`.
-    pub(crate) last_expired_mark: Mutex<Option<crate::manifest::AgeMark>>,
     pub(crate) merge_lock: Mutex<()>,
     pub(crate) literal_cache: Mutex<Arc<LiteralCache>>,
     pub(crate) compacted_end: AtomicU64,
@@ -180,7 +178,6 @@ impl Store {
             state: Mutex::new(state),
             manifest: Mutex::new(manifest),
             unmarked_ends: Mutex::default(),
-            last_expired_mark: Mutex::default(),
             merge_lock: Mutex::new(()),
             literal_cache: Mutex::default(),
         })

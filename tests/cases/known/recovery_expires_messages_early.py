@@ -1,8 +1,8 @@
 """Without an archive, a recovery removes a message that the station has held for a fraction of its retention.
 
 OPS-6; storage.md, Retention (age counts from the first checkpoint that holds the body, or from when retention was
-turned on). The station joins the realm and takes it over after the backup. With `--late-retention`, it is the station's
-own, and retention is turned on after the backup. `--control` restarts the station in place of the recovery.
+turned on). The realm is transferred to the station after the backup. With `--late-retention`, it is the station's own,
+and retention is turned on after the backup. `--control` restarts the station in place of the recovery.
 """
 
 from support import *
@@ -15,16 +15,15 @@ HAS_LATE_RETENTION = "--late-retention" in sys.argv
 def run_scenario():
     (node,) = create_organization("alpha", tables="" if HAS_LATE_RETENTION else STORAGE_TABLE)
     create_organization("beta")
-    realm = create_realm("project", *(["alpha", "beta"] if HAS_LATE_RETENTION else ["beta"]))
+    realm = create_realm("project", *(["alpha", "beta"] if HAS_LATE_RETENTION else ["beta", "alpha"]))
     node.run_command("station", "backup", "alpha.backup")
-    post_id = run_json("post", realm, "an old message", "-c", "alpha" if HAS_LATE_RETENTION else "beta")["event_id"]
+    post_id = run_json("post", realm, "an old message", "-c", "alpha")["event_id"]
     time.sleep(RETENTION_SECONDS)
 
     start_time = time.monotonic()
     if HAS_LATE_RETENTION:
         node.restart_server(STORAGE_TABLE)
     else:
-        invite_person("alpha", realm, "beta")
         transfer_realm(realm, node, "beta")
     retry_cli("post", realm, "a new message", "-c", "alpha")
     assert read_body_status(realm, post_id, "alpha") == "available"

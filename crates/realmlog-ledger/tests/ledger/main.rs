@@ -9,7 +9,6 @@ mod erasure;
 mod failures;
 mod fixture;
 mod groups;
-mod inherited_ages;
 mod missing_bodies;
 mod reads;
 mod remote;

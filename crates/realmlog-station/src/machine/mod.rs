@@ -318,9 +318,6 @@ impl Machine {
             Command::LowerAwaitedCommit { realm, last_number } => {
                 self.lower_awaited_commit(batch, realm, last_number)?
             }
-            Command::ExpireMessages { realm, positions } => {
-                batch.expire_messages(&realm, &positions)?
-            }
             Command::ReleaseRealm(realm) => self.release_realm(batch, realm)?,
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)

@@ -113,11 +113,6 @@ pub(crate) enum Command {
         realm: RealmId,
         last_number: u64,
     },
-    /// Erases message bodies that are past the leader's retention. It needs `INTEGRITY_VERSION`.
-    ExpireMessages {
-        realm: RealmId,
-        positions: Vec<Cursor>,
-    },
 }
 
 impl From<Command> for Proposal {

@@ -12,7 +12,6 @@ mod forked_transfers;
 mod import_room;
 mod jobs;
 mod key_epochs;
-mod message_expiry;
 mod next_station_room;
 mod pending_transfers;
 mod recovered_releases;
@@ -108,7 +107,6 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
         versions::enable_machine_version,
     ));
     tasks.spawn(transfers::run_transfers(node.clone()));
-    tasks.spawn(message_expiry::poll_expired_messages(node.clone()));
     tasks.spawn(recovery::run_recoveries(node.clone()));
     tasks.spawn(repeat_on_change(
         node.clone(),
