@@ -10,6 +10,7 @@ mod annotations;
 mod body_memory;
 mod body_wait;
 mod connections;
+mod decompression;
 mod denials;
 mod display_names;
 mod error;
@@ -70,7 +71,7 @@ pub trait NodeView: DisplayNameSender + Send + Sync + 'static {
     fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, SiblingDenials>;
     /// Fails if the node accepts no more commits of `realm` from its station.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
-    /// Returns whether the mirror policy lists `station` in `denied_stations`.
+    /// Returns whether the mirror policy excludes `station` by `denied_stations` or `allowed_stations`.
     fn is_station_denied(&self, station: &OrganizationId) -> bool;
     /// Returns why `realm` has been unable to commit or catch up for some time, if it has.
     fn get_stall_reason(&self, realm: &RealmId) -> Option<String>;

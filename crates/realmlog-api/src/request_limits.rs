@@ -16,6 +16,7 @@ use realmlog_protocol::{reject, require};
 
 use crate::body_memory::{BodyKind, MIN_CHARGED_BYTES, create_eviction_error};
 use crate::connections::{ClientConnection, OpenRequest};
+use crate::decompression::decompress_body;
 use crate::error::{ApiError, Result};
 
 /// A request fails after this long without a byte of its body.
@@ -24,8 +25,6 @@ const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const REQUEST_OVERHEAD_BYTES: usize = 2 << 10;
 /// What a header counts for beside its name and value.
 const HEADER_OVERHEAD_BYTES: usize = 64;
-/// Bounds the work and memory per received byte. An invitation's ratio is below 3.
-const MAX_COMPRESSION_RATIO: usize = 8;
 /// These routes and those below them must not wait behind long reads: writes, and health checks.
 const PRIORITY_PATHS: [&str; 8] = [
     BATCH_PATH,
@@ -86,14 +85,6 @@ pub(crate) async fn receive_request(
 
 pub(crate) fn is_compressed_batch(uri: &Uri) -> bool {
     uri.path_and_query().is_some_and(|target| target == COMPRESSED_BATCH_TARGET)
-}
-
-fn decompress_body(body: &[u8]) -> Result<Bytes> {
-    let max_bytes = MAX_REQUEST_BYTES.min(body.len() * MAX_COMPRESSION_RATIO);
-    let result = miniz_oxide::inflate::decompress_to_vec_zlib_with_limit(body, max_bytes);
-    let create_error =
-        |_| reject!(Malformed, "the body is not the zlib encoding of at most {max_bytes} bytes");
-    Ok(result.map_err(create_error)?.into())
 }
 
 /// A large body counts as an upload until it is complete, and then in the backlog.
@@ -164,23 +155,5 @@ pub(crate) async fn charge_response(
             let response = ApiError::from(rejection).into_response();
             Box::pin(charge_response(response, connection.open_request(0), kind)).await
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use miniz_oxide::deflate::compress_to_vec_zlib;
-
-    use super::*;
-
-    #[test]
-    fn decompression_is_limited_by_ratio_and_size() {
-        let decompress = |byte_count, level| {
-            let body = decompress_body(&compress_to_vec_zlib(&vec![0; byte_count], level));
-            body.ok().map(|body| body.len())
-        };
-        assert_eq!(decompress(4096, 0), Some(4096));
-        assert_eq!(decompress(4096, 6), None);
-        assert_eq!(decompress(MAX_REQUEST_BYTES + 1, 0), None);
     }
 }
