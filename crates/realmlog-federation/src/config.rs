@@ -65,6 +65,19 @@ pub struct MirrorPolicy {
     pub max_bytes_per_station: Option<u64>,
 }
 
+impl MirrorPolicy {
+    /// Returns how `denied_stations` or `allowed_stations` excludes `station`, if either does.
+    pub fn find_station_exclusion(&self, station: &OrganizationId) -> Option<&'static str> {
+        if self.denied_stations.contains(station) {
+            Some("is in denied_stations")
+        } else if !self.allowed_stations.is_empty() && !self.allowed_stations.contains(station) {
+            Some("is not in allowed_stations")
+        } else {
+            None
+        }
+    }
+}
+
 impl Default for MirrorPolicy {
     fn default() -> Self {
         Self {

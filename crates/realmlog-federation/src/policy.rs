@@ -158,11 +158,8 @@ impl Context {
         let policy = &self.config.mirror_policy;
         let cause = if *station == self.organization {
             return None;
-        } else if policy.denied_stations.contains(station) {
-            "is in denied_stations"
-        } else if !policy.allowed_stations.is_empty() && !policy.allowed_stations.contains(station)
-        {
-            "is not in allowed_stations"
+        } else if let Some(cause) = policy.find_station_exclusion(station) {
+            cause
         } else if self.policy.stations_over_quota.lock().contains(&self.get_quota_account(station))
         {
             "has reached max_bytes_per_station"

@@ -220,7 +220,7 @@ impl NodeView for Node {
     }
 
     fn is_station_denied(&self, station: &OrganizationId) -> bool {
-        self.config.federation.mirror_policy.denied_stations.contains(station)
+        self.config.federation.mirror_policy.find_station_exclusion(station).is_some()
     }
 
     fn get_stall_reason(&self, realm: &RealmId) -> Option<String> {
