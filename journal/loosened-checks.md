@@ -1,0 +1,45 @@
+# Loosened checks and unexplained failures
+
+A model that had not loosened these checks reviewed them. The ids are those of the list of known bugs at 3790743.
+A simulated seed has another schedule on each source version, and a real one never fixes timing. So a seed that passes again does not prove its old fix.
+
+## Checks
+
+| Id | The loose form | Verdict |
+|---|---|---|
+| K98 | `gone` for a redacted body | Restored by fca1539c |
+| K99 | A required voter's latently damaged disk is replaced before a scenario | **Kept.** The scenarios stop a minority and then require commits. P1 counts a node with unread damage as a further fault, so the strict form requires commits without a majority. Without the replacement, seed 401117 and 60 simulated seeds passed: it fails only if the node finds the damage during the scenario |
+| K100 | A redaction in the wrong circle passes if it covers an edit | **Tightened.** The exemption hid a bug, a receipt for a post that stayed readable. The post must now be redacted already, whichever of the two commits first. The original form is wrong, because nothing else erases that edit |
+| K101 | Three attempts after an election; mocks repeat messages and do not gossip | **Kept.** An election ends a session, and no promise forbids one. Three of the four steps also run once on one node, and a safety violation is never repeated. No step was repeated in 3 full runs, at a load average near 70 on 32 cores. Mocks repeated 4 messages that an ended session had not confirmed, as real peers do. `gossip_flood` covers gossip |
+| K102 | No scenario for a bundle in a proof; receipts checked only by the SDK | Both are strict: `proof_discloses_no_foreign_bundle`, and `forged_receipt_is_not_reported`, which bypasses the SDK's check |
+| K103 | `unknown_evidence` from another organization; limits on what overlaps a restore | **Kept.** P7 states the first: without the bundle, a node cannot tell the signer's organization. None of 67 such answers in four histories was for a confirmed event. A mirror is not synced per commit, so without a surviving follower the last commits may have no copy. Without that protection, 60 simulated seeds passed, and 10 with short disks |
+| K104 | The promise check's loosened rules | Not examined |
+| K105 | The simulation misses some undone fixes | Still true. The planted races were not run again |
+| K106 | The injected power loss omits renames, directories, archives and exports | The injection is unchanged. A new case checks those syncs with strace, and found [a bug](bug-unsynced-directories.md). It does not check that a file's content is synced before its rename |
+| K107 | Changed measurements of benchmarks | Not examined |
+| K108 | A display name's removal was not asserted | Restored by 14688580 |
+| K109 | Ignored and missing tests | CI installs the tools of the ignored system tests. `v9_limits_the_records_of_a_realm` tests the limit of records. CI compares 150 fixed batches of signatures, and the random ones remain a manual command, which was not run. `use_platform_credentials` remains untested, because it can contact a metadata service |
+
+## Failures
+
+| Id | Verdict |
+|---|---|
+| K84 | Simulated seeds 243, 1617 and 2955 pass. The wider runs below found [one new bug](bug-removed-node-pins-log.md) |
+| K87 | The check's clients did not convert tokens. They do now, and half of the restores lose `heads.log` to start a generation. That happened in 20 of 30 simulated and 9 of 12 real runs with many restores, which all passed. The original seed was not recorded |
+| K91 | Simulated seeds 218, 1170 and 8375 pass with the default schedule, as do real seeds 400117 and 400339. The new case covers the directory syncs. The other fixes got no new test |
+| K95 | Not reproduced, so the causes remain inferred. Byzantine seeds 1, 2 and 7 pass, as do 10 seeds each of `withholding_relay_is_bypassed` and `resume_undoes_no_commit`, and one run of the `dev` tests |
+| K86 | Its run was not repeated. No run below left a redacted body in a ledger after a transfer |
+| K90 | See [bug-request-order.md](bug-request-order.md). No run below reordered a batch |
+| K92 | Fixed: [bug-repeated-recover-demands-key.md](bug-repeated-recover-demands-key.md) |
+| K93 | Explained by reading: [bug-retry-without-receipt.md](bug-retry-without-receipt.md) |
+| K85, K88, K89, K94, K96, K97 | Not repeated here, and still unexplained. Most need an idle machine or an hour |
+
+## Runs
+
+| Build | Check | Passed |
+|---|---|---|
+| f54b23a7 | `simulate --max-overlap 24`, seeds 1 to 400 | 399. Seed 56 showed the new bug |
+| f54b23a7 | `faults`, seeds 400117, 400141, 400226 and 401117 | 4 |
+| 8f912919 before its rebase | `simulate`, seeds 1 to 200 | 200 |
+| The same | `simulate --max-overlap 24`, seeds 401 to 480 | 80 |
+| The same | `faults`, seed 400141, with the tightened rule | 1 |
