@@ -8,11 +8,11 @@
 
 **Fix.** No part of the standby room lowers that limit, and a single voter keeps no margin. Releases have the limit of removals, which has no margin. `doctor` shows the standby room.
 
-**Tests.** `known/upgrade_makes_large_state_undeletable`, `standby_room_stops_content_but_not_erasures` and `erasures_of_a_single_voter_leave_no_room_for_followers`.
+**Tests.** `known/upgrade_makes_large_state_undeletable` and `standby_room_stops_content_but_not_erasures`.
 
 **Cost.** Such a station still refuses content until its state shrinks or its budget grows, since its next checkpoint might not fit.
 
 **Open.**
 
 - `erasures_leave_the_standby_room_free`: once erasures have used the standby room, a checkpoint or revocations can pass the budget.
-- With followers and a budget below 58 MiB, redactions and deletions stop up to 256 KiB before the followers would refuse them. Without that margin they block the log, and with it every revocation, which is worse.
+- With followers and a budget below 58 MiB, redactions and deletions stop up to 256 KiB before the followers would refuse them. Without that margin they block the log, and with it every revocation, which is worse. A [single node](bug-single-node-refuses-removal.md) needs the margin too.

@@ -25,12 +25,10 @@ pub(crate) fn limit_to_budget(disk: &Disk, byte_counts: RangeInclusive<usize>) -
 }
 
 /// Returns the bytes that must fit after an erasure. A follower takes no entry without room for a
-/// segment, and an erasure that it cannot take would hold up every later revocation.
-pub(crate) fn compute_erasure_margin(replica: &Replica) -> u64 {
-    if replica.get_membership().has_quorum(|id| id == replica.raft_id) {
-        return 0;
-    }
-    (limit_to_budget(&replica.node.config.disk, SEGMENT_BYTES) + SEGMENT_BYTES.start() / 2) as u64
+/// segment, and an erasure that it cannot take would hold up every later revocation. The leader's own
+/// next segment would otherwise use the room of removals.
+pub(crate) fn compute_erasure_margin(disk: &Disk) -> u64 {
+    (limit_to_budget(disk, SEGMENT_BYTES) + SEGMENT_BYTES.start() / 2) as u64
 }
 
 /// The room that the state machine will need for the log's unapplied entries, by their indexes.

@@ -151,7 +151,7 @@ pub(crate) fn check_disk_space(
                 && replica.has_writable_quorum()
         }
         Priority::Erasure => {
-            has_room(WriteClass::Erasure, compute_erasure_margin(replica))
+            has_room(WriteClass::Erasure, compute_erasure_margin(disk))
                 && !replica.node.is_reserve_low()
         }
         Priority::Removal => {

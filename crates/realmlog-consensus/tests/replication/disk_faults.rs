@@ -88,15 +88,6 @@ async fn erasures_leave_room_for_a_segment_and_removals_for_revocations() {
         (980, Priority::Removal, Priority::High),
     ];
     assert_limits(&start_stable_station().await, limits).await;
-}
-
-#[tokio::test]
-async fn erasures_of_a_single_voter_leave_no_room_for_followers() {
-    let limits = [
-        (960, Priority::Normal, Priority::Erasure),
-        (968, Priority::Erasure, Priority::Removal),
-        (980, Priority::Removal, Priority::High),
-    ];
     assert_limits(&Station::start(1).await, limits).await;
 }
 
