@@ -326,7 +326,10 @@ impl Node {
             };
             if requires_bodies {
                 self.fetch_absent_bodies(&mirror_head, &run, &mut bodies, &mut lost_nodes).await?;
-                self.mark_expired_messages(&run, &mut bodies).await?;
+                // After a skip, the former station may still hold an absent body.
+                if !self.has_body_skip(&mirror_head)? {
+                    self.mark_expired_messages(&run, &mut bodies).await?;
+                }
             } else {
                 let absent = self.list_absent_bodies(&run, &mut bodies);
                 let first_absent = absent.first().map(|(cursor, ..)| cursor.commit_number);
