@@ -1,7 +1,7 @@
 """After an upgrade, a station that uses under 70% of its budget refuses redactions and deletions for good.
 
 The standby room counts its records a second time, so it takes content again only after deletions.
-The station has an archive. `--control` restarts the earlier release.
+The station has an archive. `--control` restarts the earlier release. `--keep-records` posts without those deletions.
 """
 
 import support
@@ -43,7 +43,8 @@ def run_scenario():
         run_cli("record", "delete", realm, "104999", "--retry-timeout", "5s", check=False),
     ]
     if not any(result.returncode for result in results):
-        run_python_client(CLIENT_SOURCE, "delete", "50000")
+        if "--keep-records" not in sys.argv:
+            run_python_client(CLIENT_SOURCE, "delete", "50000")
         results.append(run_cli("post", realm, "later", "--retry-timeout", "30s", check=False))
     summaries = [summarize_result(result, 170) for result in results]
     description = f"before: {earlier_line}; after: {get_doctor_line(node, 'disk')}; {summaries}"
