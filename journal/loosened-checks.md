@@ -25,7 +25,7 @@ A simulated seed has another schedule on each source version, and a real one nev
 | Id | Verdict |
 |---|---|
 | K84 | Simulated seeds 243, 1617 and 2955 pass. The wider runs below found [one new bug](bug-removed-node-pins-log.md) |
-| K87 | The check's clients did not convert tokens. They do now, and half of the restores lose `heads.log` to start a generation. That happened in 20 of 30 simulated and 9 of 12 real runs with many restores, which all passed. The original seed was not recorded |
+| K87 | Open. The check's clients do not convert tokens. 8f912919 made them do so, and 20 simulated and 9 real runs with a new generation passed. An independent model found that the check then accepted a needless generation and a stream's invalid cursor, and that existing seeds got other schedules, so that part was undone. A next attempt must accept a generation only after a restore that needs one |
 | K91 | Simulated seeds 218, 1170 and 8375 pass with the default schedule, as do real seeds 400117 and 400339. The new case covers the directory syncs. The other fixes got no new test |
 | K95 | Not reproduced, so the causes remain inferred. Byzantine seeds 1, 2 and 7 pass, as do 10 seeds each of `withholding_relay_is_bypassed` and `resume_undoes_no_commit`, and one run of the `dev` tests |
 | K86 | Its run was not repeated. No run below left a redacted body in a ledger after a transfer |

@@ -258,11 +258,6 @@ impl Node {
         Ok(ignore_not_found(fs::remove_dir_all(self.data_directory()))?)
     }
 
-    /// Removes the file with which a stopped node could prove that a recovery has lost no commit.
-    pub fn remove_head_log(&self) -> Result<()> {
-        Ok(ignore_not_found(fs::remove_file(self.directory().join("identity/heads.log")))?)
-    }
-
     /// Copies the node's data to `destination`. Pause or kill it first for a consistent copy.
     pub fn copy_disk(&self, destination: &Path) -> Result<()> {
         Ok(copy_directory(&self.data_directory(), destination)?)

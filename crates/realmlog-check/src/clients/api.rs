@@ -5,20 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use foldhash::HashMap;
-use parking_lot::Mutex;
 use realmlog_client::{
     BodyStatus, Client, ClientError, Connection, ConnectionOptions, Content, Credential,
     EventOrder, EventPage, EventQuery, EventView, GrantRequest, RecordView, SubscriptionItem,
 };
 use realmlog_protocol::{
-    Action, Basis, Body, CircleId, Cursor, Event, Generation, GrantId, GrantKind, Outcome, RealmId,
-    Receipt, Scope, Signable, SigningKey, Submission, Timestamp,
+    Action, Basis, Body, CircleId, Cursor, Event, GrantId, GrantKind, Outcome, RealmId, Receipt,
+    Scope, Signable, SigningKey, Submission, Timestamp,
 };
 use realmlog_testkit::{LocalFederation, Node, Organization};
 use tokio::time::{Instant, timeout_at};
 
-use super::generations::{decode_stream_cursor, encode_query};
 use crate::history::{
     Answer, IssuedGrant, NodeIndex, Read, ReadBody, ReadEvent, ReadFilter, ReadRecord,
     ReceiptSummary, Record, Recorder, Request, SentEvent,
@@ -64,7 +61,6 @@ pub struct RecordedApi {
     pub nodes: Vec<Arc<Node>>,
     /// One connection per node, without retries or failover.
     connections: Vec<Connection>,
-    pub(super) generations: Mutex<HashMap<(NodeIndex, RealmId), Generation>>,
 }
 
 impl RecordedApi {
@@ -82,8 +78,7 @@ impl RecordedApi {
             }
         }
         let names = nodes.iter().map(|node| (node.to_string(), node.id().organization)).collect();
-        let (recorder, generations) = (Recorder::new(names), Mutex::default());
-        Ok(Self { recorder, organizations, nodes, connections, generations })
+        Ok(Self { recorder: Recorder::new(names), organizations, nodes, connections })
     }
 
     pub fn list_node_indexes(&self, organization: usize) -> Range<NodeIndex> {
@@ -254,7 +249,6 @@ impl RecordedApi {
         Ok(station_count)
     }
 
-    /// `query` and the result hold positions instead of tokens.
     pub async fn read_page(
         &self,
         node: NodeIndex,
@@ -263,12 +257,8 @@ impl RecordedApi {
         query: EventQuery,
     ) -> Result<EventPage> {
         let read = self.start_read(node, reader, realm, query);
-        let (client, generation) =
-            (self.create_client(node, reader), self.get_generation(node, realm));
-        let page = client.list_events(realm, &encode_query(query, generation)).await;
-        let page = page.inspect_err(|error| self.record_refusal(&read, error));
-        self.refresh_generation(node, &client, realm, page.as_ref().err()).await;
-        let page = self.decode_page(node, realm, page?)?;
+        let page = self.create_client(node, reader).list_events(realm, &query).await;
+        let page = page.inspect_err(|error| self.record_refusal(&read, error))?;
         let mut events = Vec::from_iter(page.events.iter().map(summarize_event));
         let (mut after, mut through) = (query.after, Some(page.cursor));
         if query.order == EventOrder::Newest {
@@ -302,18 +292,13 @@ impl RecordedApi {
         let read = self.start_read(node, reader, realm, EventQuery::default());
         let page = self.create_client(node, reader).list_records(realm, circle, "").await;
         let page = page.inspect_err(|error| self.record_refusal(&read, error))?;
-        let mut records: Vec<_> = page.records.iter().map(summarize_record).collect();
-        for ReadRecord { version, .. } in &mut records {
-            *version =
-                self.require_valid_token(node, page.head.generation.decode_version(*version))?;
-        }
+        let records: Vec<_> = page.records.iter().map(summarize_record).collect();
         let head = Some(page.head.get_basis());
         self.finish_read(Read { head, records: Some((circle, records.clone())), ..read });
         Ok(records)
     }
 
-    /// Subscribes for `duration` or until the stream fails or changes its generation. Returns the
-    /// position to resume from.
+    /// Subscribes for `duration` or until the stream fails. Returns the cursor to resume from.
     pub async fn follow_subscription(
         &self,
         node: NodeIndex,
@@ -325,24 +310,17 @@ impl RecordedApi {
         let (query, deadline) =
             (EventQuery { after, ..EventQuery::default() }, Instant::now() + duration);
         let (mut read, mut has_message) = (self.start_read(node, reader, realm, query), false);
-        let (generation, mut through) = (self.get_generation(node, realm), after);
-        let mut subscription =
-            self.create_client(node, reader).subscribe(realm, encode_query(query, generation));
+        let mut subscription = self.create_client(node, reader).subscribe(realm, query);
         while let Ok(Ok(item)) = timeout_at(deadline, subscription.next_item()).await {
-            if let Some(token) = subscription.get_cursor() {
-                let Some(position) = decode_stream_cursor(token, generation) else { break };
-                through = Some(position);
-            }
             has_message = true;
             if let SubscriptionItem::Event(event) = item {
-                let cursor = generation.decode_cursor(event.cursor).unwrap_or(event.cursor);
-                read.events.push(ReadEvent { cursor, ..summarize_event(&event) });
+                read.events.push(summarize_event(&event));
             }
         }
         if has_message {
-            self.finish_read(Read { through, ..read });
+            self.finish_read(Read { through: subscription.get_cursor(), ..read });
         }
-        through
+        subscription.get_cursor()
     }
 
     fn start_read(

@@ -27,10 +27,7 @@ impl Workload {
         let target = self.get_confirmed_head(realm.id).commit_number;
         let list_members = async |node| {
             let client = self.api.create_client(node, &realm.owner);
-            let min_commit = self.api.get_generation(node, realm.id).encode_commit(target);
-            let head = client.wait_for_commit(realm.id, min_commit).await;
-            self.api.refresh_generation(node, &client, realm.id, head.as_ref().err()).await;
-            head?;
+            client.wait_for_commit(realm.id, target).await?;
             Ok(client.list_members(realm.id, realm.circles[0]).await?.members)
         };
         let members = self.retry_on_nodes(&realm.owner, list_members).await?;

@@ -3,7 +3,6 @@
 mod api;
 mod disk_scan;
 mod final_state;
-mod generations;
 mod grants;
 mod load;
 mod messages;

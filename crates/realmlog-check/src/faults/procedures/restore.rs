@@ -63,11 +63,6 @@ impl Schedule<'_> {
         let mut injector = self.injector.lock().await;
         injector.fragile_organizations.insert(index);
         target.nodes.iter().try_for_each(|node| injector.replace_disk(node, false))?;
-        // Without its head logs, the recovery starts a new generation in every realm of the station.
-        if rng.random() {
-            target.nodes.iter().try_for_each(|node| node.remove_head_log())?;
-            workload.api.recorder.print_progress("station_restore also loses the head logs");
-        }
         // What a peer's leader holds only in memory must not count.
         for leader in peer_leaders {
             injector.kill_node(&leader)?;
