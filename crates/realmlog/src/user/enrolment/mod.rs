@@ -190,6 +190,7 @@ async fn offer_codes(
     let enrolled_persons = fetch_persons_by_name(client).await?;
     roster.record_persons(&enrolled_persons)?;
     for person in people.iter().filter(|person| !enrolled_persons.contains_key(&person.email)) {
+        let entry = roster.entries.get(&person.email);
         match statuses.get(&person.email) {
             Some(Status::Redeemed(_) | Status::Approved(_)) => continue,
             // The person may have been offboarded, and a new code would enrol them under a new id.
@@ -200,7 +201,7 @@ async fn offer_codes(
                 );
                 continue;
             }
-            Some(_) if roster.entries[&person.email].enrolled_person.is_some() => {
+            _ if entry.is_some_and(|entry| entry.enrolled_person.is_some()) => {
                 eprintln!(
                     "skipped {:?}: they were enrolled and have no live grant; to enrol them as a new person, run `realmlog enrolment remove` and import them",
                     person.email

@@ -20,6 +20,8 @@ use super::spreadsheet::Person;
 use crate::output::create_progress_bar;
 
 const MAX_CONCURRENT_REQUESTS: usize = 256;
+/// The `expires_at` of an entry that only records `enrolled_person`.
+const UNOFFERED_CODE_EXPIRY: Timestamp = 0;
 
 pub struct Roster {
     path: PathBuf,
@@ -119,21 +121,28 @@ impl Roster {
         Ok(write_json_file(&self.path, &self.entries)?)
     }
 
-    /// Sets `enrolled_person` of each entry whose address is a key of `persons`, and saves any change.
+    /// Sets `enrolled_person` for each address among the keys of `persons`, and saves any change.
     pub fn record_persons(&mut self, persons: &BTreeMap<String, PersonId>) -> Result<()> {
         let mut is_changed = false;
-        for (name, &person) in persons {
-            if let Some(entry) = self.entries.get_mut(name) {
+        for (email, &person) in persons.iter().filter(|(name, _)| name.contains('@')) {
+            let entry = self.entries.entry(email.clone()).or_insert_with(|| {
+                let person = Person { email: email.clone(), name: String::new() };
+                RosterEntry::new(person, UNOFFERED_CODE_EXPIRY)
+            });
+            // The entry's own grant may be a duplicate of a recorded person who is now offboarded.
+            let is_own = entry.approval_attempt.is_some_and(|attempt| attempt.person == person);
+            if !is_own || entry.enrolled_person.is_none() {
                 is_changed |= entry.enrolled_person.replace(person) != Some(person);
             }
         }
         if is_changed { self.save() } else { Ok(()) }
     }
 
-    /// Returns the status of each entry, by email address.
+    /// Returns the status of each imported entry, by email address.
     pub async fn fetch_statuses(&self, client: &Client) -> Result<BTreeMap<String, Status>> {
-        let progress = create_progress_bar(self.entries.len());
-        let requests = self.entries.iter().map(|(email, entry)| async move {
+        let entries = Vec::from_iter(self.entries.iter().filter(|(_, entry)| entry.is_imported()));
+        let progress = create_progress_bar(entries.len());
+        let requests = entries.into_iter().map(|(email, entry)| async move {
             anyhow::Ok((email.clone(), entry.fetch_status(client.connection()).await?))
         });
         let mut statuses: BTreeMap<String, Status> = stream::iter(requests)
@@ -181,9 +190,6 @@ fn index_persons_by_name(views: &[GrantView]) -> BTreeMap<String, PersonId> {
 /// Prevents this machine's roster from enrolling the person of `grants` again. `grants` is not empty.
 pub fn record_offboarding(grants: &[GrantView]) -> Result<()> {
     let path = get_roster_path(grants[0].grant.organization)?;
-    if !path.exists() {
-        return Ok(());
-    }
     let lock = lock_file(&path)?;
     Roster::read_file(path, Some(lock))?.record_persons(&index_persons_by_name(grants))
 }
@@ -204,6 +210,11 @@ impl RosterEntry {
             is_grant_confirmed: false,
             enrolled_person: None,
         }
+    }
+
+    /// Returns false if the entry only records `enrolled_person`.
+    pub fn is_imported(&self) -> bool {
+        self.expires_at != UNOFFERED_CODE_EXPIRY
     }
 
     fn build_name(&self) -> SaltedName {
