@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use realmlog_client::{BodyStatus, Client, Committed, Content, EventView, RecordView, RecordWrite};
+use realmlog_client::{
+    BodyStatus, Client, ClientError, Committed, Content, EventView, RecordView, RecordWrite,
+};
 use realmlog_protocol::{
     Action, CircleId, Cursor, Domain, ErrorCode, ExpectedVersion, Hash, RealmId, reject, require,
 };
@@ -19,6 +21,8 @@ use super::version_files::{ReadState, load_entries, truncate_hash};
 
 /// A listing of a longer prefix counts as one of its first bytes.
 const MAX_PREFIX_BYTES: usize = 256;
+/// Repetitions of a write without a worker name that conflicts with writes of the same actor.
+const MAX_CONFLICT_RETRIES: usize = 1_000;
 const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
 
 /// The records of one circle.
@@ -138,15 +142,36 @@ impl RecordAccess<'_> {
         options: WriteOptions,
     ) -> Result<Committed> {
         let WriteOptions { expected, hold, override_hold } = options;
-        let expected = match expected {
+        let is_repeatable = expected.is_none() && !self.seen_versions.is_worker();
+        let mut expected = match expected {
             Some(expected) => expected,
-            None => match self.find_read_state(key)? {
-                ReadState::Unread => self.resolve_unread_version(key).await?,
-                ReadState::Seen(seen) => seen.version,
-                ReadState::Unknown => return Err(self.report_unknown_version(key)),
-            },
+            None => self.resolve_expected_version(key).await?,
         };
-        self.send_write(key, value, RecordWrite { expected, hold, override_hold }).await
+        let mut retry_count = 0;
+        loop {
+            let write = RecordWrite { expected, hold, override_hold };
+            let result = self.send_write(key, value.clone(), write).await;
+            let error = result.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>());
+            let is_conflict = error.is_some_and(|error| error.code() == ErrorCode::VersionConflict);
+            if !is_repeatable || !is_conflict || retry_count == MAX_CONFLICT_RETRIES {
+                return result;
+            }
+            // This fails unless the record is absent or the caller's actor wrote it last.
+            let current = self.resolve_expected_version(key).await?;
+            if current == expected {
+                return result;
+            }
+            expected = current;
+            retry_count += 1;
+        }
+    }
+
+    async fn resolve_expected_version(&self, key: &str) -> Result<ExpectedVersion> {
+        match self.find_read_state(key)? {
+            ReadState::Unread => self.resolve_unread_version(key).await,
+            ReadState::Seen(seen) => Ok(seen.version),
+            ReadState::Unknown => Err(self.report_unknown_version(key)),
+        }
     }
 
     /// Returns what a write of an unread record expects. After a listing of its prefix the record
