@@ -55,4 +55,4 @@ pub use session::{MAX_QUEUED_BYTES, Responder, Session, SessionId};
 pub use session_table::LinkStatus;
 pub use tick::{DEFAULT_MAX_TICK_INTERVAL, TickHold, TickSocket, Ticker, UNTIL_NEXT_TICK};
 pub use token_bucket::TokenBucket;
-pub use transport::{Transport, TransportConfig};
+pub use transport::{Transport, TransportConfig, WITHDRAWAL_REASON};

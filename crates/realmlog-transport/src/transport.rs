@@ -37,6 +37,9 @@ use crate::session_table::{LinkStatus, SessionTable};
 use crate::tick::{PROBE_CHANNEL, Ticker, answer_probes};
 use crate::tls::TlsEndpoint;
 
+/// The reason with which a node closes and refuses the sessions of a withdrawn organization.
+pub const WITHDRAWAL_REASON: &str = "the consortium has withdrawn the organization's membership";
+
 /// What a node needs to take part in a federation.
 #[derive(Clone)]
 pub struct TransportConfig {
@@ -387,7 +390,7 @@ impl Shared {
         } else if self.directory.judge_key(info.record.get_lineage()) != KeyStanding::Current {
             Some("the station key is no longer current")
         } else if self.directory.is_peer_withdrawn(&info.peer.organization) {
-            Some("the consortium has withdrawn the organization's membership")
+            Some(WITHDRAWAL_REASON)
         } else {
             None
         }

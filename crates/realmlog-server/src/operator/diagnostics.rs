@@ -11,7 +11,8 @@ use realmlog_federation::{FederationStatus, RealmCondition, RefusedHistory};
 use realmlog_protocol::{GrantKind, KeyStanding, decode, encode, judge_key};
 use realmlog_store::disk::{BudgetLevel, WriteClass};
 use realmlog_transport::{
-    Channel, Frame, Link, NodeAddress, NodeId, Priority, Session, create_call_handler,
+    Channel, Frame, Link, NodeAddress, NodeId, Priority, Session, WITHDRAWAL_REASON,
+    create_call_handler,
 };
 
 use super::Severity::{Failure, Warning};
@@ -50,8 +51,12 @@ pub(super) fn register_retention_handler(node: &Arc<Node>) {
 
 pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>> {
     let status = node.build_status();
-    let mut findings =
-        vec![check_membership(&status), check_station(&node, &status), check_disk(&node, &status)];
+    let mut findings = vec![
+        check_membership(&node, &status),
+        check_station(&node, &status),
+        check_disk(&node, &status),
+    ];
+    findings.extend(check_station_key(&node, &status));
     findings.extend(check_station_time(&status));
     findings.extend(check_duplicates(&status));
     findings.extend(check_unpublished_members(&status));
@@ -69,10 +74,13 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     Json(findings)
 }
 
-fn check_membership(status: &NodeStatus) -> Finding {
+fn check_membership(node: &Node, status: &NodeStatus) -> Finding {
     let (severity, message) = match &status.organization_name {
         Some(name) => {
             (Severity::Ok, format!("admitted as {name}, with key epoch {}", status.key_epoch))
+        }
+        None if node.transport.directory().get_own_organization().is_withdrawn() => {
+            (Failure, "the consortium has withdrawn this organization".to_owned())
         }
         None => (Warning, "no membership is installed; run `realmlog consortium join`".to_owned()),
     };
@@ -124,6 +132,21 @@ fn check_station(node: &Node, status: &NodeStatus) -> Finding {
         Some(leader) => (Severity::Ok, format!("node {leader} leads {voter_count} voters")),
     };
     Finding::new("station", severity, message)
+}
+
+/// Reports a station key that only some nodes have. Other organizations refuse the nodes without it.
+fn check_station_key(node: &Node, status: &NodeStatus) -> Option<Finding> {
+    let station = node.station.get_status();
+    let (installed, published) = (station.installed_key_epoch, status.key_epoch);
+    let problem = if installed < published {
+        format!("this node has key epoch {installed}, but the directory has {published}")
+    } else if status.is_ready && station.key_epoch.is_some_and(|committed| committed < installed) {
+        format!("this node has key epoch {installed}, which the leader has not committed")
+    } else {
+        return None;
+    };
+    let message = format!("{problem}; run `realmlog station install-key`");
+    Some(Finding::new("keys", Failure, message))
 }
 
 fn check_unpublished_members(status: &NodeStatus) -> impl Iterator<Item = Finding> {
@@ -350,7 +373,9 @@ async fn check_peers(node: &Node) -> Vec<Finding> {
     let probes: Vec<_> = peers.iter().map(|&peer| measure_clock_offset(node, peer)).collect();
     let offsets: Vec<_> = stream::iter(probes).buffered(MAX_CONCURRENT_PROBES).collect().await;
 
-    let mut findings = Vec::new();
+    let is_foreign = |(peer, _): &(&NodeId, _)| peer.organization != local_node.organization;
+    let foreign_offsets = peers.iter().zip(&offsets).filter(is_foreign).map(|(_, offset)| offset);
+    let mut findings = Vec::from_iter(check_withdrawal_refusals(foreign_offsets));
     for (peer, offset) in peers.iter().zip(&offsets) {
         let name =
             format!("node {} of {}", peer.index, node.get_organization_name(&peer.organization));
@@ -382,6 +407,17 @@ async fn check_peers(node: &Node) -> Vec<Finding> {
         }
     }
     findings
+}
+
+/// A withdrawn organization learns of that only from refusals. They are unsigned, so they count only
+/// if none of `probe_results`, those of other organizations' nodes, is a success.
+fn check_withdrawal_refusals<'a>(
+    probe_results: impl Iterator<Item = &'a anyhow::Result<u64>>,
+) -> Option<Finding> {
+    let errors: Option<Vec<_>> = probe_results.map(|result| result.as_ref().err()).collect();
+    let message = "no other member accepts a connection, and at least one reports that the consortium has withdrawn this organization";
+    let is_withdrawn = errors?.iter().any(|error| error.to_string().contains(WITHDRAWAL_REASON));
+    is_withdrawn.then(|| Finding::new("consortium", Failure, message))
 }
 
 /// Returns a lower bound of the difference between the clocks, in milliseconds.

@@ -184,7 +184,17 @@ pub(super) async fn remove_node(
             .map_err(|error| reject!(StationUnavailable, "cannot remove node {index}: {error}"))?;
     }
     tracing::info!(node_index = index, "removed a node");
-    Ok(Json(replace_address(&node, index, None).await?))
+    let result = replace_address(&node, index, None).await;
+    let published_epoch = node.transport.directory().get_own_organization().key_epoch;
+    require!(
+        result.is_ok()
+            || is_directory_only
+            || published_epoch <= node.station.get_status().installed_key_epoch,
+        InvalidRequest,
+        "node {index} has left the Raft group, but this node cannot change the directory without key epoch {published_epoch}; \
+         run `realmlog station install-key`, which also completes the removal"
+    );
+    Ok(Json(result?))
 }
 
 /// Returns whether a leader, or a majority that can elect one, is known within the timeout.

@@ -172,9 +172,11 @@ async fn stream_backup(
         let barrier = consensus.wait_for_read_barrier().await?;
         consensus.compact_log().await.map(|()| barrier.time_ms)
     };
-    let time = write_checkpoint
-        .await
-        .map_err(|error| reject!(StationUnavailable, "cannot write a checkpoint: {error}"))?;
+    let hint =
+        "to save the data of a station without a leader, stop the node and copy its data_directory";
+    let time = write_checkpoint.await.map_err(|error| {
+        reject!(StationUnavailable, "cannot write a checkpoint: {error}; {hint}")
+    })?;
     let (organization, ledger) = (node.station.get_organization(), node.ledgers.governed.clone());
     let export_files = move || {
         let files = ledger.export_checkpoint()?;

@@ -36,7 +36,7 @@ pub async fn install_key(arguments: Arguments, output: Output) -> Result<()> {
             format!("this node has the key of epoch {key_epoch}"),
         );
     }
-    let nodes = StationNodes::connect(&config).await?;
+    let nodes = StationNodes::connect_for_installation(&config).await?;
     nodes.check_key(&key).await?;
     nodes.distribute_key(&key).await?;
     nodes.wait_until_key_is_current(&key).await?;

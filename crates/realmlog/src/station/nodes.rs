@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use realmlog_server::config::NodeConfig;
 use realmlog_server::operator::{OperatorClient, StationStatus};
 use realmlog_testkit::retry_until_ok;
-use realmlog_transport::NodeIndex;
+use realmlog_transport::{NodeAddress, NodeIndex};
 use tokio::time::{Instant, sleep};
 
 use super::certification::CertifiedKey;
@@ -33,8 +33,29 @@ impl StationNodes {
     /// Fails unless every node answers.
     pub async fn connect(config: &NodeConfig) -> Result<Self> {
         let local_node = OperatorClient::from_config(config)?;
+        let addresses = local_node.get_status().await?.nodes;
+        Self::connect_to_addresses(config, local_node, addresses).await
+    }
+
+    /// Like [`Self::connect`], without the nodes that have left the Raft group after an interrupted
+    /// installation. The directory lists those until the leader has the new key.
+    pub async fn connect_for_installation(config: &NodeConfig) -> Result<Self> {
+        let local_node = OperatorClient::from_config(config)?;
+        let installed_epoch = get_station_status(&local_node).await?.installed_key_epoch;
+        let mut status = local_node.get_status().await?;
+        if status.is_ready && installed_epoch < status.key_epoch {
+            status.nodes.retain(|address| status.consensus.has_member(address.index));
+        }
+        Self::connect_to_addresses(config, local_node, status.nodes).await
+    }
+
+    async fn connect_to_addresses(
+        config: &NodeConfig,
+        local_node: OperatorClient,
+        addresses: Vec<NodeAddress>,
+    ) -> Result<Self> {
         let mut nodes = Vec::new();
-        for address in local_node.get_status().await?.nodes {
+        for address in addresses {
             let client = match address.index == config.node_index {
                 true => local_node.clone(),
                 false => OperatorClient::for_sibling(config, &address.client_url)?,
