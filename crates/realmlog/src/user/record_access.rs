@@ -357,7 +357,7 @@ impl RecordAccess<'_> {
                 let message = "may have been written after you last read it; read it again";
                 Err(reject!(VersionConflict, "record {key:?} {message}").into())
             }
-            ReadState::Seen(SeenVersion { version, fingerprint, is_claim }) => {
+            ReadState::Seen(SeenVersion { version, fingerprint, is_claim, .. }) => {
                 if options.is_extension {
                     if version != ExpectedVersion::Exact(view.version) {
                         return Err(self.report_conflict(key, Observation::WriteConflict));

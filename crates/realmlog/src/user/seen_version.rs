@@ -11,12 +11,18 @@ pub struct SeenVersion {
     pub fingerprint: Option<u64>,
     /// A read does not replace a claim's version: that would let a late result overwrite another.
     pub is_claim: bool,
+    /// Whether the entry is of a key prefix. A later listing cannot replace it.
+    pub is_listing: bool,
 }
 
 impl SeenVersion {
     /// Fails every write until the record is read. Version 0 is the genesis, so no record has it.
-    pub const UNKNOWN: Self =
-        Self { version: ExpectedVersion::Exact(0), fingerprint: None, is_claim: false };
+    pub const UNKNOWN: Self = Self {
+        version: ExpectedVersion::Exact(0),
+        fingerprint: None,
+        is_claim: false,
+        is_listing: false,
+    };
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +51,9 @@ pub enum Observation {
 }
 
 impl Observation {
+    /// A listing at an unknown head. No record has version 0, so none counts as older than it.
+    pub const UNKNOWN_LISTING: Self = Self::Listing { head_version: 0 };
+
     /// Returns whether the record counts as read or claimed from now on.
     pub fn is_read_or_claim(self) -> bool {
         !matches!(self, Self::Write { is_claim: false, .. } | Self::WriteConflict)
@@ -58,10 +67,12 @@ impl Observation {
                 version: claim.map_or(version, |claim| claim.version),
                 fingerprint,
                 is_claim: claim.is_some(),
+                is_listing: false,
             }),
             // A later listing may end before a key whose absence the first has shown.
             Self::Listing { head_version } => old.or(Some(SeenVersion {
                 version: ExpectedVersion::Exact(head_version),
+                is_listing: true,
                 ..SeenVersion::UNKNOWN
             })),
             // No value has the fingerprint 0, so a new claim fails too.
@@ -71,7 +82,7 @@ impl Observation {
             // A new claim returns the value again, so it needs no read.
             Self::CancelledClaim => Some(SeenVersion::UNKNOWN),
             Self::Write { version, fingerprint, is_claim, is_conditional } => {
-                let entry = SeenVersion { version, fingerprint, is_claim };
+                let entry = SeenVersion { version, fingerprint, is_claim, is_listing: false };
                 (is_claim || is_conditional || old.is_some()).then_some(entry)
             }
             // The outdated version stays, so that a repeated write fails too.

@@ -13,7 +13,8 @@ use realmlog_protocol::{ExpectedVersion, Hash};
 use super::seen_version::{Observation, SeenVersion};
 use super::version_files::{ReadState, load_listing_states, load_read_state, save_observations};
 
-/// Past this size a server forgets its own entries other than claims, and relies on the files.
+/// Past this size a server forgets its own entries other than claims and listings, and relies on
+/// the files.
 const MAX_OWN_ENTRIES: usize = 262_144;
 
 tokio::task_local! {
@@ -102,6 +103,8 @@ impl SeenVersions {
         let stored_states = load_listing_states(ids, self.worker_name.as_deref())?;
         let states = ids.iter().zip(stored_states).map(|(id, state)| match state {
             ReadState::Seen(_) => state,
+            // An earlier process may have made the first listing under that name.
+            ReadState::Unknown if self.worker_name.is_some() => state,
             _ => self.find_own_entry(*id).map_or(state, ReadState::Seen),
         });
         let heads = states.filter(|state| *state != ReadState::Unread).map(|state| match state {
@@ -143,7 +146,7 @@ impl SeenVersions {
         let Some(own_entries) = &self.own_entries else { return result };
         let mut own_entries = own_entries.lock().unwrap();
         if own_entries.len() >= MAX_OWN_ENTRIES {
-            own_entries.retain(|_, entry| entry.is_claim);
+            own_entries.retain(|_, entry| entry.is_claim || entry.is_listing);
         }
         for &(id, mut observation) in observations {
             if matches!(observation, Observation::Read { .. }) {

@@ -1,6 +1,8 @@
 //! The files in which commands keep the record versions that they have read or claimed.
 //!
 //! A record that has been read never counts as unread again, because a write would then overwrite.
+//! For the same reason, a worker's evicted listing is noted in an eviction file. Such a file has the
+//! format of a version file, and only `unattributed_records`: a hash of each prefix and worker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
@@ -70,22 +72,68 @@ impl VersionFile {
         }
     }
 
-    fn apply_observation(&mut self, record: u64, worker: Option<u64>, observation: Observation) {
+    /// Like [`Self::get_read_state`] for a key prefix, whose evicted entry counts only for its worker.
+    fn load_listing_state(
+        &self,
+        directory: &Path,
+        prefix: u64,
+        worker: Option<u64>,
+    ) -> io::Result<ReadState> {
+        match (self.get_read_state(prefix, worker), worker) {
+            (ReadState::Unknown, Some(worker)) if !self.is_incomplete => {
+                let (path, listing) = locate_evicted_listing(directory, prefix, worker);
+                Ok(Self::load(&path)?.get_read_state(listing, None))
+            }
+            (state, _) => Ok(state),
+        }
+    }
+
+    /// Applies `observation`, and saves any listing that it evicts in its eviction file.
+    fn store_observation(
+        &mut self,
+        directory: &Path,
+        record: u64,
+        worker: Option<u64>,
+        mut observation: Observation,
+    ) -> io::Result<()> {
+        // The head of a later listing must not replace the lost head of the first.
+        if matches!(observation, Observation::Listing { .. })
+            && self.load_listing_state(directory, record, worker)? == ReadState::Unknown
+        {
+            observation = Observation::UNKNOWN_LISTING;
+        }
+        let evicted = self.apply_observation(record, worker, observation);
+        let Some(entry) = evicted.filter(|entry| entry.seen.is_listing) else { return Ok(()) };
+        let (path, listing) = locate_evicted_listing(directory, entry.record, entry.worker);
+        let mut eviction_file = Self::load(&path)?;
+        eviction_file.unattributed_records.insert(listing);
+        eviction_file.save(&path)
+    }
+
+    /// Returns the entry that `observation` has evicted.
+    fn apply_observation(
+        &mut self,
+        record: u64,
+        worker: Option<u64>,
+        observation: Observation,
+    ) -> Option<WorkerEntry> {
         let Some(worker) = worker else {
             self.unattributed_records.extend(observation.is_read_or_claim().then_some(record));
-            return;
+            return None;
         };
         let entries = &mut self.entries;
         let index = entries.iter().position(|old| (old.record, old.worker) == (record, worker));
         let old = index.map(|index| entries.remove(index));
         let is_read_or_claimed = observation.is_read_or_claim()
             || old.as_ref().is_some_and(|old| old.is_read_or_claimed);
-        let Some(seen) = observation.update_entry(old.map(|old| old.seen)) else { return };
-        if entries.len() >= MAX_FILE_ENTRIES {
+        let seen = observation.update_entry(old.map(|old| old.seen))?;
+        let evicted = (entries.len() >= MAX_FILE_ENTRIES).then(|| {
             let index = entries.iter().position(|entry| !entry.seen.is_claim).unwrap_or(0);
-            self.unattributed_records.insert(entries.remove(index).record);
-        }
+            entries.remove(index)
+        });
+        self.unattributed_records.extend(evicted.as_ref().map(|entry| entry.record));
         entries.push(WorkerEntry { record, worker, seen, is_read_or_claimed });
+        evicted
     }
 }
 
@@ -108,7 +156,7 @@ pub fn load_listing_states(ids: &[Hash], worker_name: Option<&str>) -> io::Resul
     let file = VersionFile::load(&directory.join(get_file_name(ids[0])))?;
     let worker = worker_name.map(compute_worker_id);
     let load_state = |id: &Hash| {
-        let state = file.get_read_state(truncate_hash(*id), worker);
+        let state = file.load_listing_state(&directory, truncate_hash(*id), worker)?;
         let has_marker = fs::exists(directory.join(get_marker_name(*id)))?;
         Ok(if has_marker { ReadState::Unknown } else { state })
     };
@@ -166,7 +214,7 @@ fn update_files(observations: &[(Hash, Observation)], worker: Option<u64>) -> io
         let path = directory.join(name);
         let result = VersionFile::load(&path).and_then(|mut file| {
             for (id, observation) in &observations {
-                file.apply_observation(truncate_hash(*id), worker, *observation);
+                file.store_observation(&directory, truncate_hash(*id), worker, *observation)?;
             }
             file.save(&path)
         });
@@ -197,6 +245,12 @@ fn compute_worker_id(name: &str) -> u64 {
 
 fn get_file_name(id: Hash) -> String {
     format!("{:02x}.v2", id.0[0])
+}
+
+/// Returns the eviction file for the listing of `prefix` by `worker`, and the listing's id in it.
+fn locate_evicted_listing(directory: &Path, prefix: u64, worker: u64) -> (PathBuf, u64) {
+    let id = Domain::RecordKey.hash(&(prefix, worker));
+    (directory.join(format!("{:02x}.evicted", id.0[0])), truncate_hash(id))
 }
 
 fn get_marker_name(id: Hash) -> String {
@@ -236,5 +290,15 @@ mod tests {
         }
         assert_eq!(file.get_read_state(0, Some(1)), ReadState::Unknown);
         assert_eq!(file.get_read_state(1, Some(1)), ReadState::Unread);
+    }
+
+    #[test]
+    fn listing_does_not_replace_the_head_that_a_damaged_file_has_lost() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut file = VersionFile { is_incomplete: true, ..VersionFile::default() };
+        let listing = Observation::Listing { head_version: 7 };
+        file.store_observation(directory.path(), 0, Some(1), listing).unwrap();
+        let expected = SeenVersion { is_listing: true, ..SeenVersion::UNKNOWN };
+        assert_eq!(file.get_read_state(0, Some(1)), ReadState::Seen(expected));
     }
 }
