@@ -8,6 +8,6 @@
 
 **Fix.** The approval checks again before it publishes the bundle. It skips a duplicate, and revokes the grant if this run has issued it.
 
-**Cost.** One more list of persons. Both approvals can yield, and then need `enrolment remove` and a new import. A command that is killed before its revocation leaves an unpublished grant listed.
+**Cost.** One more list of persons. Both approvals can yield, and then need `enrolment remove` and a new import. A command that is killed before its revocation leaves an unpublished grant listed [until it is repeated](bug-interrupted-duplicate-keeps-live-grant.md).
 
 **Test.** `clients/concurrent_approvals_enrol_person_twice`.

@@ -45,11 +45,23 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
             true => reject!(InvalidRequest, "{email:?} is already enrolled as person {person}"),
             false => describe_revocation(email),
         });
-        let conflict =
-            find_conflict(&client, entry, &grant, live_grants.get(&grant.name_hash)).await?;
+        let live_grant = live_grants.get(&grant.name_hash);
+        if let Some(attempt) = entry.approval_attempt
+            && entry.enrolled_person.is_some_and(|person| person != attempt.person)
+            && live_grant.is_some()
+            && !entry.is_grant_confirmed
+        {
+            revoke_duplicate_grants(&client, attempt.person, &grant).await?;
+            skipped.insert(email.clone(), describe_duplicate(email));
+            continue;
+        }
+        let conflict = find_conflict(&client, entry, &grant, live_grant).await?;
         match conflict.or(name_conflict) {
             Some(reason) => _ = skipped.insert(email.clone(), reason),
             None => {
+                // Release 0.2.0 records no attempt, and may have published its grant.
+                entry.is_grant_confirmed |=
+                    live_grant.is_some() && entry.approval_attempt.is_none();
                 entry.approval_attempt =
                     Some(ApprovalAttempt { grant_id: grant.compute_id(), person: grant.person });
                 requests.insert(email.clone(), request);
@@ -71,12 +83,13 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
         // Of two concurrent approvals, at least the later one sees the other's grant here.
         let grant = bundle.list_grants().next_back();
         if let Some(grant) = grant.filter(|grant| duplicates.contains(&grant.person)) {
-            // The grant of an earlier run may be in use.
-            if !live_grants.contains_key(&grant.name_hash) {
-                client.revoke_grant(grant.compute_id()).await?;
+            // An earlier run may have published a confirmed grant, which is then in use.
+            if !(live_grants.contains_key(&grant.name_hash)
+                && roster.entries[&email].is_grant_confirmed)
+            {
+                revoke_duplicate_grants(&client, grant.person, grant).await?;
             }
-            let reason = reject!(InvalidRequest, "{email:?} is already enrolled as another person");
-            skipped.insert(email, reason);
+            skipped.insert(email.clone(), describe_duplicate(&email));
             continue;
         }
         let (id, evidence_id) =
@@ -111,6 +124,17 @@ async fn find_duplicate_persons(client: &Client) -> Result<BTreeSet<PersonId>> {
         persons_by_name.entry(name.to_lowercase()).or_default().insert(view.grant.person);
     }
     Ok(persons_by_name.into_values().filter(|persons| persons.len() > 1).flatten().collect())
+}
+
+/// Revokes the grants that approvals of one roster entry have issued to `person`. They have the nonce
+/// and key of `grant`, and one id for each administrator's grant under which an approval ran.
+async fn revoke_duplicate_grants(client: &Client, person: PersonId, grant: &Grant) -> Result<()> {
+    for view in client.list_person_grants(Some(person)).await? {
+        if (view.grant.nonce, view.grant.subject_key) == (grant.nonce, grant.subject_key) {
+            client.revoke_grant(view.id).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns why `grant` must not be issued for `entry`, whose name `live_grant` has.
@@ -158,6 +182,10 @@ async fn issue_unrevoked_grants(
         result => anyhow::Ok(result?.pop()),
     };
     stream::iter(requests).map(issue_grant).buffered(MAX_CONCURRENT_GRANTS).try_collect().await
+}
+
+fn describe_duplicate(email: &str) -> Rejection {
+    reject!(InvalidRequest, "{email:?} is already enrolled as another person")
 }
 
 fn describe_revocation(email: &str) -> Rejection {

@@ -102,9 +102,11 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let entry = entry.ok_or_else(|| reject!(NotFound, "{email:?} was not imported"))?;
             check_no_live_grant(&client, &entry).await?;
             roster.save()?;
-            session
-                .output
-                .print(&json!({ "removed": email }), format!("removed the code of {email}"))
+            let text = match entry.is_imported() {
+                true => format!("removed the code of {email}"),
+                false => format!("removed the record of the enrolment of {email}, who had no code"),
+            };
+            session.output.print(&json!({ "removed": email }), text)
         }
     }
 }

@@ -44,7 +44,7 @@ pub struct RosterEntry {
     /// Saved before the grant is submitted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub approval_attempt: Option<ApprovalAttempt>,
-    /// Whether the station has confirmed the grant of `approval_attempt`.
+    /// Whether the station has confirmed the grant of `approval_attempt`. Saved before its publication.
     #[serde(default)]
     pub is_grant_confirmed: bool,
     /// The person who was last seen with this address as their name, however they were enrolled.
