@@ -28,6 +28,21 @@ impl Client {
         .await
     }
 
+    /// Issues one grant if `check_subject` succeeds, which runs after the grant's basis is fixed. The
+    /// station therefore refuses the grant of a person whose last grant is revoked after that check.
+    pub async fn issue_checked_grant<F: Future<Output = Result<()>>>(
+        &self,
+        request: GrantRequest,
+        check_subject: impl Fn() -> F,
+    ) -> Result<EvidenceBundle> {
+        let (request, check_subject) = (&request, &check_subject);
+        self.run_as_issuer(|issuer| async move {
+            check_subject().await?;
+            Ok(self.connection.issue_grants(&issuer, vec![request.clone()]).await?.swap_remove(0))
+        })
+        .await
+    }
+
     /// Issues one grant, whose subject key is that of `key`, and returns the credential.
     pub async fn issue_credential(
         &self,

@@ -45,8 +45,8 @@ impl Client {
         credential: &Credential,
         lifetime: Option<Duration>,
     ) -> Result<Credential> {
-        self.check_renewable(credential).await?;
-        let renewed = self.renew_grant(credential, lifetime).await?;
+        let renewed =
+            self.issue_renewal(credential, lifetime, || self.check_renewable(credential)).await?;
         // A concurrent revocation may have listed the person's grants before this one committed.
         let result = self.check_renewable(credential).await;
         if result.as_ref().is_err_and(|error| error.code() == ErrorCode::GrantRevoked) {
@@ -74,13 +74,23 @@ impl Client {
         credential: &Credential,
         lifetime: impl Into<Option<Duration>>,
     ) -> Result<Credential> {
+        self.issue_renewal(credential, lifetime.into(), || async { Ok(()) }).await
+    }
+
+    async fn issue_renewal<F: Future<Output = Result<()>>>(
+        &self,
+        credential: &Credential,
+        lifetime: Option<Duration>,
+        check_subject: impl Fn() -> F,
+    ) -> Result<Credential> {
         let grant = verify_grant(credential.bundle(), credential.grant_id())?;
-        let (key, lifetime) = (SigningKey::generate(), lifetime.into());
+        let key = SigningKey::generate();
         let mut request = self.create_renewal(grant, key.public_key())?;
         if let Some(lifetime) = lifetime {
             request = request.with_lifetime(lifetime);
         }
-        Ok(self.issue_credential(key, request).await?.with_lifetime(lifetime))
+        let bundle = self.issue_checked_grant(request, check_subject).await?;
+        Ok(Credential::new(key, bundle)?.with_lifetime(lifetime))
     }
 
     /// Like [`GrantRequest::renewal`], but fails if this client would create another identity

@@ -221,7 +221,7 @@ pub async fn submit_grant(
     Ok((get_grant_id(&bundle)?, bundle))
 }
 
-fn get_grant_id(bundle: &EvidenceBundle) -> Result<GrantId> {
+pub fn get_grant_id(bundle: &EvidenceBundle) -> Result<GrantId> {
     let grant_id = bundle.list_grants().next_back().map(|grant| grant.compute_id());
     grant_id.context("the server returned a bundle without a grant")
 }

@@ -7,11 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use realmlog_client::files::{load_bundle, save_bundle};
-use realmlog_client::{Author, Client, GrantQuery, GrantRequest, GrantView, verify_grant};
+use realmlog_client::{
+    Author, Client, ClientError, GrantQuery, GrantRequest, GrantView, verify_grant,
+};
 use realmlog_protocol::{ControlAction, Grant, GrantKind, PublicKey, SigningKey, reject, require};
 use serde_json::json;
 
-use super::grant::{load_root_key, print_issued, submit_grant, submit_revocations};
+use super::grant::{get_grant_id, load_root_key, print_issued, submit_grant, submit_revocations};
 use super::input::{check_new_file, create_new_file, parse_duration};
 use super::renewed_keys::revoke_remaining_keys;
 use super::{Session, offboarding};
@@ -212,19 +214,35 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
     if let Some(lifetime) = arguments.lifetime {
         request = request.with_lifetime(lifetime);
     }
-    let (new_id, bundle) = submit_grant(request, root_key.as_ref(), session).await?;
-    // A concurrent offboarding may have listed the person's grants before this one committed.
-    if !old_grant_ids.is_empty() {
-        let (old_id, live_grants) =
-            (current.compute_id(), client.list_person_grants(Some(current.person)).await?);
-        if !live_grants.iter().any(|view| view.id == old_id) {
-            submit_revocations(&[new_id], ControlAction::Revoke, root_key.as_ref(), session)
-                .await?;
-            Err(reject!(
-                GrantRevoked,
-                "grant {old_id} ended during the rotation, so the new key is revoked too"
-            ))?;
+    let old_id = current.compute_id();
+    let has_old_grant_ended = async || -> realmlog_client::Result<bool> {
+        // With --previous-bundle, the command restores a person who has no live grant.
+        Ok(!old_grant_ids.is_empty()
+            && client
+                .list_person_grants(Some(current.person))
+                .await?
+                .iter()
+                .all(|view| view.id != old_id))
+    };
+    let check_old_grant = || async {
+        let reason = reject!(GrantRevoked, "grant {old_id} ended during the rotation");
+        if has_old_grant_ended().await? { Err(ClientError::Refused(reason)) } else { Ok(()) }
+    };
+    let (new_id, bundle) = match &root_key {
+        // The root's events have no basis.
+        Some(root_key) => submit_grant(request, Some(root_key), session).await?,
+        None => {
+            let bundle = client.issue_checked_grant(request, check_old_grant).await?;
+            (get_grant_id(&bundle)?, bundle)
         }
+    };
+    // A concurrent offboarding may have listed the person's grants before this one committed.
+    if has_old_grant_ended().await? {
+        submit_revocations(&[new_id], ControlAction::Revoke, root_key.as_ref(), session).await?;
+        Err(reject!(
+            GrantRevoked,
+            "grant {old_id} ended during the rotation, so the new key is revoked too"
+        ))?;
     }
     create_new_file(&arguments.output, |path| save_bundle(path, &bundle))?;
     if !arguments.keep_old_keys {
