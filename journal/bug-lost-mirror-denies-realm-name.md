@@ -8,6 +8,6 @@
 
 **Fix.** An empty result is `replica_behind` while a realm that the mirror policy allows is below its floor, unless `reference` is another whole id. A node that has lost its floors too knows nothing of a realm whose station is silent, so the SDKs also report `not_found` only after a list without `is_incomplete`.
 
-**Cost.** In that state `realm create` and mistyped names fail with `replica_behind`. Without floors, mistyped names fail that way until every station has answered, as unknown ids do. The route then still returns an empty list, and `realm create` can duplicate the lost realm's name: failing there would block it while any organization is down.
+**Cost.** In that state `realm create` and mistyped names fail with `replica_behind`. Without floors, mistyped names fail that way until every station has answered, as unknown ids do. `realm create` then [waits only for stations whose realms the organization has mirrored](bug-lost-floors-repeat-realm-name.md).
 
 **Test.** `clients/lost_mirror_denies_realm_name`, `clients/lost_floors_deny_realm_name`, `clients/denied_lost_realm_allows_creation`.

@@ -45,8 +45,11 @@ async fn list_realms(
     Query(query): Query<RealmQuery>,
 ) -> Result<Json<Vec<RealmView>>> {
     // Before the list is built, because a realm can arrive meanwhile.
-    let may_lack_match = query.pending.is_none()
-        && query.reference.as_ref().is_some_and(|text| may_name_lost_realm(&state, text));
+    let reference = query.reference.as_ref().filter(|_| query.pending.is_none());
+    let may_lack_match = reference.is_some_and(|text| may_name_lost_realm(&state, text));
+    // Without its floors, the node knows only the stations of the realms that it has lost.
+    let is_awaiting_station = reference.is_some_and(|text| text.parse::<RealmId>().is_err())
+        && state.is_awaiting_mirrored_station()?;
     let realms = build_realm_list(&state, &reader, &query).await?.realms;
     require!(
         !(realms.is_empty() && may_lack_match),
@@ -54,6 +57,13 @@ async fn list_realms(
         "this node is fetching realms again, and `reference` may name one of them; if a realm \
          that `realmlog doctor` reports cannot return, add its id to \
          `federation.mirror_policy.denied_realms` in node.toml and restart the node"
+    );
+    require!(
+        !(realms.is_empty() && is_awaiting_station),
+        ReplicaBehind,
+        "a station has not reported its realms since this node lost its floors, and `reference` \
+         may name one of them; if that station cannot return, add it to \
+         `federation.mirror_policy.denied_stations` in node.toml and restart the node"
     );
     Ok(Json(realms))
 }
