@@ -7,6 +7,8 @@ from support import *
 
 EXPECTED = "each input is refused as UTF-16, and only the line with an inner NUL byte is posted"
 TEXTS = "first\r\nsecond\r\n", "first\nsecond", "first", "\u4f60\u597d\n\u4e16\u754c\n"
+# This text has no NUL byte, and U+4E0A contains the byte LF.
+TEXTS += ("\u9996\u9875\u4e0a\u9762",)
 
 
 def run_scenario():

@@ -24,7 +24,7 @@ pub struct PostArguments {
     circle: CirclePath,
     #[command(flatten)]
     content: ContentSource,
-    /// Post each non-empty line as its own message, in order
+    /// Post each non-empty line of UTF-8 text as its own message, in order
     #[arg(long)]
     lines: bool,
 }
@@ -136,6 +136,12 @@ fn trim_line(line_number: usize, mut line: Vec<u8>, next_byte: Option<&u8>) -> R
         ![line.first(), line.last(), next_byte].contains(&Some(&0)),
         InvalidRequest,
         "line {line_number} starts or ends with a NUL byte, as in UTF-16 text; save the input as UTF-8"
+    );
+    // UTF-16 text outside Latin-1 has no NUL byte before its first line break.
+    require!(
+        str::from_utf8(&line).is_ok(),
+        InvalidRequest,
+        "line {line_number} is not valid UTF-8, as in UTF-16 text; save the input as UTF-8, or post binary data without --lines"
     );
     Ok(line)
 }
