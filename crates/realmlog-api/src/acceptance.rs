@@ -7,7 +7,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use realmlog_core::{RealmState, VerifiedBundle};
-use realmlog_protocol::{Action, EventId, Identity, RealmId, Role, Selection};
+use realmlog_protocol::{Action, Entry, EventId, Identity, RealmId, Role, Selection, Timestamp};
 
 use crate::ApiState;
 use crate::annotations::AnnotationKey;
@@ -15,6 +15,8 @@ use crate::error::Result;
 use crate::reader::RealmSource;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Bounds the search of [`RealmSource::has_admission_before`], which ends with a whole commit.
+const MAX_SEARCHED_ENTRIES: usize = 1024;
 
 /// Makes the record as early as possible, so that it includes no later invitation.
 pub(crate) async fn record_earlier_realms_at_start(state: Weak<ApiState>) {
@@ -37,19 +39,24 @@ impl ApiState {
         if is_recorded()? {
             return Ok(());
         }
-        self.station.read_authority().await?;
+        let time = self.station.read_authority().await?.get_time();
+        let mut annotations = Vec::new();
         // An organization without grants has no person, and so no membership to wait for.
         if self.station.read_control_state(|control| control.list_grants().next().is_some()) {
             self.node.prepare_for_read().await;
             self.node.wait_for_catch_up(None).await?;
+            if self.station.may_lack_realms() {
+                annotations.push(AnnotationKey::EarlierRealmsTime.with_value(&time));
+            }
         }
         if is_recorded()? {
             return Ok(());
         }
-        let heads = self.ledgers.list_heads().into_iter();
-        let annotations =
-            heads.map(|head| AnnotationKey::EarlierRealmHead(head.realm).with_value(&head.number));
-        self.write_annotations(annotations.chain([marker.with_value(&true)]).collect()).await
+        for head in self.ledgers.list_heads() {
+            annotations.push(AnnotationKey::EarlierRealmHead(head.realm).with_value(&head.number));
+        }
+        annotations.push(marker.with_value(&true));
+        self.write_annotations(annotations).await
     }
 
     pub(crate) async fn store_acceptance(&self, person: Identity, realm: RealmId) -> Result<()> {
@@ -75,8 +82,36 @@ impl RealmSource<'_> {
             || self.api.read_annotation::<bool>(acceptance)?.is_some()
             || self.api.read_annotation(AnnotationKey::EarlierRealmHead(realm))?
                 >= Some(member_since)
-            || self.was_created_by(identity)?;
+            || self.was_created_by(identity)?
+            || (self.api.read_annotation(AnnotationKey::EarlierRealmsTime)?)
+                .is_some_and(|time| self.has_admission_before(time, member_since));
         Ok(!is_accepted)
+    }
+
+    /// Returns whether this organization admitted an event before `time` whose basis includes commit
+    /// `number`. That dates the commit without trust in the realm's station, which can forge neither.
+    ///
+    /// An unreadable commit ends the search, so that a silent source fails no realm list.
+    fn has_admission_before(&self, time: Timestamp, number: u64) -> bool {
+        let is_proof = |Entry { event, admission }: &Entry| {
+            admission.checkpoint.organization == self.api.organization
+                && admission.time < time
+                && event.basis.commit_number >= number
+        };
+        let mut entry_count = 0;
+        for later_number in number + 1.. {
+            match self.ledger.read_commit_without_bodies(&self.realm, later_number) {
+                Ok(Some(commit)) if commit.entries.iter().any(is_proof) => return true,
+                Ok(Some(commit)) if commit.header.timestamp < time => {
+                    entry_count += commit.entries.len().max(1);
+                }
+                _ => break,
+            }
+            if entry_count >= MAX_SEARCHED_ENTRIES {
+                break;
+            }
+        }
+        false
     }
 
     /// Unlike a membership since commit 0, this also holds for a creator who has left and returned.

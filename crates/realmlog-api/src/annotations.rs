@@ -42,6 +42,8 @@ pub(crate) enum AnnotationKey {
     EnrolmentOfferEpoch(PublicKey),
     /// The organization has mirrored a realm of this station.
     MirroredStation(OrganizationId),
+    /// The station time of `EarlierRealmsRecorded`, if the recording node may have lacked a realm.
+    EarlierRealmsTime,
 }
 
 impl AnnotationKey {

@@ -43,7 +43,6 @@ async fn files_of_format_2_still_open() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue: a membership of 0.1 is pending"]
 async fn membership_of_format_2_stays_accepted_if_its_station_returns_late() {
     let path = Path::new(FROZEN_DIRECTORY).join("format-2.tar.gz");
     let archive = StartedArchive::open(&path, Source::Backup, 2).await;
@@ -52,8 +51,7 @@ async fn membership_of_format_2_stays_accepted_if_its_station_returns_late() {
     archive.recover_peer().await;
     archive.check_answers().await;
 
-    let pending_count = archive.count_pending_realms().await;
-    assert!(pending_count == 0, "known issue: a membership of 0.1 is pending");
+    assert_eq!(archive.count_pending_realms().await, 0);
 }
 
 #[tokio::test]
