@@ -1,10 +1,8 @@
-# Two archive tests failed once each under load (open)
+# Archived reads failed once after a paused S3 server resumed (open)
 
-**Found by** a model, on a machine with a load of 60 to 100 on 32 cores. Neither run kept its nodes' logs, and neither cause is known.
+**Found by** a model, on a machine with a load of 60 to 100 on 32 cores. The run did not keep its nodes' logs, and the cause is unknown.
 
-| Test | How it showed | Attempts to repeat it |
-|---|---|---|
-| `frozen_s3_server_fails_old_reads_and_stalls_no_commit` | The read after MinIO resumed got `storage_unavailable` until its retries ended | 134 runs passed, 120 of them with 8 to 96 ms per fsync |
-| `review/subscription_refetches_forever` | Its set-up waited 60 s for a release | That build had the [repeated sweeps](bug-release-repeats-pack-sweeps.md), which delay releases. 24 runs passed after their fix, at a lower load |
+**How it showed.** In `frozen_s3_server_fails_old_reads_and_stalls_no_commit`, the read after MinIO resumed got `storage_unavailable` until its retries ended.
 
-Nothing was changed for either.
+**Attempts to repeat it.** 134 runs of the test passed, 120 of them with 8 to 96 ms per fsync. In nine runs with pauses of 12 to 65 s, four of them during a stream of posts, reads succeeded at the first or second attempt.
+A read that may wait ignores remembered failures, so each retry reaches the store. Nothing was changed.

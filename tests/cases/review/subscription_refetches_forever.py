@@ -27,7 +27,15 @@ def run_scenario():
     post_message("project/chat", "chat-post-1")
     for _ in range(45):
         post_message("filler", os.urandom(500_000).hex())
-    wait_until(lambda: not contains_text(node.directory / "data", "large-file-"), "the large bodies are released")
+
+    def check_release_or_post():
+        """A pack can keep a body that was not archived yet, and is swept only above half of `disk_budget`."""
+        has_large_body = contains_text(node.directory / "data", "large-file-")
+        if has_large_body:
+            post_message("filler", os.urandom(500_000).hex())
+        return not has_large_body
+
+    wait_until(check_release_or_post, "the large bodies are released")
 
     listed_count = len(re.findall(r"chat-post-\d", run_cli("events", "project/chat", "-c", "alpha").stdout))
     read_byte_count = get_read_byte_count(node)
