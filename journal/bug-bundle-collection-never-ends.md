@@ -10,3 +10,7 @@
 **Tests.** `bundles_are_released_while_spans_still_await_their_release`: without the fix the bundle goes after all 71 commits, with it after 22. The first test passes with 1 to 100 ms added.
 
 **Cost.** None.
+
+**Open.** The unthrottled form, with 300 rounds, was run again with the fix. It failed in 2 of 158 runs at a load of about 95 on 32 cores, in 2 of 8 with 4 to 14 ms, and in 5 of 5 with 20 to 80 ms added to each fsync.
+A mirror releases one span per step, with a checkpoint and several fsyncs. With `span_bytes = 1` each round seals a span, so a slow disk leaves a backlog of dozens of spans, behind which the collection waits.
+Releasing adjacent spans in one compaction could remove that, and was not built. The throttled form stays, because the other's outcome depends on the disk's speed.

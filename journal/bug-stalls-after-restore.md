@@ -12,7 +12,8 @@
 
 **A second fix.** A left realm is not fetched while the station that ordered the removal is gone. Realm lists and offboardings no longer wait for a realm of which the node has no commit, if its station states that the organization has no member in it.
 That costs one call per 5 s to each station whose realms a node without floors awaits, and one per offboarding that finds an absent realm.
-The test, `operator/left_realm_needs_former_station`, now withdraws the former station: a silent station of the consortium keeps lists and offboardings incomplete even without a left realm.
+The test, `operator/left_realm_needs_former_station`, withdraws the former station. `operator/left_realm_needs_stopped_station` only stops it, and is expected to fail.
+A silent station of the consortium may govern further realms of the person, so a complete list or a finished offboarding could be a wrong answer. No fix was built.
 
 **What remains.** Of a longer log the node receives the first pages, in which it still has members, and waits for the rest (`operator/long_left_realm_needs_former_station`, expected to fail).
 Ignoring that copy was not built, because its log does not name the station that says so. A present station of version 0.2.0 does not answer.

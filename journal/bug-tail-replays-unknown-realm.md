@@ -11,6 +11,7 @@ Skipping by commit time instead would lose events if the clocks differ.
 
 **Cost.** While every node lacks its floors, a silent station that the organization once mirrored keeps such streams from starting, until it answers, is denied or is withdrawn. Streams with saved cursors are not affected.
 
-**Tests.** `known/tail_replays_unknown_realm`, which used to require a start during the outage and now also allows the wait, and `known/denied_station_blocks_tail`.
+**Tests.** `known/tail_replays_unknown_realm`, which requires the wait, and `known/denied_station_blocks_tail`.
+The first used to require a start during the outage without a replay. No stream can meet that: a station that is only cut off keeps committing, and without its head or a common clock, old and new events look alike.
 
 **Open.** After `--skip-unreachable`, only the skipped organization may know of a realm that began after the backup. No reachable copy names it, and [waiting for every skipped organization](bug-skipped-outsider-blocks-tail.md) was a bug too. `known/tail_replays_skipped_members_realm` is expected to fail.

@@ -23,15 +23,20 @@ def run_scenario():
     former.restart_server("" if IS_CONTROL else '[storage]\nmessage_retention = "1d"\n')
     target.restart_server()
     retry_cli("post", realm, "before the transfer", "-c", "beta")
-    # The station announces its retention within 4 s.
-    time.sleep(8)
-    acceptance = target.run_command("station", "accept-transfer", realm, "--output", "acceptance.json", check=False)
-    if acceptance.returncode:
-        return "disk_budget" in acceptance.stderr, f"accept-transfer: {summarize_result(acceptance)}"
-    transfer = run_cli("realm", "transfer", "acceptance.json", "-c", "alpha", check=False)
-    assert transfer.returncode == 0 or "disk_budget" in transfer.stderr, summarize_result(transfer)
-    post = run_cli("post", realm, "after the transfer", "-c", "alpha", "--retry-timeout", "40s", check=False)
-    return post.returncode == 0, f"the post: {summarize_result(post)}; {get_doctor_line(target, 'realms')}"
+    arguments = ["station", "accept-transfer", realm, "--output", "acceptance.json", "--config", target.directory]
+    if IS_CONTROL:
+        refusal = run_cli(*arguments, check=False)
+    else:
+        # The acceptance succeeds once the station has announced its retention, which is the trigger.
+        retry_cli(*arguments, timeout_seconds=60)
+        refusal = run_cli("realm", "transfer", "acceptance.json", "-c", "alpha", check=False)
+    post = run_cli("post", realm, "after the refusal", "-c", "alpha", "--retry-timeout", "40s", check=False)
+    is_refused = refusal.returncode != 0 and "disk_budget" in refusal.stderr
+    return is_refused and post.returncode == 0, (
+        f"the refusal: {summarize_result(refusal)}; the post: {summarize_result(post)}; {get_doctor_line(target, 'realms')}"
+    )
 
 
-run_case(run_scenario, "accept-transfer refuses the realm, or the realm takes a post after the transfer or its refusal")
+run_case(
+    run_scenario, "`realm transfer` is refused (`accept-transfer` in the control), and the realm then takes a post"
+)

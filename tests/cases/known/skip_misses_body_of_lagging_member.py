@@ -1,6 +1,7 @@
 """`accept-transfer --skip-bodies` loses a body that a member withholds, because it has not applied the transfer.
 
-Gamma holds the body, and denies the realm from before the transfer until after the skip. `--control` denies nothing, and so needs no skip.
+Gamma holds the body, and denies the realm from before the transfer until after the skip. With `--control` it
+applies the transfer, and is stopped until after the skip, so that the takeover cannot end first.
 """
 
 from support import *
@@ -24,12 +25,16 @@ def run_scenario():
     head_path = f"/realms/{realm}/head"
     head = former.get_operator_json(head_path)
     wait_until(lambda: relay.get_operator_json(head_path) == head, 30, "delta applies the transfer")
+    if IS_CONTROL:
+        wait_until(lambda: holder.get_operator_json(head_path) == head, 30, "gamma applies the transfer")
+        holder.stop_server()
     former.kill_server()
     target.start_server()
     target.wait_until_ready()
     wait_until(lambda: target.get_operator_json(head_path) == head, 60, "beta applies the transfer")
-    if not IS_CONTROL:
-        retry_cli(*acceptance, "--skip-bodies")
+    retry_cli(*acceptance, "--skip-bodies")
+    if IS_CONTROL:
+        holder.start_server()
 
     def has_asked_members():
         log = Path("beta0.log").read_text()

@@ -14,7 +14,7 @@ def get_recovery(node):
     return node.get_operator_json("/operator/station/status")["recovery"]
 
 
-def run_scenario(megabyte_count):
+def run_scenario(megabyte_count, is_withdrawn=True):
     alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
     (node,) = alpha.nodes
     alpha.add_person("carol")
@@ -35,7 +35,7 @@ def run_scenario(megabyte_count):
     assert wait_until(lambda: len(get_recovery(node)["unreported_organizations"]) == 1, 60)
     if not IS_CONTROL:
         gamma.stop_servers()
-        # A silent station of the consortium may govern further realms, whatever happens to this one.
+    if not IS_CONTROL and is_withdrawn:
         run_cli("consortium", "withdraw", "gamma")
         node.run_command("consortium", "update", "consortium.json")
     beta.start_servers()

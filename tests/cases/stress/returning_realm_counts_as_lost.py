@@ -3,7 +3,8 @@
 Alpha transfers a realm of 40 MiB to beta, and gets it back. Alpha's leader is killed and restarted during the
 import. No disk is lost, yet the realm gets a generation, and the commit number of a receipt fails as `min_commit`
 with `invalid_cursor`. It depends on a race, so the case has up to 6 round trips. The first one also deletes every node's
-mirror, so that the next leader certainly lacks the transfer. The control restarts the leader after the import.
+mirror, so that the next leader is likely to lack the transfer. `known/interrupted_return_counts_as_lost` has no race.
+The control restarts the leader after the import.
 With `--stopped-member`, a third member organization is down, and the realm takes no commits instead.
 """
 
