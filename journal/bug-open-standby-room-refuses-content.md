@@ -6,6 +6,10 @@
 
 **Cause.** The standby room keeps space for the next checkpoint, which writes the state beside its old copy.
 
-**Not fixed.** Without that room the checkpoint passes the budget. Both hold only if a checkpoint writes a state in parts, which nobody has tried.
+**Not fixed.** Without that room the checkpoint passes the budget. Both hold only if a checkpoint writes a state in parts or as a difference. No code was tried: that changes the storage format and the snapshots that nodes of 0.2.0 install during a rolling upgrade.
+Letting the room overlap the budget's last tenth would gain about 1.5%, because a mirror's last write may already end at 98.5%.
+
+**Not undone.** The earlier bug is worse where the budget stands for a real limit, such as a quota. The checkpoint then fails, so the Raft log is never purged, redacted bodies stay in it, and deleted records free nothing.
+The present refusal is retryable, `doctor` names its cause, and erasures and revocations still commit.
 
 **Test.** `known/upgrade_refuses_posts_beside_large_state`, which is expected to fail.

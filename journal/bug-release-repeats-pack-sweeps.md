@@ -14,3 +14,5 @@
 
 **Not fixed.** At loads of 100 to 300, three tests that move 48 MB through a budget of 32 MiB also passed their 60 s: `realm_larger_than_the_budget_is_transferred_in`, `realm_larger_than_the_budget_is_restored_and_late_uploads_are_removed` and `realm_that_left_and_returned_keeps_its_private_bodies_although_it_exceeds_the_budget`.
 The first also fails with 80 ms per fsync. A trace of that run shows the import syncing 20 to 30 files per second until the timeout, so it was slow and not stalled. The other two were not traced.
+A second trace of the first, with 40 ms per fsync, took 91 s for about 3,400 fsyncs at the new station. Once the mirror was full, no phase waited for a timer. Each span of 1 MiB costs the mirror about 15 fsyncs in sequence, for a checkpoint, the compaction and merges, and each volume costs the archive about 13.
+Without added latency and at a load of 95, the test took 22 s, of which a maintenance thread waited 2.4 s for a core. So the device's latency decides. Only releasing several spans per manifest would remove much of that, which was not tried.

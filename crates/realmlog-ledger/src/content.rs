@@ -194,9 +194,11 @@ impl Content {
             self.state.lock().set_metadata(*id, name.to_owned(), None);
         }
         self.changes.lock().remove_realm(&realm);
-        let locations = realm.summary.view.start_location..end_location;
-        self.state.lock().erasures.dropped_realms.push(DroppedRealm::new(*id, locations));
+        let start_location = realm.summary.view.start_location;
+        let dropped_realm = DroppedRealm::new(*id, start_location..end_location);
+        self.state.lock().erasures.dropped_realms.push(dropped_realm);
         self.realms.write().remove(id);
+        self.remote.min_dropped_location.fetch_min(start_location, Ordering::AcqRel);
     }
 
     /// Returns the realm's state at its head.

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -151,6 +152,15 @@ impl Store {
         self.manifest.lock().list_spans()
     }
 
+    /// Returns the allocated bytes of the files of `span`, which exclude the blocks of erased bodies.
+    pub fn measure_span_bytes(&self, span: &Span) -> Result<u64> {
+        let (manifest, mut byte_count) = (self.manifest.lock(), 0);
+        for name in (0..LOG_COUNT).flat_map(|log| manifest.list_span_files(span, log)) {
+            byte_count += self.get_path().join(name).metadata()?.blocks() * 512;
+        }
+        Ok(byte_count)
+    }
+
     /// Returns the location from which no record has been released.
     pub fn get_compacted_end(&self) -> u64 {
         self.compacted_end.load(Ordering::Acquire)
@@ -175,10 +185,7 @@ impl Store {
         let mut next_manifest = manifest.clone();
         let mut input_names = Vec::new();
         for (log, pack) in packs.iter().enumerate() {
-            let (extent, locations) = (&manifest.logs[log], span.get_locations(log));
-            let starts = extent.segment_starts.iter().filter(|start| locations.contains(start));
-            input_names
-                .extend(starts.map(|start| extent.get_file_name(*start, LOG_EXTENSIONS[log])));
+            input_names.extend(manifest.list_span_files(span, log));
             next_manifest.logs[log].replace_segments(span.get_locations(log), *pack);
         }
         mark_compacted(&mut next_manifest.seals, span);
@@ -297,6 +304,12 @@ impl Store {
 }
 
 impl Manifest {
+    fn list_span_files(&self, span: &Span, log: usize) -> Vec<String> {
+        let (extent, locations) = (&self.logs[log], span.get_locations(log));
+        let starts = extent.segment_starts.iter().filter(|start| locations.contains(start));
+        starts.map(|start| extent.get_file_name(*start, LOG_EXTENSIONS[log])).collect()
+    }
+
     fn list_spans(&self) -> Vec<Span> {
         let mut spans = Vec::with_capacity(self.seals.len());
         let mut starts = [0; LOG_COUNT];

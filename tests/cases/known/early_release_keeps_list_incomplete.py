@@ -1,6 +1,6 @@
-"""A nearly full former station without a member releases a realm of short messages, and cannot fetch its log again.
+"""A nearly full former station without a member releases a realm of short messages, and must fetch its log again.
 
-Its realm lists stay incomplete, and no offboarding finishes. `--control` fills only 30% of the budget.
+Without room for that, its realm lists stay incomplete, and no offboarding finishes. `--control` fills only 30% of the budget.
 """
 
 from support import *

@@ -25,7 +25,7 @@ use crate::redactions::is_current_value;
 /// The realm metadata that marks a copy whose record values have been released.
 pub(crate) const ABANDONED_METADATA_NAME: &str = "abandoned";
 /// A span that need not be released is compacted if that frees this fraction of it.
-const MIN_GAIN_DIVISOR: u64 = 8;
+pub(super) const MIN_GAIN_DIVISOR: u64 = 8;
 /// Abandoned realms are swept from all spans once they fill this fraction of the mirror.
 const MIN_ABANDONED_DIVISOR: u64 = 16;
 /// The share of the disk budget beyond which packs may have to do without the basis window.

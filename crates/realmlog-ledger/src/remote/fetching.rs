@@ -140,6 +140,9 @@ pub(crate) struct RemoteReads {
     pub is_compacting: AtomicBool,
     /// The messages of remote commits before this time are past retention.
     pub first_unexpired_time: AtomicU64,
+    /// The first location of the realms that were dropped since the last sweep for them. It starts
+    /// at zero, because the realms that were dropped before the ledger opened are unknown.
+    pub min_dropped_location: AtomicU64,
     pub unstored_bundles: Mutex<UnstoredBundles>,
     basis_index: Mutex<BasisIndex>,
     state: Mutex<FetchState>,

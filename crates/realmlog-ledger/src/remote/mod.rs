@@ -5,6 +5,7 @@
 mod archiving;
 mod basis_index;
 mod collection;
+mod dropped_realms;
 mod dropping;
 mod fetching;
 mod prefix;
@@ -132,7 +133,7 @@ pub trait RemoteHistory: Send + Sync {
 }
 
 impl Ledger {
-    /// Sets the source of released commits, once. Without one, the ledger releases nothing.
+    /// Sets the source of released commits, once. Without one, the ledger releases only dropped realms.
     pub fn set_remote_history(&self, source: Arc<dyn RemoteHistory>) {
         self.shared.lock_content().remote.source.get_or_init(|| source);
     }

@@ -34,6 +34,8 @@ pub(crate) struct ReleaseProgress {
     /// The same for the commits whose copies the source has not verified.
     unverified_commits: CommitRanges,
     pub(super) sweeps: SweepProgress,
+    /// The location from which [`Shared::sweep_dropped_realms`] continues.
+    pub(super) dropped_realm_location: u64,
     pub(super) collection: Collection,
     pub(super) collection_backoff: CollectionBackoff,
 }
@@ -100,8 +102,10 @@ impl Shared {
         content.remote.evict_answers();
         self.expire_remote_bodies(content);
         content.store.seal_span(|| now, self.get_span_bytes())?;
+        let has_source = content.remote.source.get().is_some();
         match self.kind {
-            _ if content.remote.source.get().is_none() => Ok(false),
+            LedgerKind::Mirror if !has_source => Ok(false),
+            _ if !has_source => self.sweep_dropped_realms(content, progress, now),
             LedgerKind::Mirror => self.drop_history(content, progress, now),
             _ if self.disk.get_budget().get_level() < BudgetLevel::Release => Ok(false),
             LedgerKind::Governed => self.free_space(content, progress, now),
@@ -187,8 +191,10 @@ impl Shared {
             unverifiable_commits: HashMap::default(),
         };
         // After the plan has read the saved prefixes.
-        let is_confirmed =
-            self.kind == LedgerKind::Mirror || content.are_saved_prefixes_confirmed();
+        let is_confirmed = self.kind == LedgerKind::Mirror
+            || content.are_saved_prefixes_confirmed()
+            || (content.remote.source.get().is_none()
+                && plan.realms.values().all(|realm| realm.saved_commit_count == 0));
         Ok((is_confirmed && !content.is_erasure_awaiting_checkpoint()).then_some(plan))
     }
 

@@ -126,11 +126,16 @@ pub struct Fixture {
 impl Fixture {
     /// Commits a genesis and adds the guest as a writer.
     pub fn new() -> Self {
+        Self::with_genesis_nonce([0; 8])
+    }
+
+    /// Like [`Self::new`]. Each `nonce` gives another realm.
+    pub fn with_genesis_nonce(nonce: [u8; 8]) -> Self {
         let cache = Arc::default();
         let mut station = TestOrganization::new(1, &cache);
         let mut partner = TestOrganization::new(2, &cache);
         let (owner, guest) = (station.add_person(), partner.add_person());
-        let genesis = TestRealm::build_genesis(station.id, &owner);
+        let genesis = Event { nonce, ..TestRealm::build_genesis(station.id, &owner) };
         let realm = TestRealm::new(RealmId(genesis.compute_hash()), &station);
         let governed = TestLedger::new(LedgerKind::Governed, |_| {});
         let entry = station.admit_event(genesis.sign(&owner.key));

@@ -4,6 +4,7 @@ mod bodies;
 mod checkpoints;
 mod copies;
 mod corruption;
+mod dropped_realms;
 mod dropping;
 mod erasure;
 mod failures;
