@@ -163,8 +163,15 @@ async fn propose_sequence(
     sequence: Sequence,
     mut purpose: Purpose,
 ) -> Option<Sequence> {
-    let Sequence { proposal, priority, byte_count, waiting, dependent_jobs, undecided, messages } =
-        sequence;
+    let Sequence {
+        proposal,
+        priority,
+        byte_count,
+        mut waiting,
+        dependent_jobs,
+        undecided,
+        messages,
+    } = sequence;
     let mut work_bytes = byte_count;
     if let Purpose::Cycle { permit, batch_bytes } = &mut purpose {
         permit.shrink_to(byte_count);
@@ -190,7 +197,11 @@ async fn propose_sequence(
             Err(failure) => Some(failure),
         };
         let next = match failure {
-            None => sequencing::continue_sequence(&job_node, dependent_jobs, Vec::new(), undecided),
+            None => {
+                let verdicts = result.iter().flat_map(|applied| &applied.entry_verdicts);
+                let jobs = waiting.withhold_successors(verdicts, dependent_jobs);
+                sequencing::continue_sequence(&job_node, jobs, Vec::new(), undecided)
+            }
             Some(failure) => {
                 drop(undecided);
                 reject_jobs(dependent_jobs, failure);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use realmlog_core::{VerifiedCommit, is_bug_planted};
+use realmlog_core::{VerifiedCommit, VerifiedEntry, is_bug_planted};
 use realmlog_crypto::prefetch_value;
 use realmlog_ledger::{Ledger, LedgerError};
 use realmlog_protocol::{
@@ -100,6 +100,43 @@ pub(super) struct WaitingEvents {
     pub lookups: Vec<Job<Lookup>>,
 }
 
+impl WaitingEvents {
+    /// Returns the `dependent_jobs` that may be proposed, given the `verdicts` on `slots`. One behind
+    /// an entry of its batch and realm that may be sent again becomes a lookup with that entry's verdict.
+    pub fn withhold_successors<'a>(
+        &mut self,
+        verdicts: impl Iterator<Item = &'a Result<EntryPosition, Rejection>>,
+        dependent_jobs: Vec<Job<VerifiedEntry>>,
+    ) -> Vec<Job<VerifiedEntry>> {
+        if dependent_jobs.is_empty() {
+            return dependent_jobs;
+        }
+        let mut rejections = HashMap::default();
+        for ((key, slot), verdict) in self.slots.iter().zip(verdicts) {
+            if let Err(rejection) = verdict
+                && may_be_repeated(rejection.code)
+            {
+                rejections.insert((slot.get_batch_id(), key.realm), rejection);
+            }
+        }
+        let mut remaining_jobs = Vec::new();
+        for job in dependent_jobs {
+            match rejections.get(&(job.slot.get_batch_id(), job.item.get_event().realm)) {
+                None => remaining_jobs.push(job),
+                Some(&rejection) => self.lookups.push(job.map_item(|entry| {
+                    Lookup::new(entry.get_event(), entry.get_event_id(), rejection.clone())
+                })),
+            }
+        }
+        remaining_jobs
+    }
+}
+
+/// Returns whether the end of a transfer, or a new admission, lets the same bytes pass after this verdict.
+fn may_be_repeated(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::WrongStation | ErrorCode::UnknownRealm | ErrorCode::RetiredKeyEpoch)
+}
+
 pub(super) fn answer_events(
     node: &Node,
     result: Result<Applied, Rejection>,
@@ -163,9 +200,8 @@ fn judge_absent_event(
             build_retry(&format!("realm {realm} has moved to organization {station}"))
         }
         (Ok((_, Some(expiry))), _) => Outcome::Expired(expiry),
-        // A transfer has ended since the verdict, or a new admission lets the same bytes pass.
-        (Ok(_), ErrorCode::WrongStation | ErrorCode::UnknownRealm)
-        | (_, ErrorCode::RetiredKeyEpoch) => build_retry(&rejection.message),
+        (Ok(_), code) if may_be_repeated(code) => build_retry(&rejection.message),
+        (_, ErrorCode::RetiredKeyEpoch) => build_retry(&rejection.message),
         (Err(_), _) if node.ledgers.mirror.get_head(&realm).is_some() => {
             build_retry(&format!("this organization is not yet the station of realm {realm}"))
         }
