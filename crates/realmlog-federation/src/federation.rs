@@ -51,6 +51,12 @@ pub trait StationLink: Send + Sync + 'static {
     /// Returns whether commit `number` of `realm` follows a recovery that may have lost commits of it.
     fn may_have_reused_position(&self, realm: &RealmId, number: u64) -> bool;
 
+    /// Returns the key epoch below which the recovery must not copy commits of `realm` yet.
+    fn find_deferral_epoch(&self, realm: &RealmId) -> Option<KeyEpoch>;
+
+    /// Reports that the head of `realm` at `peer` was not copied, because `key_epoch` is below that epoch.
+    fn record_deferral(&self, peer: OrganizationId, realm: RealmId, key_epoch: KeyEpoch);
+
     /// Replicates a verified fork of the governed `realm`, which only `new_station` may continue.
     fn record_fork(
         &self,

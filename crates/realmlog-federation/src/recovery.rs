@@ -296,6 +296,31 @@ impl Context {
         Origin { link, route: Route::Recovery { min_key_epoch } }
     }
 
+    /// Returns whether commit `number` at `origin` has a key whose commits must not be copied yet, and
+    /// tells the station if so. The mirror keeps the first history that it gets.
+    async fn defer_earlier_key(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        number: u64,
+    ) -> Result<bool> {
+        let Some(station) = self.station.get() else { return Ok(false) };
+        let Some(deferral_epoch) = station.find_deferral_epoch(&realm) else { return Ok(false) };
+        let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
+        let page = match self.clone().fetch_page(origin, request).await {
+            Err(FederationError::Dropped | FederationError::NotFound) => return Ok(false),
+            page => page?,
+        };
+        // A key that the recovery refuses anyway need not wait.
+        let key = page.run.commits[0]
+            .get_certifier()
+            .filter(|key| key.key_epoch < deferral_epoch && self.covers_history(origin.route, key));
+        if let Some(key) = key {
+            station.record_deferral(self.get_link_organization(origin.link), realm, key.key_epoch);
+        }
+        Ok(key.is_some())
+    }
+
     async fn recover_realm(
         self: Arc<Self>,
         link: Link,
@@ -309,7 +334,9 @@ impl Context {
             let origin = Origin { link, route: Route::Recovery { min_key_epoch } };
             return self.detect_lost_transfer(realm, origin, number).await;
         }
-        if self.ledgers.governed.get_commit_count(&realm) > number {
+        if self.ledgers.governed.get_commit_count(&realm) > number
+            || self.defer_earlier_key(realm, origin, number).await?
+        {
             return Ok(());
         }
         if self.is_refused_by_policy(&realm) {

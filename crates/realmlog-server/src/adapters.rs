@@ -45,6 +45,14 @@ impl StationLink for StationAdapter {
         self.0.find_last_kept_commit(realm)
     }
 
+    fn find_deferral_epoch(&self, realm: &RealmId) -> Option<KeyEpoch> {
+        self.0.find_deferral_epoch(realm)
+    }
+
+    fn record_deferral(&self, peer: OrganizationId, realm: RealmId, key_epoch: KeyEpoch) {
+        self.0.record_deferral(peer, realm, key_epoch);
+    }
+
     fn record_fork(
         &self,
         realm: RealmId,

@@ -106,9 +106,11 @@ impl Node {
                 &self.push_checkpoint_durably(Duration::from_millis(timeout_ms.into())).await?,
             ),
             LeaderRequest::Halt { max_key_epoch } => encode(&self.halt(max_key_epoch).await?),
-            LeaderRequest::SkipUnreachableOrganizations => encode(
-                &self.advance_recovery(RecoveryProgress::UnreachableOrganizationsSkipped).await?,
-            ),
+            LeaderRequest::SkipUnreachableOrganizations => {
+                self.import_deferred_commits().await;
+                let progress = RecoveryProgress::UnreachableOrganizationsSkipped;
+                encode(&self.advance_recovery(progress).await?)
+            }
             LeaderRequest::StoreGenerations(entries) => {
                 encode(&self.store_generations(&entries).await?)
             }

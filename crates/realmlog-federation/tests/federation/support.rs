@@ -97,6 +97,12 @@ impl StationLink for TestStation {
         *self.last_kept_commit.lock()
     }
 
+    fn find_deferral_epoch(&self, _: &RealmId) -> Option<KeyEpoch> {
+        None
+    }
+
+    fn record_deferral(&self, _: OrganizationId, _: RealmId, _: KeyEpoch) {}
+
     fn record_fork(
         &self,
         realm: RealmId,

@@ -158,6 +158,10 @@ impl Node {
         // An earlier build has begun to sign without marks.
         let needs_marks = after.is_some() && MarkKind::Open.has_mark(governed, &control_realm);
         let mut peers = after.unwrap_or(before).reported_organizations.clone();
+        let late_peers = Vec::from_iter(peers.difference(&before.reported_organizations).copied());
+        // The reporters are listed first, so that the deferred heads include those of their reports.
+        peers.extend(self.list_partial_reporters().into_iter().filter(|_| needs_marks));
+        let deferred_heads = if needs_marks { self.list_deferred_heads() } else { Vec::new() };
         let partial_peers =
             BTreeSet::from_iter(self.list_absent_nodes().iter().map(|node| node.organization));
         let is_listed = |realm: &RealmId| needs_marks && reopening.realms.contains(realm);
@@ -168,8 +172,13 @@ impl Node {
                     && (partial_peers.contains(member)
                         || self.transport.directory().get_organization(member).is_none()))
         };
+        let deferred_heads = deferred_heads.iter().filter(|head| {
+            !is_listed(&head.realm) || governed.has_current_organization(&head.realm, &head.peer)
+        });
+        let deferred_realms = BTreeSet::from_iter(deferred_heads.map(|head| head.realm));
         let awaiting_realms = self.list_realms_awaiting_import();
         let mut heads = governed.list_heads();
+        heads.retain(|head| !deferred_realms.contains(&head.realm));
         heads.retain(|head| {
             let realm = &head.realm;
             let has_all_reports = || {
@@ -201,7 +210,6 @@ impl Node {
             });
             commit_counts.retain(|realm, _| realms.contains(realm));
         }
-        let late_peers = Vec::from_iter(peers.difference(&before.reported_organizations).copied());
         peers.extend(partial_peers.into_iter().filter(|_| !reopening.realms.is_empty()));
         self.start_generations(commit_counts, &peers, &late_peers).await?;
         match needs_marks {
@@ -259,7 +267,7 @@ impl Node {
 
     /// Returns whether the station can have had a key, and so a recovery, between the restored state
     /// and its current key.
-    fn may_lack_generations(&self) -> Result<bool, Rejection> {
+    pub fn may_lack_generations(&self) -> Result<bool, Rejection> {
         let halt_epoch = self.read_halt_key_epoch()?;
         let next_epoch = KeyEpoch { counter: halt_epoch.counter.saturating_add(1), ..halt_epoch };
         Ok(self.read_state().get_key_epoch() > Some(next_epoch))

@@ -7,6 +7,7 @@ mod archived_grants;
 mod awaited_commits;
 mod blocked_realms;
 mod body_recovery;
+mod deferred_commits;
 mod dropped_claims;
 mod forked_transfers;
 mod import_room;

@@ -184,6 +184,7 @@ impl Node {
 
     /// Counts `peer` as reported once all its nodes have: any one of them can alone hold a commit.
     pub(super) async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {
+        let start_time = std::time::Instant::now();
         self.recover_revocations(peer).await?;
         let peers = self.peers.get().expect("recovery starts once peer services are set");
         let min_key_epoch = self.read_halt_key_epoch()?;
@@ -202,6 +203,7 @@ impl Node {
                 None => absent_nodes.push(node),
             }
         }
+        self.record_answer(peer, absent_nodes.is_empty());
         // The lost data may hold a whole tenure, which must be known so that it is not begun again.
         let has_unknown_tenure = |head: &RealmHead| {
             let known_end =
@@ -245,6 +247,7 @@ impl Node {
             }
             self.recover_closed_redactions(node, &realms).await?;
         }
+        self.remove_deferrals(peer, start_time);
         self.set_absent_nodes(peer, absent_nodes.clone());
         if let Some(node) = absent_nodes.first() {
             return Err(reject!(
@@ -260,6 +263,14 @@ impl Node {
             StationUnavailable,
             "organization {peer} may hold bodies or redactions of commits that were imported during its report"
         );
+        if let Some(head) = self.list_deferred_heads().iter().find(|head| head.peer == peer) {
+            self.lock_observations().deferrals.partial_reports.insert(peer, invalidation_count);
+            return Err(reject!(
+                StationUnavailable,
+                "organization {peer} holds commits of realm {} under an earlier key, which wait for the other organizations",
+                head.realm
+            ));
+        }
         self.advance_recovery(RecoveryProgress::OrganizationReported(peer)).await
     }
 

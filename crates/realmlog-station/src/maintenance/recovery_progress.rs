@@ -8,6 +8,7 @@ use realmlog_ledger::{RealmHead, RepairScope};
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp};
 use realmlog_transport::NodeId;
 
+use super::deferred_commits::Deferrals;
 use crate::errors::convert_ledger_error;
 use crate::machine::read_last_recovery;
 use crate::node::Node;
@@ -15,7 +16,7 @@ use crate::{RecoveryStatus, Station};
 
 /// What only the leader knows of the recovery under `key_epoch`.
 #[derive(Default)]
-struct Observations {
+pub(super) struct Observations {
     key_epoch: Option<KeyEpoch>,
     /// The nodes that have not answered, of each organization whose other nodes have reported.
     absent_nodes: BTreeMap<OrganizationId, Vec<NodeId>>,
@@ -24,6 +25,7 @@ struct Observations {
     /// How often [`Node::invalidate_reports`] has selected each organization.
     invalidation_counts: BTreeMap<OrganizationId, u64>,
     lost_revocation_count: u64,
+    pub deferrals: Deferrals,
 }
 
 #[derive(Default)]
@@ -37,7 +39,7 @@ impl Station {
 }
 
 impl Node {
-    fn lock_observations(&self) -> MappedMutexGuard<'_, Observations> {
+    pub(super) fn lock_observations(&self) -> MappedMutexGuard<'_, Observations> {
         let key_epoch = self.shared_state.mode.borrow().key_epoch;
         MutexGuard::map(self.maintenance.observations.0.lock(), |observations| {
             if observations.key_epoch != key_epoch {
@@ -58,6 +60,7 @@ impl Node {
 
     /// Remembers that `peer` has reported, if it has, before it counts as unreported again.
     pub fn record_reverted_report(&self, peer: OrganizationId) {
+        self.lock_observations().deferrals.partial_reports.remove(&peer);
         let recovery = self.read_state().recovery.clone();
         if recovery.is_some_and(|recovery| recovery.reported_organizations.contains(&peer)) {
             self.lock_observations().reverted_reports.insert(peer);

@@ -1,0 +1,144 @@
+//! Defers the commits of an earlier key until the peers that may hold those of a later one have answered.
+//!
+//! An earlier recovery may have abandoned the former and reused their positions. Both histories then
+//! continue the restored head, and an import is final.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use futures::{StreamExt, stream};
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId};
+
+use super::recovery::MAX_CONCURRENT_PEERS;
+use crate::Station;
+use crate::machine::{MarkKind, Recovery};
+use crate::node::Node;
+
+/// What the leader knows of the deferrals in one recovery.
+#[derive(Default)]
+pub(super) struct Deferrals {
+    /// The organizations whose commits have been copied or deferred, and whether on all their nodes.
+    answers: BTreeMap<OrganizationId, bool>,
+    /// For each realm and peer, the key epoch of the deferred head and the time of its last deferral.
+    heads: BTreeMap<RealmId, BTreeMap<OrganizationId, (KeyEpoch, Instant)>>,
+    /// The peers whose report lacks only deferred commits, each with its invalidation count then.
+    pub partial_reports: BTreeMap<OrganizationId, u64>,
+    is_skip_requested: bool,
+}
+
+/// The head of `realm` at `peer`, which a key of `key_epoch` has certified.
+pub(crate) struct DeferredHead {
+    pub peer: OrganizationId,
+    pub realm: RealmId,
+    key_epoch: KeyEpoch,
+}
+
+impl Station {
+    /// Returns the key epoch below which the recovery must not copy commits of `realm` yet.
+    pub fn find_deferral_epoch(&self, realm: &RealmId) -> Option<KeyEpoch> {
+        self.node.find_deferral_epoch(realm)
+    }
+
+    /// Keeps `peer` unreported and `realm` closed, until a later report of `peer` defers nothing of it.
+    pub fn record_deferral(&self, peer: OrganizationId, realm: RealmId, key_epoch: KeyEpoch) {
+        let heads = &mut self.node.lock_observations().deferrals.heads;
+        if heads.entry(realm).or_default().insert(peer, (key_epoch, Instant::now())).is_none() {
+            tracing::info!(%peer, %realm, %key_epoch, "commits of an earlier key wait for the other organizations");
+        }
+    }
+}
+
+impl Node {
+    fn find_deferral_epoch(&self, realm: &RealmId) -> Option<KeyEpoch> {
+        let governed = &self.ledgers.governed;
+        let recovery = self.read_state().recovery.clone()?;
+        let current_epoch = self.read_state().get_key_epoch()?;
+        let is_closed = !MarkKind::Open.has_mark(governed, realm)
+            && governed.get_head(realm).is_none_or(|head| head.station == self.organization);
+        if !is_closed || !self.may_lack_generations().unwrap_or(true) {
+            return None;
+        }
+        let directory = self.transport.directory();
+        let is_skipping =
+            recovery.is_authority_restored || self.lock_observations().deferrals.is_skip_requested;
+        // Any organization can have joined after the backup. No skip opens a realm without its members.
+        let mut peers = Vec::from_iter(directory.list_organizations().iter().map(|peer| peer.id));
+        peers.retain(|peer| {
+            !recovery.reported_organizations.contains(peer)
+                && (!is_skipping || governed.has_current_organization(realm, peer))
+        });
+        let has_answered = |peer| {
+            let has_all_nodes = self.lock_observations().deferrals.answers.get(peer).copied();
+            has_all_nodes.is_some_and(|has_all_nodes| has_all_nodes || is_skipping)
+        };
+        if !peers.iter().all(has_answered) {
+            // Only the previous key has no successor that can have signed lost commits.
+            let counter = current_epoch.counter.saturating_sub(1);
+            return Some(KeyEpoch { counter, ..current_epoch });
+        }
+        // Among the deferred heads, that of the latest key comes first.
+        let heads = self.lock_observations().deferrals.heads.get(realm).cloned()?;
+        let heads = heads.into_iter().filter(|(peer, _)| self.is_report_awaited(peer));
+        heads.map(|(_, (key_epoch, _))| key_epoch).max()
+    }
+
+    fn is_report_awaited(&self, peer: &OrganizationId) -> bool {
+        let is_unreported = |recovery: &Recovery| !recovery.reported_organizations.contains(peer);
+        !self.transport.directory().is_peer_withdrawn(peer)
+            && self.read_state().recovery.as_ref().is_some_and(is_unreported)
+    }
+
+    /// Records that the mirror has the commits that `peer` holds, except for deferred ones.
+    pub(super) fn record_answer(&self, peer: OrganizationId, has_all_nodes: bool) {
+        *self.lock_observations().deferrals.answers.entry(peer).or_default() |= has_all_nodes;
+    }
+
+    /// Forgets the deferrals that the report of `peer`, imported since `start_time`, has not repeated.
+    pub(super) fn remove_deferrals(&self, peer: OrganizationId, start_time: Instant) {
+        for heads in self.lock_observations().deferrals.heads.values_mut() {
+            heads.retain(|holder, (_, time)| *holder != peer || *time >= start_time);
+        }
+    }
+
+    /// Lists the deferred heads of the unreported peers.
+    pub fn list_deferred_heads(&self) -> Vec<DeferredHead> {
+        let mut list = Vec::new();
+        for (&realm, heads) in &self.lock_observations().deferrals.heads {
+            let create_head = |(&peer, &(key_epoch, _))| DeferredHead { peer, realm, key_epoch };
+            list.extend(heads.iter().map(create_head));
+        }
+        list.retain(|head| self.is_report_awaited(&head.peer));
+        list
+    }
+
+    /// Lists the peers that count as reported in every realm without deferred commits.
+    pub fn list_partial_reporters(&self) -> Vec<OrganizationId> {
+        let mut reports = self.lock_observations().deferrals.partial_reports.clone();
+        reports.retain(|peer, count| self.count_invalidations(*peer) == *count);
+        reports.into_keys().collect()
+    }
+
+    /// Before a skip, imports the commits that have waited only for the skipped organizations. Their
+    /// admissions can prove revocations.
+    pub async fn import_deferred_commits(&self) {
+        self.lock_observations().deferrals.is_skip_requested = true;
+        let import_report = |peer| async move {
+            if let Err(rejection) = self.recover_from_peer(peer).await {
+                tracing::warn!(%peer, %rejection, "a report with deferred commits is incomplete");
+            }
+        };
+        let mut attempts = BTreeSet::new();
+        loop {
+            let mut heads = self.list_deferred_heads();
+            heads.retain(|head| {
+                self.find_deferral_epoch(&head.realm) <= Some(head.key_epoch)
+                    && attempts.insert((head.peer, head.realm))
+            });
+            if heads.is_empty() {
+                return;
+            }
+            let peers = BTreeSet::from_iter(heads.iter().map(|head| head.peer));
+            stream::iter(peers).for_each_concurrent(MAX_CONCURRENT_PEERS, import_report).await;
+        }
+    }
+}
