@@ -19,5 +19,11 @@ It [sends the proof](bug-second-recovery-hides-fork.md) once it signs.
 
 **What remains.** Until the report, the station cannot know of the transfer, which is the risk of `--reopen-all`. If it has meanwhile transferred its own history to a third station, that one continues.
 
-**Open.** A recovery cannot ask an organization that its restored directory lacks. If that one had taken the realm over, nobody even reported the fork. The recovered station now compares its log with that of a station which lists the realm, and both warn (`known/unknown_successor_is_unreported`).
-It does not stop (`known/unknown_successor_has_two_stations`, expected to fail). The same check was considered and not used: outside a recovery, it would let a retired station key and a revoked owner's key stop a realm at any later time.
+**An unknown successor.** A recovery cannot ask an organization that its restored directory lacks. If that one had taken the realm over, nobody even reported the fork. The recovered station now compares its log with that of a station which lists the realm, and both warn (`known/unknown_successor_is_unreported`).
+
+**A third fix.** It did not stop, because the same check outside a recovery would let a retired station key and a revoked owner's key stop a realm at any later time. The end of a recovery now records who has reported.
+An organization that is not among them, and that the consortium had admitted before the recovery, counts like a skipped one: when it connects, the station asks for its heads and verifies their lost transfers. The transfer must be absent from the own log, and certified by a key of the lost period.
+No conflicting commit is needed. The tests are `known/unknown_successor_has_two_stations` and `known/unknown_successor_stops_idle_realm`.
+
+Such an organization keeps that power until the next recovery. Both stations confirm commits until it connects, which nothing can prevent, since the recovered station does not know that it exists.
+The station only warns if the consortium has renamed or readmitted that organization since the recovery, or if a further recovery has missed it too.

@@ -1,6 +1,7 @@
 //! The public handle of a node's federation layer.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -56,6 +57,10 @@ pub trait StationLink: Send + Sync + 'static {
 
     /// Reports that the head of `realm` at `peer` was not copied, because `key_epoch` is below that epoch.
     fn record_deferral(&self, peer: OrganizationId, realm: RealmId, key_epoch: KeyEpoch);
+
+    /// Returns the key epochs that can have signed the commits lost before the last recovery, if that
+    /// has ended without a report of `peer` although the consortium had admitted it.
+    fn find_unreported_key_epochs(&self, peer: &OrganizationId) -> Option<Range<KeyEpoch>>;
 
     /// Replicates a verified fork of the governed `realm`, which only `new_station` may continue.
     fn record_fork(

@@ -102,6 +102,15 @@ impl Context {
             .collect()
     }
 
+    /// Returns the answer of [`Self::serve_mirrored_heads`] at `link`.
+    pub async fn fetch_mirrored_heads(&self, link: Link) -> Result<Vec<(RealmId, u64)>> {
+        self.transport.connect(link, HEADS_TIMEOUT).await?;
+        match self.call_peer(link, &Request::MirroredHeads, HEADS_TIMEOUT).await? {
+            Response::MirroredHeads(heads) => Ok(heads),
+            _ => Err(build_variant_error()),
+        }
+    }
+
     /// Copies what the node at `link` holds beyond the governed ledger into the mirror, fully verified.
     /// Returns the head of each realm whose commits it has dropped instead. `realms` selects realms.
     pub async fn recover_from_link(
@@ -110,12 +119,7 @@ impl Context {
         min_key_epoch: KeyEpoch,
         realms: Option<&[RealmId]>,
     ) -> Result<Vec<(RealmId, u64)>> {
-        self.transport.connect(link, HEADS_TIMEOUT).await?;
-        let Response::MirroredHeads(mut heads) =
-            self.call_peer(link, &Request::MirroredHeads, HEADS_TIMEOUT).await?
-        else {
-            return Err(build_variant_error());
-        };
+        let mut heads = self.fetch_mirrored_heads(link).await?;
         heads.retain(|(realm, _)| realms.is_none_or(|realms| realms.contains(realm)));
         // A released tenure is not lost, and its replay may exceed the disk budget.
         let released_realms =
@@ -305,13 +309,16 @@ impl Context {
         number: u64,
     ) -> Result<bool> {
         let Some(station) = self.station.get() else { return Ok(false) };
-        let Some(deferral_epoch) = station.find_deferral_epoch(&realm) else { return Ok(false) };
+        if station.find_deferral_epoch(&realm).is_none() {
+            return Ok(false);
+        }
         let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
         let page = match self.clone().fetch_page(origin, request).await {
             Err(FederationError::Dropped | FederationError::NotFound) => return Ok(false),
             page => page?,
         };
-        // A key that the recovery refuses anyway need not wait.
+        // The wait may have ended during the call. A key that the recovery refuses need not wait.
+        let deferral_epoch = station.find_deferral_epoch(&realm).unwrap_or_default();
         let key = page.run.commits[0]
             .get_certifier()
             .filter(|key| key.key_epoch < deferral_epoch && self.covers_history(origin.route, key));

@@ -1,6 +1,7 @@
 //! Connects the station, the federation layer and the client API, which do not know each other.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
@@ -51,6 +52,10 @@ impl StationLink for StationAdapter {
 
     fn record_deferral(&self, peer: OrganizationId, realm: RealmId, key_epoch: KeyEpoch) {
         self.0.record_deferral(peer, realm, key_epoch);
+    }
+
+    fn find_unreported_key_epochs(&self, peer: &OrganizationId) -> Option<Range<KeyEpoch>> {
+        self.0.find_unreported_key_epochs(peer)
     }
 
     fn record_fork(

@@ -1,23 +1,28 @@
 //! Stops a reopened realm whose lost commits have transferred it. Its new station continues it, and
 //! cannot tell the recovered station's history from that of a dishonest former station.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use realmlog_protocol::{Action, OrganizationId, RealmId};
+use realmlog_protocol::{Action, KeyEpoch, OrganizationId, RealmId};
 use realmlog_transport::Link;
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::intake::Origin;
+use crate::intake::{Origin, Route};
 use crate::wire::{AnnouncedHead, MAX_PAGE_BYTES, PageRequest};
 use crate::workers::run_remote_read;
 
 /// The most realms of one listing whose logs are compared.
 const MAX_COMPARED_REALMS: usize = 16;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(32);
 
 impl Context {
-    /// Reports the forks of the recovered realms that the station at `link` lists as its own. The
-    /// recovery may not have known that station. Outside a recovery, a retired key stops no realm.
+    /// Reports the forks of the recovered realms that the station at `link` lists as its own. If the
+    /// recovery could not ask that organization, also stops the realms of its lost transfers. Otherwise
+    /// a retired key stops no realm outside a recovery.
     pub fn compare_governed_heads(self: &Arc<Self>, link: Link, listing: &[AnnouncedHead]) {
         let Some(station) = self.station.get() else { return };
         let heads = listing.iter().filter(|head| {
@@ -25,14 +30,58 @@ impl Context {
         });
         let (context, heads) =
             (self.clone(), Vec::from_iter(heads.take(MAX_COMPARED_REALMS).copied()));
-        if !heads.is_empty() {
-            self.spawn_peer_task(link, size_of_val(&heads[..]), async move {
-                for AnnouncedHead { realm, number, .. } in heads {
-                    context.detect_member_fork(realm, link.into(), number).await?;
-                }
-                Ok(())
-            });
+        let key_epochs = station.find_unreported_key_epochs(&self.get_link_organization(link));
+        if heads.is_empty() && key_epochs.is_none() {
+            return;
         }
+        self.spawn_peer_task(link, size_of_val(&heads[..]) + size_of::<Origin>(), async move {
+            let mut result = Ok(());
+            for AnnouncedHead { realm, number, .. } in heads {
+                let is_forked = context.detect_member_fork(realm, link.into(), number).await;
+                result = result.and(is_forked.map(drop));
+            }
+            let Some(key_epochs) = key_epochs else { return result };
+            let mut delay = MIN_RETRY_DELAY;
+            loop {
+                match context.detect_unreported_transfers(link, &key_epochs).await {
+                    Err(_) if delay <= MAX_RETRY_DELAY => tokio::time::sleep(delay).await,
+                    last_result => return result.and(last_result),
+                }
+                delay *= 2;
+            }
+        });
+    }
+
+    /// Stops each recovered realm whose log at `link` has a transfer that the governed one lacks, and
+    /// that a key of `key_epochs` has certified.
+    async fn detect_unreported_transfers(
+        self: &Arc<Self>,
+        link: Link,
+        key_epochs: &Range<KeyEpoch>,
+    ) -> Result<()> {
+        let Some(station) = self.station.get() else { return Ok(()) };
+        let origin = Origin { link, route: Route::Recovery { min_key_epoch: key_epochs.start } };
+        let detect_transfer = async |realm: RealmId, number: u64| {
+            let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
+            let page = self.clone().fetch_page(origin, request).await?;
+            let commit = &page.run.commits[0];
+            let governed = self.ledgers.governed.clone();
+            let header = run_remote_read(move || governed.read_commit_header(&realm, number)).await;
+            let header = header.ok_or(FederationError::ShuttingDown)??;
+            if header.as_ref() == Some(commit.get_header())
+                || !commit.get_certifier().is_some_and(|key| key_epochs.contains(&key.key_epoch))
+            {
+                return Ok(());
+            }
+            self.detect_lost_transfer(realm, origin, number).await
+        };
+        let mut result = Ok(());
+        for (realm, number) in self.fetch_mirrored_heads(link).await? {
+            if station.find_last_kept_commit(&realm).is_some_and(|kept| kept < number) {
+                result = result.and(detect_transfer(realm, number).await);
+            }
+        }
+        result
     }
 
     /// Stops `realm` if the forked log at `origin` is valid, continues the commits that the recovery has

@@ -103,6 +103,10 @@ impl StationLink for TestStation {
 
     fn record_deferral(&self, _: OrganizationId, _: RealmId, _: KeyEpoch) {}
 
+    fn find_unreported_key_epochs(&self, _: &OrganizationId) -> Option<std::ops::Range<KeyEpoch>> {
+        None
+    }
+
     fn record_fork(
         &self,
         realm: RealmId,

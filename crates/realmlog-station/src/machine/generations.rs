@@ -47,7 +47,7 @@ impl Machine {
         progress: RecoveryProgress,
     ) -> Result<(), LedgerError> {
         let mut state = self.shared.state.write();
-        let was_recovering = state.recovery.is_some();
+        let reporters = state.recovery.as_ref().map(|it| encode(&it.reported_organizations));
         let was_operational = state.check_operational().is_ok();
         state.advance_recovery(progress);
         if !was_operational
@@ -57,7 +57,10 @@ impl Machine {
             RecordKey::LastRecovery
                 .write_value(batch, &encode(&(identity.certificate.key_epoch, time)))?;
         }
-        if was_recovering && state.recovery.is_none() {
+        if let Some(reporters) = reporters.filter(|_| state.recovery.is_none()) {
+            if state.has_machine_version(&self.ledger, StationState::INTEGRITY_VERSION)? {
+                RecordKey::LastRecoveryReporters.write_value(batch, &reporters)?;
+            }
             let revocation_count = state.control.get_checkpoint().revocation_count;
             self.head_log
                 .replace_count(&self.organization.derive_control_realm(), revocation_count);

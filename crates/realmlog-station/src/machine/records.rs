@@ -47,6 +47,8 @@ pub(crate) enum RecordKey {
     RoleRefusal(EventId),
     /// The key epoch and the time at which a recovery last let the station sign again.
     LastRecovery,
+    /// The organizations that had reported when a recovery last ended.
+    LastRecoveryReporters,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

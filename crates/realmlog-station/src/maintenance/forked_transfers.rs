@@ -1,10 +1,13 @@
 //! Replicates that a recovered station has continued a realm although its lost commits transferred it.
 
-use realmlog_protocol::{OrganizationId, RealmId, Rejection};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, decode};
 
 use crate::Station;
 use crate::leader_requests::LeaderRequest;
-use crate::machine::{MarkKind, RealmMark, StationState};
+use crate::machine::{MarkKind, RealmMark, RecordKey, StationState, read_last_recovery};
 use crate::node::Node;
 
 impl Station {
@@ -21,6 +24,21 @@ impl Station {
     pub fn may_have_reused_position(&self, realm: &RealmId, number: u64) -> bool {
         let generation = self.node.get_generation(realm);
         !generation.is_original() && number >= generation.first_commit
+    }
+
+    /// Returns the key epochs that can have signed the commits lost before the last recovery, if that
+    /// has ended without a report of `peer` although the consortium had admitted it.
+    pub fn find_unreported_key_epochs(&self, peer: &OrganizationId) -> Option<Range<KeyEpoch>> {
+        let (node, governed) = (&self.node, &self.node.ledgers.governed);
+        node.shared_state.mode.borrow().is_whole().then_some(())?;
+        let (recovery_epoch, recovery_time) = read_last_recovery(governed).ok()??;
+        let reporters = RecordKey::LastRecoveryReporters.read_value(governed).ok()??;
+        let reporters: BTreeSet<OrganizationId> = decode(&reporters).ok()?;
+        let record = node.transport.directory().get_organization(peer)?;
+        // `consortium admit` makes the version at least the time of the admission.
+        let admission_time = record.entry.membership.as_ref()?.content.version;
+        (admission_time < recovery_time && !reporters.contains(peer))
+            .then_some(node.read_halt_key_epoch().ok()?..recovery_epoch)
     }
 
     /// Records a verified fork of `realm`, one of whose histories `new_station` has received by a
