@@ -54,6 +54,8 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         44 => (16 << 10, HandlerQuota),
         // A former station's questions about later commits, pending transfers and their room.
         45 | 49 | 50 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
+        // A recovering station's question about its used keys.
+        53 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         // Federation streams.
         32 => (MAX_FRAME_BYTES, HandlerQuota),
         // Erasure summaries, and requests for redactions.

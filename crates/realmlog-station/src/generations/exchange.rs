@@ -50,7 +50,7 @@ pub(super) fn register_exchange_handler(node: &Arc<Node>) {
         }
         tokio::spawn(async move {
             responder.respond(&encode(&node.answer_exchange(caller, &payload).await.ok()));
-            node.generations.callers.lock().entry(caller).and_modify(|count| *count -= 1);
+            node.end_call(caller);
         });
     });
     node.transport.register(EXCHANGE_CHANNEL, handler);
@@ -68,12 +68,16 @@ fn decode_payload<T: BorshDeserialize>(payload: &[u8]) -> Result<T, Rejection> {
 
 impl Node {
     /// Returns false if `caller` has too many calls in progress.
-    fn begin_call(&self, caller: OrganizationId) -> bool {
+    pub fn begin_call(&self, caller: OrganizationId) -> bool {
         let mut counts = self.generations.callers.lock();
         let count = counts.entry(caller).or_default();
         let is_admitted = *count < MAX_CALLS_PER_ORGANIZATION;
         *count += usize::from(is_admitted);
         is_admitted
+    }
+
+    pub fn end_call(&self, caller: OrganizationId) {
+        self.generations.callers.lock().entry(caller).and_modify(|count| *count -= 1);
     }
 
     async fn answer_exchange(

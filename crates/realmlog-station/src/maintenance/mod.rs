@@ -25,6 +25,7 @@ mod transfer_bodies;
 mod transfer_records;
 mod transfer_size;
 mod transfers;
+mod used_keys;
 mod versions;
 
 use std::sync::{Arc, OnceLock};
@@ -93,6 +94,7 @@ impl Maintenance {
 
 pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     recovery::register_checkpoint_handler(node);
+    used_keys::register_used_keys_handler(node);
     versions::register_version_handlers(node);
     transfers::register_mirror_listener(node);
     next_station_room::register_transfer_room_handler(node);

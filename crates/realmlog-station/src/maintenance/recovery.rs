@@ -168,7 +168,10 @@ impl Node {
 
     /// Halts the station and fails if `key` is another key of its current key epoch, which the lost
     /// data has then used. Realms that have seen `key` refuse every checkpoint of the current one.
-    async fn halt_on_reused_key_epoch(&self, key: &VerifiedStation) -> Result<(), Rejection> {
+    pub(super) async fn halt_on_reused_key_epoch(
+        &self,
+        key: &VerifiedStation,
+    ) -> Result<(), Rejection> {
         let key_epoch = key.key_epoch;
         let is_reused = |state: &StationState| {
             state.get_key_epoch() == Some(key_epoch)
@@ -186,6 +189,7 @@ impl Node {
     pub(super) async fn recover_from_peer(&self, peer: OrganizationId) -> Result<(), Rejection> {
         let start_time = std::time::Instant::now();
         self.recover_revocations(peer).await?;
+        self.check_used_keys(peer).await?;
         let peers = self.peers.get().expect("recovery starts once peer services are set");
         let min_key_epoch = self.read_halt_key_epoch()?;
         let mut dropped_heads =
