@@ -12,7 +12,8 @@
 
 **Test.** `known/gapless_supplement_restores_released_realm`.
 
-**What remains.** The volume still counts as a return if its index or both copies of one of those manifests are damaged. So does an ordinary volume in which the first recovery archived the start of such a realm. No fix was attempted.
+**A second fix.** The volume still counted as a return if its index or both copies of one of those manifests were damaged. So did an ordinary volume in which the first recovery archived the start of such a realm.
+No volume can show that a realm has not returned, so the station now decides after the recovery. It deletes the partial import once every node of the realm's present station has answered again, and the mirror shows no own tenure after the released one.
+Until the recovery has ended and that station answers, the copy stays.
 
-- `known/ordinary_volume_restores_released_realm` is expected to fail. Its first recovery does not know the new station. One that asked or skipped that station did not archive the realm.
-- `known/damaged_index_restores_released_realm` failed in 2 of 4 runs, probably because a supplement must fall on a 16th volume.
+The tests are `known/ordinary_volume_restores_released_realm` and `known/damaged_index_restores_released_realm`.

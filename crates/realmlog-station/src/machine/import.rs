@@ -3,7 +3,7 @@
 use bytes::Buf;
 use realmlog_archive::{ArchivedRun, Catalog};
 use realmlog_core::{CommitError, VerifiedCommit, Verifier};
-use realmlog_ledger::{LedgerBatch, LedgerError};
+use realmlog_ledger::{LedgerBatch, LedgerError, RealmHead};
 use realmlog_protocol::{
     Body, Commit, CommitCertificate, CommitRun, Cursor, Domain, RealmId, Rejection, reject,
 };
@@ -200,16 +200,44 @@ impl Machine {
             self.ledger.get_head(&realm).filter(|head| head.station != self.organization)
         {
             self.check_recovery_allows_release(realm)?;
-            let mut state = self.shared.state.write();
-            state.mark_incomplete(realm, head.number + 1);
-            state.handoffs.remove(&realm);
-            Catalog::schedule_sweep(&self.ledger, batch, realm)?;
-            if MarkKind::ExpiredBeforeTransfer.has_mark(&self.ledger, &realm) {
-                self.remove_marks(batch, MarkKind::ExpiredBeforeTransfer, &[realm])?;
-            }
-            batch.drop_realm(&realm)?;
-            self.counters.realms_released.add(1);
+            self.drop_governed_copy(batch, head)?;
         }
+        Ok(())
+    }
+
+    /// Does nothing once the import has passed the tenure that the station had released.
+    pub(super) fn discard_partial_import(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: RealmId,
+    ) -> Result<(), Failure> {
+        let released_count = RecordKey::for_released_realm(realm).read_value(&self.ledger)?;
+        let released_count = released_count.map(|mut value| value.get_u64_le());
+        let is_importing =
+            self.shared.state.read().incomplete_realms.get(&realm).copied() == released_count;
+        match self.ledger.get_head(&realm) {
+            Some(head) if is_importing && Some(head.number) < released_count => {
+                self.drop_governed_copy(batch, head)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn drop_governed_copy(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        head: RealmHead,
+    ) -> Result<(), Failure> {
+        let realm = head.realm;
+        let mut state = self.shared.state.write();
+        state.mark_incomplete(realm, head.number + 1);
+        state.handoffs.remove(&realm);
+        Catalog::schedule_sweep(&self.ledger, batch, realm)?;
+        if MarkKind::ExpiredBeforeTransfer.has_mark(&self.ledger, &realm) {
+            self.remove_marks(batch, MarkKind::ExpiredBeforeTransfer, &[realm])?;
+        }
+        batch.drop_realm(&realm)?;
+        self.counters.realms_released.add(1);
         Ok(())
     }
 

@@ -318,6 +318,7 @@ impl Machine {
             Command::LowerAwaitedCommit { realm, last_number } => {
                 self.lower_awaited_commit(batch, realm, last_number)?
             }
+            Command::DiscardPartialImport(realm) => self.discard_partial_import(batch, realm)?,
             Command::ReleaseRealm(realm) => self.release_realm(batch, realm)?,
             Command::EnableRulesVersion(version) => {
                 self.shared.state.write().enable_rules_version(version)

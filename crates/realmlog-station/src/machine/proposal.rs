@@ -113,6 +113,8 @@ pub(crate) enum Command {
         realm: RealmId,
         last_number: u64,
     },
+    /// Deletes the start of a released realm that has not returned. It needs `INTEGRITY_VERSION`.
+    DiscardPartialImport(RealmId),
 }
 
 impl From<Command> for Proposal {

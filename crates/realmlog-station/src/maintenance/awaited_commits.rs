@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, decode, require};
-use realmlog_transport::Link;
+use realmlog_transport::{Link, NodeId};
 use tokio::time::sleep;
 
 use super::recovery::MAX_CONCURRENT_PEERS;
@@ -172,6 +172,7 @@ impl Node {
 
     /// Pulls each returning realm whose import another leader has begun, and whose transfer this
     /// node's mirror lacks. Catch-up ignores a realm while its import ends in an own tenure.
+    /// Deletes those that have not returned.
     async fn refill_returning_mirrors(&self) {
         let key_epoch = self.read_state().get_key_epoch();
         let Some((peers, key_epoch)) = self.peers.get().zip(key_epoch) else { return };
@@ -186,8 +187,22 @@ impl Node {
         let mut ids = Vec::from_iter(directory.list_organizations().iter().map(|peer| peer.id));
         ids.retain(|id| *id != self.organization);
         let nodes = Vec::from_iter(ids.iter().flat_map(|id| directory.list_nodes(id)));
-        let pull = |node| peers.recover_from_node(node, key_epoch, Some(realms.clone())).map(drop);
-        stream::iter(nodes).for_each_concurrent(MAX_CONCURRENT_PEERS, pull).await;
+        let pull = |node: NodeId| {
+            let claims = peers.recover_from_node(node, key_epoch, Some(realms.clone()));
+            claims.map(move |claims| (node, claims))
+        };
+        let pulls = stream::iter(nodes).map(pull).buffer_unordered(MAX_CONCURRENT_PEERS);
+        let mut reporters = BTreeSet::from_iter(ids);
+        for (node, claims) in pulls.collect::<Vec<_>>().await {
+            if claims.is_none_or(|claims| !claims.is_empty()) {
+                reporters.remove(&node.organization);
+            }
+        }
+        for realm in realms {
+            if let Err(rejection) = self.discard_unreturned_realm(realm, &reporters).await {
+                tracing::warn!(%realm, %rejection, "cannot delete the start of a released realm");
+            }
+        }
     }
 
     fn has_incoming_transfer(&self, realm: &RealmId) -> bool {

@@ -1,13 +1,14 @@
 //! When a restored copy of a transferred realm may be deleted. The realm may have returned in the lost
 //! commits, and that copy is then the only one with the bodies of private circles.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::RealmHead;
-use realmlog_protocol::{Rejection, require};
+use realmlog_protocol::{OrganizationId, RealmId, Rejection, require};
 
 use super::recovery::MAX_CONCURRENT_PEERS;
 use crate::machine::{Command, MarkKind, RealmMark};
@@ -49,6 +50,31 @@ impl Node {
         if governed.get_commit_count(&realm) == self.ledgers.mirror.get_commit_count(&realm) {
             self.replicate_command(Command::ReleaseRealm(realm), Priority::Removal).await?;
             self.record_own_transfers(&realm).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes what a recovery has imported of the released `realm`, if that has not returned. A volume
+    /// that an earlier recovery wrote can begin at commit 0, like that of a return. `reporters` have just
+    /// sent the mirror all that they hold of this station's tenures.
+    pub(super) async fn discard_unreturned_realm(
+        &self,
+        realm: RealmId,
+        reporters: &BTreeSet<OrganizationId>,
+    ) -> Result<(), Rejection> {
+        let _import_guard = self.maintenance.import_lock.lock().await;
+        let released_count = self.read_state().incomplete_realms.get(&realm).copied();
+        let has_departed = |state: &RealmState| {
+            let tenures = state.list_tenures();
+            let index = tenures.iter().rposition(|(_, station)| *station == self.organization)?;
+            let ((departure_count, _), (_, station)) = (tenures.get(index + 1)?, tenures.last()?);
+            Some(Some(*departure_count) == released_count && reporters.contains(station))
+        };
+        if self.shared_state.mode.borrow().is_whole()
+            && self.is_importing_released_realm(&realm)
+            && self.ledgers.mirror.read_membership(&realm, has_departed) == Some(Some(true))
+        {
+            self.replicate_command(Command::DiscardPartialImport(realm), Priority::Removal).await?;
         }
         Ok(())
     }
