@@ -13,4 +13,7 @@
 **Cost.** At the new station and at members, `doctor` warns of such a fork only on nodes that received the proof as leaders.
 
 **Open.** The former station itself still sends the proof to a leader whose mirror is within its tenure. `known/fork_proof_stops_lagging_member` is expected to fail:
-a member that was down during the transfer stays `diverged` after the new station returns. No fix was attempted.
+a member that was down during the transfer stays `diverged` after the new station returns.
+
+No fix was implemented, and by reading none is small. When the proof arrives, the member cannot tell it from a fork without a transfer, so it must stop. To continue later it would have to pull a stopped realm, and to apply a transfer that a retired key has certified.
+Such a transfer counts only with a confirmation under the former station's current key, which has lost it. That station could confirm a lost transfer once it has verified it, but a stolen key of the lost period could then take a reopened realm over, where it can now only stop it.
