@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use realmlog_client::{Client, Draft, EventOrder, EventQuery, EventView};
-use realmlog_protocol::{Action, ErrorCode, ExpectedVersion, RealmId, Role};
+use realmlog_protocol::{Action, ErrorCode, EventId, ExpectedVersion, RealmId, Role};
 use realmlog_testkit::{Node, retry_until_ok};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -157,6 +157,8 @@ async fn every_read_crosses_the_boundary_or_fails_with_a_retryable_error() {
                 == list_contents(&persons[0], realm, order).await
         );
     }
+    let error = member.get_event(realm, EventId::ZERO).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::NotFound, "{error}");
     let as_operator = format!("--realm {realm} --config {}", node.directory().display());
     cli.run_json(&format!("audit export --bodies -o mirror.audit {as_operator}")).await;
     cli.run_json(&format!("audit prove {old_id} --body -o old.proof {as_operator}")).await;
