@@ -8,7 +8,7 @@
 
 **Fix.** Each page needs the policy's consent, the station's share of the disk and room for erasures, and counts towards both quotas. A page with invalid redactions logs one warning and delays the next by 1 s. While the list cannot be fetched, no denied body counts as gone.
 
-**Test.** The case.
+**Tests.** The case, in which the quota ends the list, and `peers/closed_redactions_without_quota`, in which the budget does.
 
 **Cost.** A realm that the policy or its share has stopped gets no more redactions, whether it is open or closed.
 

@@ -430,9 +430,13 @@ async fn run_false_generation(arguments: &Arguments) -> Result<bool> {
 /// The mock closes a realm of its own that names a person of alpha, and then lists redactions without end.
 async fn run_closed_redactions(arguments: &Arguments) -> Result<bool> {
     const BUDGET_BYTES: u64 = 32 << 20;
-    let config = "[storage]\ndisk_budget = \"32 MiB\"\n[federation.mirror_policy]\nmax_bytes_per_station = 1000000\n";
+    // The quota admits about 1,300 redactions. Without it, only the budget ends the list.
+    let has_quota = !arguments.has_option("--no-quota");
+    let quota = if has_quota { "max_bytes_per_station = 1000000\n" } else { "" };
+    let config =
+        format!("[storage]\ndisk_budget = \"32 MiB\"\n[federation.mirror_policy]\n{quota}");
     let node_count = if arguments.has_option("--three-nodes") { 3 } else { 1 };
-    let cluster = Cluster::start(arguments, &[(node_count, config)]).await?;
+    let cluster = Cluster::start(arguments, &[(node_count, &config)]).await?;
     let (alpha, mock) = (&cluster.organizations[0], &cluster.mock);
     let own_realm = cluster.persons[0].create_realm("own", alpha.id()).await?;
     cluster.post_messages(own_realm, own_realm.get_root_circle(), 1).await?;
@@ -540,7 +544,10 @@ async fn run_closed_redactions(arguments: &Arguments) -> Result<bool> {
     let read = cluster.measure_read(0, own_realm, short_limit).await;
     println!("got: a read of alpha's own realm: {}", format_result(&read, short_limit));
     println!("doctor: {}", cluster.read_doctor(0).await?);
-    Ok(peak_bytes > BUDGET_BYTES || post.is_err())
+    let entry_count = entry_count.load(Ordering::Relaxed);
+    ensure!(entry_count > 0 || arguments.has_option("--denied"), "no redaction was requested");
+    let exceeds_quota = has_quota && !cluster.is_control && entry_count > 16 * 512;
+    Ok(peak_bytes > BUDGET_BYTES || exceeds_quota || post.is_err())
 }
 
 /// A denied organization that shares no realm sends display names for realms that do not exist.
