@@ -18,6 +18,8 @@ def run_scenario():
     assert server.call_tool("get", **arguments)["record"] is None
     run_cli("record", "put", "project", "plan", "step 1; step of the person")
     if not IS_CONTROL:
+        # The first claim of a record that was read as absent fails, and returns no value.
+        assert server.call_tool("claim", **arguments)["error"]["code"] == "version_conflict"
         assert "error" not in server.call_tool("claim", **arguments)
         cancellation = {"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 1}}
         print(json.dumps(cancellation), file=server.process.stdin, flush=True)

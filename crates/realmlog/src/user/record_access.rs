@@ -23,6 +23,8 @@ use super::version_files::{ReadState, load_entries, truncate_hash};
 const MAX_PREFIX_BYTES: usize = 256;
 /// Repetitions of a write without a worker name that conflicts with writes of the same actor.
 const MAX_CONFLICT_RETRIES: usize = 1_000;
+/// No value has this fingerprint, so a claim fails if the record was last seen absent.
+const ABSENT_FINGERPRINT: u64 = 0;
 const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
 
 /// The records of one circle.
@@ -249,7 +251,9 @@ impl RecordAccess<'_> {
                 let version = ExpectedVersion::Exact(committed.get_record_version());
                 let observation = Observation::Write {
                     version: value.as_ref().map_or(ExpectedVersion::Absent, |_| version),
-                    fingerprint: value.map(|value| compute_fingerprint(&Some(Content(value)))),
+                    fingerprint: Some(value.map_or(ABSENT_FINGERPRINT, |value| {
+                        compute_fingerprint(&Some(Content(value)))
+                    })),
                     is_claim: write.hold.is_some(),
                     is_conditional: write.expected != ExpectedVersion::Any,
                 };
@@ -279,6 +283,9 @@ impl RecordAccess<'_> {
         let (view, value) = require_value(key, self.read_claim_target(key, &options).await?)?;
         self.client.synchronize_realm_clock(self.realm).await?;
         self.check_claim(key, &view, &options)?;
+        if options.expected.is_none() {
+            self.check_claim_listings(key, view.version).await?;
+        }
         let write =
             RecordWrite { hold: Some(options.hold), ..ExpectedVersion::Exact(view.version).into() };
         let committed = self.send_write(key, Some(value.0.clone()), write).await?;
@@ -331,6 +338,28 @@ impl RecordAccess<'_> {
             VersionConflict,
             "you have no claim of record {key:?} to extend"
         );
+        Ok(())
+    }
+
+    /// Fails if a worker has not seen the record, and one of its listings may have shown it as absent.
+    async fn check_claim_listings(&self, key: &str, version: u64) -> Result<()> {
+        if !self.seen_versions.is_worker()
+            || matches!(self.find_read_state(key), Ok(ReadState::Seen(_)))
+        {
+            return Ok(());
+        }
+        let mut heads = self.find_listing_heads(key);
+        // As with reads, only the listings that a server knows count for its claims.
+        if self.seen_versions.is_server() {
+            heads = Ok(Vec::from_iter(heads.into_iter().flatten().filter(Option::is_some)));
+        }
+        for head in heads? {
+            if !self.is_version_in_head(version, head).await? {
+                self.store_outcome(key, Observation::ClaimConflict);
+                let message = "may have been written after you listed its prefix; read it before you claim it";
+                return Err(reject!(VersionConflict, "record {key:?} {message}").into());
+            }
+        }
         Ok(())
     }
 
@@ -473,7 +502,9 @@ fn describe_read(record: Option<(u64, &Option<Content>)>) -> Observation {
     Observation::Read {
         version: record
             .map_or(ExpectedVersion::Absent, |(version, _)| ExpectedVersion::Exact(version)),
-        fingerprint: record.map(|(_, value)| compute_fingerprint(value)),
+        fingerprint: Some(
+            record.map_or(ABSENT_FINGERPRINT, |(_, value)| compute_fingerprint(value)),
+        ),
     }
 }
 

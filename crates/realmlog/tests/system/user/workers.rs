@@ -37,16 +37,17 @@ async fn assert_outputs(cases: &[(&str, &str)]) {
 async fn named_worker_reads_and_writes_in_any_order() {
     let cases = [
         ("get_record; get_record; put_record 1; get_record; put_record 2", "0 0 0 0 0 2"),
-        (
-            "run_record list shared; get_record; put_record 1; get_record; put_record 2; put_record 3",
-            "0 0 0 0 0 0 3",
-        ),
         ("for _ in 1 2 3; do put_record $(($(get_value | cat) + 1)); done", "0 0 0 3"),
         ("claim_record --hold 0s; claim_record; put_record 1", "0 0 0 1"),
         // Polling, with another worker's write between two reads.
         (
             "(get_record); as_worker b put_record 1; (get_record); claim_record; put_record 2",
             "0 0 0 0 0 2",
+        ),
+        // Last, because this listing shows the records of any later script as absent.
+        (
+            "run_record list shared; get_record; put_record 1; get_record; put_record 2; put_record 3",
+            "0 0 0 0 0 0 3",
         ),
     ];
     let scripts = cases.map(|(script, _)| format!("export REALMLOG_WORKER=a; {script}"));
