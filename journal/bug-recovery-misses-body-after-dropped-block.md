@@ -11,3 +11,6 @@
 **Test.** `archive/recovery_misses_body_after_dropped_block`.
 
 **Cost.** That of the linked fix.
+
+**The test's set-up.** It failed in 2 of 28 runs, because it gave the member 2 s to receive the post before it deleted the station's data. The member's mirror pauses while its budget is used up,
+so the station could still have the only copy of the body. The case now waits until the member's files hold it.

@@ -30,6 +30,8 @@ def run_scenario():
     post_filler("project", "alpha", 30 << 20)
     wait_until(lambda: IS_CONTROL or not find_files_with(member.directory / "data", DROPPED_MARKER), 60, "the drop")
     event_id = run_json("post", "project/private", KEPT_MARKER, "-c", "alpha")["event_id"]
+    # The member's mirror pauses while its budget is used up, so it can be seconds behind the station.
+    wait_until(lambda: find_files_with(member.directory / "data", KEPT_MARKER), 60, "the member stores the kept post")
     time.sleep(2)
 
     station.kill_server()
