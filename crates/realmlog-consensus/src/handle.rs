@@ -260,7 +260,8 @@ impl Consensus {
         membership::transfer_leadership(&*self.get_running()?).await
     }
 
-    /// Like [`Self::transfer_leadership`], to one of `node_indexes` whose disk is writable.
+    /// Like [`Self::transfer_leadership`], to one of `node_indexes`. A node with a full disk qualifies
+    /// only while no quorum is writable.
     pub async fn transfer_leadership_among(
         &self,
         node_indexes: &[NodeIndex],

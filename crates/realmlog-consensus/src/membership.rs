@@ -185,14 +185,19 @@ pub(crate) async fn transfer_leadership(running: &RunningReplica) -> Result<(), 
     }
 }
 
-/// Like [`transfer_leadership`], to a writable replica of one of `node_indexes`.
+/// Like [`transfer_leadership`], to a replica of one of `node_indexes`. One with a full disk qualifies
+/// only if its log is current and no quorum is writable, since it would otherwise step down again.
 pub(crate) async fn transfer_leadership_among(
     running: &RunningReplica,
     node_indexes: &[NodeIndex],
 ) -> Result<(), ConsensusError> {
     let (replica, membership) = (&running.replica, running.replica.get_membership());
     let ids = node_indexes.iter().flat_map(|index| membership.list_ids_of_node(*index));
-    let ids = BTreeSet::from_iter(ids.filter(|id| replica.peers.is_writable(*id)));
+    let applied_index = get_index_or_zero(replica.node.machine.get_applied().last);
+    let is_current = |id| get_matched_index(&running.raft, id) >= Some(applied_index);
+    let ids = BTreeSet::from_iter(ids.filter(|id| {
+        replica.peers.is_writable(*id) || (is_current(*id) && !replica.has_writable_quorum())
+    }));
     match replica.node.get_health().is_leader() {
         true => hand_over_to_candidate(running, |id| ids.contains(&id)).await,
         false => Ok(()),

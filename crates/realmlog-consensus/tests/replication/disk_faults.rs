@@ -63,6 +63,33 @@ async fn leader_with_a_full_disk_steps_down_and_catches_up_later() {
 }
 
 #[tokio::test]
+async fn full_voter_becomes_the_requested_leader_only_without_a_writable_quorum() {
+    let station = start_stable_station().await;
+    let [leader, successor, sibling] = station.wait_for_roles().await;
+    let (consensus, successors) = (station.get_node(leader).consensus, [successor]);
+    station.wait_until_converged().await;
+    set_disks_full(&station, &successors, true).await;
+    // The barrier's request tells the leader that the follower is full.
+    let follower = station.get_node(successor).consensus;
+    station.wait_for("a barrier", async || follower.wait_for_read_barrier().await.ok()).await;
+
+    let result = consensus.transfer_leadership_among(&successors).await;
+    assert!(matches!(result, Err(ConsensusError::InvalidOperation(_))), "{result:?}");
+
+    set_disks_full(&station, &[sibling, leader], true).await;
+    let transfer_leadership = async || {
+        let leader = station.find_leader()?;
+        if leader != successor {
+            drop(station.get_node(leader).consensus.transfer_leadership_among(&successors).await);
+        }
+        (leader == successor).then_some(())
+    };
+    station.wait_for("the leadership transfer", transfer_leadership).await;
+    let node = station.get_node(successor);
+    station.wait_for("a commit", async || node.propose("update", Priority::High).await.ok()).await;
+}
+
+#[tokio::test]
 async fn follower_that_has_just_filled_its_budget_still_gets_entries() {
     let station = start_stable_station().await;
     let [_, follower, _] = station.wait_for_roles().await;
