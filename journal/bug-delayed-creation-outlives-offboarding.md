@@ -12,6 +12,5 @@
 
 **Cost.** Two more rounds of calls to other stations.
 
-**Not covered.** A station that shares no realm gets no revocations, because each would then store the whole log. Attempts to show the bug there failed, so it has no case.
-A model held the event's connection with a proxy, after the last shared realm was left and with no shared realm ever, at each of the connection's third to sixth chunks. No realm escaped an offboarding that reported `has_left_all_realms`.
-In each run that read the station's `foreign_revocation_count`, it had the organization's revocations by the end.
+**Still open.** A station that shares no realm gets no revocations, because each would then store the whole log. A node counts it as a partner once it has sent it an event's evidence, so a delay alone does not show the bug.
+That list is kept only in memory. A model restarted the sender's node while a proxy held the event, and the realm escaped an offboarding that reported `has_left_all_realms` (`clients/delayed_creation_outlives_restart`). By reading, a change of leader has the same effect. No fix was tried.
