@@ -13,10 +13,10 @@ A simulated seed has another schedule on each source version, and a real one nev
 | K101 | Three attempts after an election; mocks repeat messages and do not gossip | **Kept.** An election ends a session, and no promise forbids one. Three of the four steps also run once on one node, and a safety violation is never repeated. No step was repeated in 3 full runs, at a load average near 70 on 32 cores. Mocks repeated 4 messages that an ended session had not confirmed, as real peers do. `gossip_flood` covers gossip |
 | K102 | No scenario for a bundle in a proof; receipts checked only by the SDK | Both are strict: `proof_discloses_no_foreign_bundle`, and `forged_receipt_is_not_reported`, which bypasses the SDK's check |
 | K103 | `unknown_evidence` from another organization; limits on what overlaps a restore | **Kept.** P7 states the first: without the bundle, a node cannot tell the signer's organization. None of 67 such answers in four histories was for a confirmed event. A mirror is not synced per commit, so without a surviving follower the last commits may have no copy. Without that protection, 60 simulated seeds passed, and 10 with short disks |
-| K104 | The promise check's loosened rules | Not examined |
+| K104 | The promise check's loosened rules | **Kept**, judged from the checks' reports, since their harness is not in the project. `docs/api.md` allowed `gone` for a body that the station has lost before the first run (f68930d6), and the rule permits only a body that no member could return. The cursor `0.0` is a constant, so it reveals nothing. The transfer rule followed a change of behaviour (fd7b847e), but it allows a retired key's acceptance without requiring the new station's confirmation. `station_orders_no_transfer_that_a_retired_key_has_accepted` requires the refusal. The four runs that were partly or wholly unjudged stay so: three of them were at 643769e, and the last restore with an archive (seed 1814) is no evidence |
 | K105 | The simulation misses some undone fixes | Still true. The planted races were not run again |
 | K106 | The injected power loss omits renames, directories, archives and exports | The injection is unchanged. A new case checks those syncs with strace, and found [a bug](bug-unsynced-directories.md). It does not check that a file's content is synced before its rename |
-| K107 | Changed measurements of benchmarks | Not examined |
+| K107 | Changed measurements of benchmarks | **Kept**, by reading; no benchmark was run. The revocations' own thread removes the generator's backlog from their latency, so earlier figures are not comparable. `docs/benchmarks.md` describes that thread. The larger retry window only raised the offered load, and the SDK's own window has since replaced it. The lower base rate of `overload.toml` had also cut its peaks, which 45797d26 restored. A dead source excuses the whole failover limit of 2 s, although the measured failover took 0.8 s, so `live_p99_ratio` misses a slowdown within that time. `is_failover_within_limit` judges the failover itself. `docs/performance.md` reports the overload's revocations and the dead source's latency as missed targets |
 | K108 | A display name's removal was not asserted | Restored by 14688580 |
 | K109 | Ignored and missing tests | CI installs the tools of the ignored system tests. `v9_limits_the_records_of_a_realm` tests the limit of records. CI compares 150 fixed batches of signatures, and the random ones remain a manual command, which was not run. `use_platform_credentials` remains untested, because it can contact a metadata service |
 
