@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use futures::{StreamExt, stream};
 use realmlog_consensus::Priority;
+use realmlog_core::RealmState;
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, require};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -239,7 +240,7 @@ impl Node {
         let remembered = self.exchange_with_members(peers, is_affected).await?;
         for &GenerationEntry { realm, generation, .. } in &remembered {
             // No recovery keeps a realm without its genesis.
-            if may_lack_generations
+            if (may_lack_generations || self.has_former_station(&realm))
                 && generation.is_successor()
                 && generation.first_commit > 0
                 && let Some(first_commit) = first_commits.get_mut(&realm)
@@ -271,6 +272,14 @@ impl Node {
         let halt_epoch = self.read_halt_key_epoch()?;
         let next_epoch = KeyEpoch { counter: halt_epoch.counter.saturating_add(1), ..halt_epoch };
         Ok(self.read_state().get_key_epoch() > Some(next_epoch))
+    }
+
+    /// Returns whether another station has governed `realm`, and so can have started a generation.
+    fn has_former_station(&self, realm: &RealmId) -> bool {
+        let has_other_station = |state: &RealmState| {
+            state.list_tenures().iter().any(|(_, station)| *station != self.organization)
+        };
+        self.ledgers.governed.read_membership(realm, has_other_station) == Some(true)
     }
 
     /// Exchanges with each of `peers` the generations of its realms for which `is_affected` holds.
