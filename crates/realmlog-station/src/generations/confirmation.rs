@@ -3,6 +3,8 @@
 //! A recovery tells the realm's members, so only a tenure that is new to this node needs a question,
 //! and only if its station has had a second key, as each recovery installs one. A floor within a
 //! tenure is the durable proof that this has been settled.
+//!
+//! A station that took a realm over under a build without generations asks a former station instead.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +13,13 @@ use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use realmlog_core::RealmState;
 use realmlog_ledger::{AppliedBatch, AppliedRun, RealmHead};
-use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, reject};
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, Transfer, reject};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::exchange::Recipients;
+use super::exchange::{GenerationEntry, Recipients};
+use crate::leader_requests::LeaderRequest;
 use crate::machine::StationState;
 use crate::node::Node;
 
@@ -43,6 +46,13 @@ impl Confirmations {
     fn add_work(&self, add: impl FnOnce(&mut Work)) {
         add(&mut self.work.lock());
         self.work_added.notify_one();
+    }
+
+    /// Schedules an exchange with `peer` about `realm`, for which no read waits.
+    fn add_background_question(&self, peer: OrganizationId, realm: RealmId) {
+        self.add_work(|work| {
+            _ = work.questions.entry(peer).or_default().entry(realm).or_insert(false)
+        });
     }
 }
 
@@ -92,8 +102,16 @@ async fn ask_station(node: Arc<Node>, station: OrganizationId) -> OrganizationId
         let questions = questions.unwrap_or_default();
         // Read before the call, because the answer covers no tenure that begins meanwhile.
         let tenures = Vec::from_iter(questions.keys().filter_map(find_tenure));
-        let realms = Vec::from_iter(tenures.iter().map(|(realm, _)| *realm));
-        if node.exchange_generations(station, &realms, Recipients::AnyNode).await.is_err() {
+        let mut realms = Vec::from_iter(tenures.iter().map(|(realm, _)| *realm));
+        realms.extend(questions.keys().filter(|realm| {
+            node.find_last_tenure(realm).is_some_and(|(_, holder)| holder == node.organization)
+        }));
+        let exchange = async {
+            let (entries, _) =
+                node.exchange_generations(station, &realms, Recipients::AnyNode).await?;
+            node.inherit_generations(station, entries).await
+        };
+        if exchange.await.is_err() {
             sleep(retry_delay).await;
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
             continue;
@@ -184,6 +202,62 @@ impl Node {
                 work.questions.entry(head.station).or_default().entry(head.realm).or_insert(false);
             }
         });
+        let heads = [&self.ledgers.governed, &self.ledgers.mirror].map(|it| it.list_heads());
+        for head in heads.iter().flatten().filter(|head| head.station == self.organization) {
+            if let Some(station) = self.find_generation_source(&head.realm) {
+                confirmations.add_background_question(station, head.realm);
+            }
+        }
+    }
+
+    /// Returns the last former station that can have started a generation of `realm`, if this station
+    /// governs it without one and may have accepted it under a build that stores none. Such a build
+    /// does not record its acceptance either.
+    fn find_generation_source(&self, realm: &RealmId) -> Option<OrganizationId> {
+        let read_tenures = |state: &RealmState| state.list_tenures().to_vec();
+        let tenures = self.ledgers.select_ledger(realm)?.read_membership(realm, read_tenures)?;
+        let ((_, station), former_tenures) = tenures.split_last()?;
+        let former_stations = former_tenures.iter().map(|(_, station)| *station);
+        let source = former_stations.rev().find(|id| {
+            *id != self.organization
+                && self.transport.directory().get_organization(id).is_some()
+                && self.may_have_recovered(id)
+        })?;
+        let tenure = u32::try_from(former_tenures.len()).ok()?;
+        let acceptance = Transfer::hash_acceptance(*realm, self.organization, tenure);
+        // A recovery that has yet to open the realm decides on its generation.
+        (*station == self.organization
+            && self.get_generation(realm).is_original()
+            && self.has_acceptance_record(acceptance) == Ok(false)
+            && self.read_state().check_recovery_allows(&self.ledgers.governed, realm).is_ok())
+        .then_some(source)
+    }
+
+    /// Stores those of `entries` for which `sender` is the [source](Self::find_generation_source).
+    /// A sender that claims to govern the realm describes a fork.
+    async fn inherit_generations(
+        &self,
+        sender: OrganizationId,
+        entries: Vec<GenerationEntry>,
+    ) -> Result<(), Rejection> {
+        for entry @ GenerationEntry { realm, generation, is_governed } in entries {
+            if is_governed
+                || !generation.is_successor()
+                || generation.first_commit == 0
+                || self.find_generation_source(&realm) != Some(sender)
+            {
+                continue;
+            }
+            self.require_generation_version()?;
+            self.call_leader_and_apply::<()>(LeaderRequest::StoreGenerations(vec![entry])).await?;
+            // A member that joined in this station's tenure lacks the generation too.
+            for member in self.ledgers.governed.list_current_organizations(&realm) {
+                if member != self.organization && member != sender {
+                    self.generations.confirmations.add_background_question(member, realm);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Call it when the gate has opened.
