@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::{AppliedCommit, Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, decode, encode, reject};
 
-use super::{Machine, read_generation};
+use super::{Machine, StationState, read_generation};
 use crate::generations::HeadLog;
 
 /// The id whose [`RealmMark::Lost`] applies to every realm.
@@ -148,17 +148,29 @@ impl Machine {
             .try_for_each(|kind| self.remove_marks(batch, kind, &kind.list_realms(&self.ledger)))
     }
 
-    /// Opens the realm that `genesis` creates, and gives it a generation if the station may have
-    /// lost a history that began with the same event.
+    /// Keeps `realm`, which has just taken a commit, open for the rest of an unfinished recovery. It lacks
+    /// the mark if it is new, or if an earlier build has begun to sign without marks.
+    pub(super) fn mark_open_realm(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: RealmId,
+    ) -> Result<(), LedgerError> {
+        let state = self.shared.state.read();
+        let needs_mark = state.recovery.is_some()
+            && !MarkKind::Open.has_mark(&self.ledger, &realm)
+            && state.has_machine_version(&self.ledger, StationState::INTEGRITY_VERSION)?;
+        drop(state);
+        if needs_mark { self.add_marks(batch, RealmMark::Open, &[realm]) } else { Ok(()) }
+    }
+
+    /// Gives the realm that `genesis` creates a generation if the station may have lost a history that
+    /// began with the same event.
     pub(super) fn mark_created_realm(
         &self,
         batch: &mut LedgerBatch<'_>,
         genesis: &AppliedCommit,
     ) -> Result<(), LedgerError> {
         let realm = genesis.commit.get_header().realm;
-        if MarkKind::Open.has_mark(&self.ledger, &self.organization.derive_control_realm()) {
-            self.add_marks(batch, RealmMark::Open, &[realm])?;
-        }
         let state = self.shared.state.read();
         let grant = state.control.get_grant(&genesis.commit.get_entries()[0].get_bundle().grant_id);
         let may_be_repeated = |id: RealmId| {
