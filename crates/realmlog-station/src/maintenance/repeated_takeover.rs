@@ -10,7 +10,7 @@ use realmlog_protocol::{Domain, KeyStanding, OrganizationId, RealmId, Rejection,
 use super::pending_transfers::compute_pending_key;
 use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, RecordKey, StationState, read_last_recovery};
+use crate::machine::{Command, MarkKind, RealmMark, RecordKey, StationState, read_last_recovery};
 use crate::node::Node;
 use crate::pipeline::find_acceptance;
 
@@ -101,6 +101,32 @@ impl Node {
         Ok(is_unreported
             || !self.is_recorded(compute_pending_key(former_station, leaf, recovery_epoch))?
             || self.is_recorded(compute_recovered_key(&head))?)
+    }
+
+    /// Lets an unfinished recovery open each imported realm whose transfer to this station has provably
+    /// committed after the station began to sign. No lost commit can follow such a transfer.
+    pub(super) async fn open_later_takeovers(&self) -> Result<(), Rejection> {
+        let governed = &self.ledgers.governed;
+        if self.read_state().recovery.is_none()
+            || !self.has_machine_version(StationState::INTEGRITY_VERSION)?
+            || read_last_recovery(governed).map_err(convert_ledger_error)?.is_none()
+        {
+            return Ok(());
+        }
+        let realms = Vec::from_iter(self.read_state().handoffs.keys().copied());
+        for realm in realms {
+            let is_imported = |head: RealmHead| {
+                head.station == self.organization
+                    && !self.read_state().incomplete_realms.contains_key(&realm)
+            };
+            if !MarkKind::Open.has_mark(governed, &realm)
+                && governed.get_head(&realm).is_some_and(is_imported)
+                && !self.may_have_lost_tenure(governed, &realm)?
+            {
+                self.add_marks(RealmMark::Open, &[realm]).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives the imported, closed `realm` a generation if it needs one, and has its members store it.

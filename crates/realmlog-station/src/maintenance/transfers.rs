@@ -49,11 +49,16 @@ pub(super) async fn run_transfers(node: Arc<Node>) {
 
 /// Releases the transferred realms whose mirror cannot reach the next station's first commit.
 async fn poll_releases(node: &Node) {
-    // A recovery may need the governed copy for a later own tenure.
     let is_whole = || node.shared_state.mode.borrow().is_whole();
+    // A recovery may need the governed copy for a later own tenure, unless it has opened the realm and
+    // the station has then built the transfer. An imported transfer has an entry in `handoffs`.
+    let is_transfer_new = |realm: &RealmId| {
+        MarkKind::Open.has_mark(&node.ledgers.governed, realm)
+            && !node.read_state().handoffs.contains_key(realm)
+    };
     let awaits_release = |head: &RealmHead| {
         head.station != node.organization
-            && is_whole()
+            && (is_whole() || is_transfer_new(&head.realm))
             && node.ledgers.governed.get_head(&head.realm) == Some(*head)
             && node.ledgers.get_head(&head.realm) == Some(*head)
             && node.read_state().covers_own_tenures(&head.realm, head.number)
@@ -109,7 +114,8 @@ async fn complete_transfers(node: Arc<Node>, jobs: &JobSet<RealmId>) -> Result<(
     for realm in &released_realms {
         node.record_own_transfers(realm).await?;
     }
-    node.open_returned_realms(&released_realms).await?;
+    let result = node.open_returned_realms(&released_realms).await;
+    result.and(node.open_later_takeovers().await)?;
     first_failure.map_or(Ok(()), |(_, rejection)| Err(rejection))
 }
 
