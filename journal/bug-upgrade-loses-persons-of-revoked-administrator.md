@@ -1,0 +1,9 @@
+# A recovery omits the archived persons of an administrator revoked under 0.2.0
+
+**Found by** a model acting as tester: `operator/upgrade_loses_persons_of_revoked_administrator`, which is expected to fail.
+
+**How it showed.** Under 0.2.0: a backup, an enrolment, and the revocation of its administrator. After the upgrade a round archived the person's grant. A recovery from that backup exited with 0, and the person got `unknown_grant`. Their events stay valid.
+
+**Cause.** Version 0.2.0 archives revocations and no grants, so the revocation is in an earlier volume than the grant. `commit_recovered_grants` needs a live issuer.
+
+**Open.** No fix was written. The state machine would have to take the revoked issuer's grant from the person's bundle, which changes `Command::RecoverGrants`. Deferring the revocations is not enough, since the administrator can be later than the backup too.
