@@ -9,7 +9,7 @@ import { computeCursor, computeMinCommit } from "./generation.js";
 import { CONTENT_ACTIONS, commitControlAction, issueAgentGrant, runAsIssuer } from "./grants.js";
 import { type InvitationOptions, inviteMember } from "./invitations.js";
 import { generateHex } from "./keys.js";
-import { encodeText, parseId, selectCircle } from "./names.js";
+import { encodeText, parseId, selectCircle, splitCirclePath } from "./names.js";
 import {
   type Action,
   type ControlAction,
@@ -80,7 +80,7 @@ export class Client {
    * a realm that the person was invited to resolves only after `acceptRealm`.
    */
   async openCircle(path: string): Promise<Circle> {
-    const [reference, ...circleReferences] = path.replace(/\/$/, "").split("/");
+    const [reference, ...circleReferences] = splitCirclePath(path);
     const realm = await resolveRealm(this.connection, this.#signer, reference);
     return this.#openListedCircle(realm, circleReferences);
   }

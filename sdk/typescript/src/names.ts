@@ -61,6 +61,12 @@ export function selectByName<T extends NamedView>(kind: string, reference: strin
   throw new RealmlogError("invalid_request", `${kind} "${reference}" is ambiguous; use ${ids}`);
 }
 
+/** Rejects an empty last name, as after an unset variable: it would select the parent circle. */
+export function splitCirclePath(path: string): string[] {
+  if (!path.endsWith("/")) return path.split("/");
+  throw new RealmlogError("invalid_request", `circle path "${path}" ends with an empty name`);
+}
+
 /** Follows `references` from the root circle. A single whole id can be at any depth. */
 export function selectCircle(
   realmId: string,

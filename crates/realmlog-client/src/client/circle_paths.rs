@@ -1,8 +1,8 @@
 //! Resolves the paths of circles in a realm's list of circles.
 
-use realmlog_protocol::{CircleId, RealmId};
+use realmlog_protocol::{CircleId, RealmId, reject};
 
-use crate::{CircleView, Client, Result, select_by_name};
+use crate::{CircleView, Client, ClientError, Result, select_by_name};
 
 impl Client {
     /// Like [`Self::resolve_circle`] for each of `paths`, without a list of circles per path.
@@ -10,9 +10,9 @@ impl Client {
         let mut lists = foldhash::HashMap::<&str, (RealmId, Vec<CircleView>)>::default();
         let mut targets = Vec::with_capacity(paths.len());
         for path in paths {
-            let (reference, circle_path) = path.split_once('/').unwrap_or((path, ""));
+            let (reference, circle_path) = split_circle_path(path)?;
             // A whole id takes precedence over a name.
-            if circle_path.trim_end_matches('/').parse::<CircleId>().is_err()
+            if circle_path.parse::<CircleId>().is_err()
                 && let Some((realm, views)) = lists.get(reference)
                 && let Ok(circle) = select_circle(*realm, circle_path, views)
             {
@@ -27,6 +27,16 @@ impl Client {
         }
         Ok(targets)
     }
+}
+
+/// Splits `path` after the realm. Fails if the last name is empty, as after an unset variable,
+/// because that would select the parent circle.
+pub(super) fn split_circle_path(path: &str) -> Result<(&str, &str)> {
+    if path.ends_with('/') {
+        let reason = reject!(InvalidRequest, "circle path {path:?} ends with an empty name");
+        return Err(ClientError::Refused(reason));
+    }
+    Ok(path.split_once('/').unwrap_or((path, "")))
 }
 
 pub(super) fn select_circle(

@@ -2,7 +2,7 @@
 
 use realmlog_protocol::{Action, CircleId, ErrorCode, EventId, Identity, OrganizationId, RealmId};
 
-use super::circle_paths::select_circle;
+use super::circle_paths::{select_circle, split_circle_path};
 use crate::transport::Request;
 use crate::{
     Author, CircleList, Client, ClientError, Denial, EventDetail, EventPage, EventQuery,
@@ -212,14 +212,15 @@ impl Client {
     }
 
     /// Resolves `REALM`, which is the root circle, or `REALM/CIRCLE/CHILD`. A whole circle id can
-    /// follow the realm directly. A circle is `not_found` only at the station's head.
+    /// follow the realm directly. A circle is `not_found` only at the station's head. A `path`
+    /// that ends with `/` is an `invalid_request`.
     pub async fn resolve_circle(&self, path: &str) -> Result<(RealmId, CircleId)> {
-        let (realm, circle_path) = path.split_once('/').unwrap_or((path, ""));
+        let (realm, circle_path) = split_circle_path(path)?;
         let realm = self.resolve_realm(realm).await?;
         if circle_path.is_empty() {
             return Ok((realm, realm.get_root_circle()));
         }
-        if let Ok(circle) = circle_path.strip_suffix('/').unwrap_or(circle_path).parse() {
+        if let Ok(circle) = circle_path.parse() {
             return Ok((realm, circle));
         }
         match self.resolve_applied_circle(realm, circle_path).await {

@@ -94,13 +94,13 @@ pub struct TailArguments {
     count: Option<u64>,
 }
 
-/// Resolves `path` to a query. A path without `/` selects every circle.
+/// Resolves `path` to a query. A path without `/` selects every circle, and `REALM/` the root.
 pub async fn resolve_query(
     client: &Client,
     path: &str,
     after: Option<Cursor>,
 ) -> Result<(RealmId, EventQuery)> {
-    let (realm, circle) = client.resolve_circle(path).await?;
+    let (realm, circle) = client.resolve_circle(path.strip_suffix('/').unwrap_or(path)).await?;
     Ok((
         realm,
         EventQuery { after, circle: path.contains('/').then_some(circle), ..EventQuery::default() },

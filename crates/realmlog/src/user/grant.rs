@@ -18,7 +18,7 @@ use realmlog_protocol::{
 use serde_json::json;
 
 use super::Session;
-use super::input::{check_circle_path, check_new_file, create_new_file, parse_duration};
+use super::input::{check_new_file, create_new_file, parse_duration};
 use super::realm::format_organization;
 use super::renewed_keys::revoke_remaining_keys;
 use crate::offline_key::load_offline_key;
@@ -237,7 +237,6 @@ impl ScopeArguments {
         for (path, include_descendants) in
             whole_realms.chain(self.circles.iter().map(|path| (path, self.descendants)))
         {
-            check_circle_path(path)?;
             let (realm, circle) = session.create_client()?.resolve_circle(path).await?;
             realms.extend((!realms.contains(&realm)).then_some(realm));
             circles.push(CircleScope { circle, include_descendants });

@@ -22,15 +22,8 @@ pub struct CirclePath {
 
 impl CirclePath {
     pub async fn resolve(&self, client: &Client) -> Result<(RealmId, CircleId)> {
-        check_circle_path(&self.circle_path)?;
         Ok(client.resolve_circle(&self.circle_path).await?)
     }
-}
-
-/// Fails if the last name in `path` is empty, as after an unset variable. It would select the parent.
-pub fn check_circle_path(path: &str) -> Result<()> {
-    require!(!path.ends_with('/'), InvalidRequest, "circle path {path:?} ends with an empty name");
-    Ok(())
 }
 
 #[derive(Args)]

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::Session;
 use super::circle::list_paths;
-use super::input::{CirclePath, check_circle_path};
+use super::input::CirclePath;
 use crate::output::{format_author, format_table, shorten_id};
 
 #[derive(Subcommand)]
@@ -106,7 +106,6 @@ async fn list_members(path: &CirclePath, client: &Client, session: &Session) -> 
 pub async fn invite_person(arguments: InviteArguments, session: &Session) -> Result<()> {
     let client = session.create_client()?;
     let member = client.resolve_new_member(&arguments.person).await?;
-    arguments.circles.iter().try_for_each(|path| check_circle_path(path))?;
     let targets = client.resolve_circles(&arguments.circles).await?;
     let realm = targets[0].0;
     require!(

@@ -15,7 +15,7 @@ from .errors import RealmlogError
 from .generation import compute_cursor, compute_min_commit
 from .grants import CONTENT_ACTIONS, commit_control_action, issue_agent_grant, run_as_issuer
 from .invitations import invite_member
-from .names import encode_text, parse_id, select_circle
+from .names import encode_text, parse_id, select_circle, split_circle_path
 from .protocol import (
     DISPLAY_NAME,
     PERSON_LABEL,
@@ -74,7 +74,7 @@ class Client:
 
         The name of a realm that the person was invited to resolves only after `accept_realm`.
         """
-        reference, *circle_references = path.removesuffix("/").split("/")
+        reference, *circle_references = split_circle_path(path)
         realm = await resolve_realm(self.connection, self._signer, reference)
         return await self._open_listed_circle(realm, circle_references)
 

@@ -59,6 +59,13 @@ def select_by_name(kind: str, reference: str, views: list[Fields]) -> Fields:
     return matches[0]
 
 
+def split_circle_path(path: str) -> list[str]:
+    """Reject an empty last name, as after an unset variable: it would select the parent circle."""
+    if path.endswith("/"):
+        raise RealmlogError("invalid_request", f"circle path {path!r} ends with an empty name")
+    return path.split("/")
+
+
 def select_circle(realm_id: str, references: list[str], views: list[Fields]) -> str:
     """Follow `references` from the root circle. A single whole id can be at any depth."""
     if len(references) == 1 and is_id(references[0]):
