@@ -3,6 +3,6 @@
 - **Found by:** a tester, a model.
 - **How it showed:** With an empty variable, `invite GUEST "project/$CIRCLE"` made the guest a writer of the root circle, and `grant issue --circle "project/$CIRCLE" --descendants` delegated the whole realm.
 - **Cause:** Every command accepted the trailing slash that `events` and `tail` define.
-- **Fix:** The commands that post, access records, or change members or grants refuse it.
-- **Limit:** The SDKs and the MCP server still resolve such a path to the parent circle.
-- **Test:** `tests/cases/clients/empty_circle_name_selects_root.py`.
+- **Fix:** All three SDKs refuse a path that ends with `/`, and so the CLI and the MCP server. Event queries remove the slash first.
+- **Cost:** A program that passes `REALM/` or `REALM/CIRCLE/` to an SDK must drop the slash.
+- **Tests:** `tests/cases/clients/empty_circle_name_selects_root.py`, and "a path that ends with an empty name does not select the parent" in `sdk/behaviour/cases/names.toml`.

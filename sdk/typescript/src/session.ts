@@ -4,6 +4,7 @@ import { OrganizationClock } from "./clock.js";
 import type { Connection, Query, Request } from "./connection.js";
 import { InvalidResponseError, RealmlogError, UnknownOutcomeError } from "./errors.js";
 import { decodeVersion, encodeCommit, isLost, isReplaced } from "./generation.js";
+import { fetchEvents } from "./pages.js";
 import { verifyCommitSignature, verifyInclusion } from "./proofs.js";
 import {
   type Basis,
@@ -178,7 +179,7 @@ export class RealmSession {
     }
   }
 
-  /** Returns the certifying station: `knownStation`, or after a transfer the current one. */
+  /** Returns the certifying station: `knownStation`, the current one or the commit's. */
   async verifyCommit(
     header: CommitHeader,
     certificate: StationSignature,
@@ -194,6 +195,7 @@ export class RealmSession {
     if (isKnown || signer === (await this.#waitForCommitNumber(header.number)).station) {
       return signer;
     }
+    if (signer === (await this.#findTransferTarget(header.number))) return signer;
     throw new InvalidResponseError(`${signer} is not the station of realm ${this.realmId}`);
   }
 
@@ -227,6 +229,18 @@ export class RealmSession {
   /** Holds are measured from this: the organization's time, or the newest commit's. */
   async getRealmTime(): Promise<number> {
     return Math.max(await this.#clock.getTime(), this.#commitTime);
+  }
+
+  /** Returns the station named by the last transfer before the commit with the plain `number`. */
+  async #findTransferTarget(number: number): Promise<string | undefined> {
+    const { events } = await fetchEvents(this, this.realmId, {
+      limit: 1,
+      newestFirst: true,
+      action: "realm.transfer",
+      before: `${encodeCommit(this.#generation, number)}.0`,
+    });
+    const action = events.at(0)?.action;
+    return action?.type === "realm.transfer" ? action.station : undefined;
   }
 
   /** Waits for a commit whose `number` is plain, and whose generation may be unknown. */

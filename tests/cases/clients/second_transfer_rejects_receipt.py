@@ -37,18 +37,6 @@ console.log(await circle.postMessage("second typescript").then(() => "committed"
 """
 
 
-class DelayingProxy(FaultProxy):
-    """Holds each response to a batch while `may_respond` is clear."""
-
-    may_respond = threading.Event()
-
-    def forward_request(self, method, path, body, headers):
-        response = super().forward_request(method, path, body, headers)
-        if path == "/v1/batch":
-            self.may_respond.wait()
-        return response
-
-
 def run_cli_client(url):
     command = [BINARY, "post", "project", "--lines", "--file", "-", "-c", "alpha", "--endpoint", url]
     process = start_process(command, "post.log", stdin=subprocess.PIPE, text=True)
@@ -60,12 +48,6 @@ def run_cli_client(url):
 
 def count_posts(prefix):
     return run_cli("events", "project", "-c", "alpha").stdout.count(prefix)
-
-
-def transfer_realm(realm_id, node, name):
-    node.run_command("station", "accept-transfer", realm_id, "--output", f"{name}-acceptance.json")
-    run_cli("realm", "transfer", f"{name}-acceptance.json", "-c", "alpha")
-    run_cli("post", "project", f"transferred to {name}", "-c", "alpha")
 
 
 def run_scenario():

@@ -188,6 +188,12 @@ def create_shared_realm(realm_name, owner="alpha", guest="beta", role="writer"):
     return realm_id
 
 
+def transfer_realm(realm_id, node, name):
+    node.run_command("station", "accept-transfer", realm_id, "--output", f"{name}-acceptance.json")
+    run_cli("realm", "transfer", f"{name}-acceptance.json", "-c", "alpha")
+    run_cli("post", "project", f"transferred to {name}", "-c", "alpha")
+
+
 def start_nginx(*upstream_urls):
     """Start a reverse proxy with nginx's default settings, and return its URL."""
     binary = shutil.which("nginx", path=os.environ["PATH"] + ":/usr/sbin")
@@ -287,6 +293,18 @@ class FaultProxy:
     def deliver_delayed_requests(self):
         while self.delayed_requests:
             self.forward_request(*self.delayed_requests.pop(0))
+
+
+class DelayingProxy(FaultProxy):
+    """Holds each response to a batch while `may_respond` is clear."""
+
+    may_respond = threading.Event()
+
+    def forward_request(self, method, path, body, headers):
+        response = super().forward_request(method, path, body, headers)
+        if path == "/v1/batch":
+            self.may_respond.wait()
+        return response
 
 
 class PlainBatchProxy(FaultProxy):

@@ -6,14 +6,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use realmlog_protocol::{
     Action, CircleId, CommitCertificate, CommitHeader, Cursor, ErrorCode, EventId, OrganizationId,
-    Outcome, RealmId, Receipt, Rejection, Submission,
+    Outcome, Permission, RealmId, Receipt, Rejection, Submission,
 };
 use tokio::time::Instant;
 
 use super::RealmPosition;
 use super::signer::is_grant_error;
 use crate::connection::Order;
-use crate::{Client, ClientError, Head, Result};
+use crate::{Client, ClientError, EventOrder, EventQuery, Head, Result};
 
 /// The head is read again before a write if the known one is older than this.
 const MAX_BASIS_AGE: Duration = Duration::from_secs(60);
@@ -216,8 +216,8 @@ impl Client {
         })
     }
 
-    /// Checks that `known_station`, or after a transfer the current station, certified `header`.
-    /// Returns that station.
+    /// Checks that `known_station`, the current station or the station at that commit certified
+    /// `header`. Returns that station.
     pub(super) async fn verify_commit(
         &self,
         header: &CommitHeader,
@@ -229,6 +229,7 @@ impl Client {
         if signer == known_station
             || self.get_position(realm).is_some_and(|position| position.station == signer)
             || Box::pin(self.wait_for_commit_number(realm, number)).await?.station == signer
+            || Box::pin(self.find_transfer_target(realm, number)).await? == Some(signer)
         {
             return Ok(signer);
         }
@@ -236,6 +237,27 @@ impl Client {
             "commit {number} is certified by {signer}, which is not the station of realm {realm}"
         );
         Err(ClientError::InvalidResponse(message))
+    }
+
+    /// Returns the station named by the last transfer before the commit with the plain `number`.
+    async fn find_transfer_target(
+        &self,
+        realm: RealmId,
+        number: u64,
+    ) -> Result<Option<OrganizationId>> {
+        let commit_number = self.get_generation(realm).encode_commit(number);
+        let query = EventQuery {
+            before: Some(Cursor { commit_number, entry_index: 0 }),
+            order: EventOrder::Newest,
+            circle: Some(realm.get_root_circle()),
+            action: Some(Permission::RealmTransfer),
+            ..EventQuery::default()
+        };
+        let page = self.collect_events(realm, &query, 1).await?;
+        Ok(page.events.first().and_then(|event| match &event.action {
+            Action::RealmTransfer(transfer) => Some(transfer.station),
+            _ => None,
+        }))
     }
 
     /// Waits for a commit whose `number` is plain, and whose generation this client may not know.

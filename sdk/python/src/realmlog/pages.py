@@ -1,11 +1,13 @@
 """Pages of events, in either direction and with filters."""
 
 from datetime import UTC, datetime, timedelta
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from .errors import RealmlogError
-from .session import RealmSession
 from .types import Event, EventPage, parse_event
+
+if TYPE_CHECKING:
+    from .session import RealmSession
 
 MAX_PAGE_ITEMS = 10_000
 
@@ -20,7 +22,7 @@ def encode_time_bound(name: str, time: int | datetime | None) -> int | None:
 
 
 async def fetch_events(
-    session: RealmSession, limit: int, *, newest_first: bool, **query: Any
+    session: "RealmSession", limit: int, *, newest_first: bool, **query: Any
 ) -> EventPage:
     """Join the node's pages, which can be short, until there are `limit` events or no more."""
     events: list[Event] = []

@@ -10,6 +10,7 @@ from .clock import OrganizationClock
 from .connection import Connection, Request
 from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
 from .generation import Generation
+from .pages import fetch_events
 from .proofs import verify_commit_signature, verify_inclusion
 from .protocol import MAX_ENTRIES_PER_COMMIT, ZERO_HASH, Fields
 from .seen_versions import SeenVersions
@@ -200,7 +201,7 @@ class RealmSession:
             self._observed_at = time.monotonic()
 
     async def verify_commit(self, header: Fields, certificate: Fields, known_station: str) -> str:
-        """Return the certifying station: `known_station`, or after a transfer the current one."""
+        """Return the certifying station: `known_station`, the current one or the commit's."""
         if header["realm"] != self.realm_id:
             raise InvalidResponseError(f"commit of realm {header['realm']}, not {self.realm_id}")
         station = await self.connection.get_station(certificate["station_certificate"])
@@ -210,10 +211,19 @@ class RealmSession:
             self._verified_commit = header, certificate
         signer = station.organization
         if signer not in (known_station, self.station):
-            head = await self._wait_for_commit_number(header["number"])
-            if signer != head["station"]:
+            number = header["number"]
+            head = await self._wait_for_commit_number(number)
+            if signer != head["station"] and signer != await self._find_transfer_target(number):
                 raise InvalidResponseError(f"{signer} is not the station of realm {self.realm_id}")
         return signer
+
+    async def _find_transfer_target(self, number: int) -> str | None:
+        """Return the station named by the last transfer before the commit with plain `number`."""
+        before = f"{self._generation.encode_commit(number)}.0"
+        page = await fetch_events(
+            self, 1, newest_first=True, circle=self.realm_id, action="realm.transfer", before=before
+        )
+        return page.events[0].action["station"] if page.events else None
 
     async def _wait_for_commit_number(self, number: int) -> Head:
         """Wait for a commit whose `number` is plain, and whose generation may be unknown."""
