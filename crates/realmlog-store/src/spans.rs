@@ -147,6 +147,11 @@ impl Store {
         Ok(true)
     }
 
+    /// Returns whether the last sealed span, saved or not, has yet to be compacted. Does no I/O.
+    pub fn is_last_span_uncompacted(&self) -> bool {
+        self.state.lock().seals.last().is_some_and(|seal| !seal.is_compacted)
+    }
+
     /// Lists the spans of the last checkpoint, oldest first.
     pub fn list_spans(&self) -> Vec<Span> {
         self.manifest.lock().list_spans()

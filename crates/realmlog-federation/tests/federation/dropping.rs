@@ -320,18 +320,12 @@ async fn bundle_is_released_with_its_commits_and_returns_with_them() {
     let count_copies =
         |id| mirrors.iter().filter(|mirror| mirror.get_evidence(&id).unwrap().is_some()).count();
     for round in 0.. {
-        assert!(round < 30, "the bundles have not been released");
+        assert!(round < 300, "the bundles have not been released");
         if count_copies(reader.evidence_id) + count_copies(writer.evidence_id) == 0 {
             break;
         }
         consortium.commit_posts(&mut realm, 0, 10);
-        // The injected usage never stops a writer, which would seal spans faster than a slow disk syncs them.
-        let head_number = realm.get_head().header.number;
-        consortium
-            .wait_for_nodes(&[1], "has dropped the posts", |node| {
-                node.ledgers.mirror.count_remote_commits(&realm.id) > head_number
-            })
-            .await;
+        consortium.wait_for_head(&realm, &[1]).await;
         tokio::time::sleep(Duration::from_millis(30)).await;
     }
     // The commit that creates a circle stays.

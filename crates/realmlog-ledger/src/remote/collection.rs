@@ -19,8 +19,10 @@ use crate::content::Content;
 use crate::ledger::Shared;
 use crate::side_record::SideRecord;
 
-/// The record bytes that one step scans, between which spans are released.
+/// The record bytes that one step scans.
 const STEP_BYTES: u64 = 4 << 20;
+/// The steps around the marking: its start, its completion, and the sweep of the first pack.
+const NON_MARKING_STEP_COUNT: u64 = 3;
 /// The pause between two cycles on a full disk. It doubles after each cycle that frees little.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3_600);
@@ -88,10 +90,30 @@ impl CollectionBackoff {
 }
 
 impl Shared {
+    /// Does the steps of a mirror's cycle that precede the next release, and returns whether another
+    /// one is due at once. They mark as many bytes as a span has and sweep at most one pack, so that
+    /// neither the cycle nor a backlog of spans starves the other.
+    pub(super) fn collect_evidence(
+        &self,
+        content: &Content,
+        progress: &mut ReleaseProgress,
+        is_short: bool,
+        now: u64,
+    ) -> Result<bool> {
+        for _ in 0..self.get_span_bytes().div_ceil(STEP_BYTES) + NON_MARKING_STEP_COUNT {
+            let is_sweeping = matches!(progress.collection, Collection::Sweeping(_));
+            let is_step_due = self.run_collection_step(content, progress, is_short, now)?;
+            if !is_step_due || is_sweeping || !is_short {
+                return Ok(is_step_due);
+            }
+        }
+        Ok(true)
+    }
+
     /// Does one step of a mirror's cycle, and returns whether another one is due at once. A cycle
     /// scans the whole ledger, so it starts only once that has been written anew and its packs grew, or
     /// once the disk is too full for that.
-    pub(super) fn collect_evidence(
+    fn run_collection_step(
         &self,
         content: &Content,
         progress: &mut ReleaseProgress,

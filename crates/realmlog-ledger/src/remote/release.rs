@@ -114,7 +114,14 @@ impl Shared {
 
     /// Keeps a fast writer's spans small. Returns whether it has sealed one.
     pub(crate) fn seal_full_span(&self, content: &Content) -> Result<bool> {
-        content.store.seal_span(get_time_ms, self.options.span_bytes)
+        // Each span adds files that the checkpoint of the next release has to sync. Spans below
+        // `segment_bytes` would make each release slower than the last, so beside a backlog only
+        // `release_history` seals them, one per step.
+        let has_backlog = self.kind == LedgerKind::Mirror
+            && self.disk.get_budget().get_level() >= BudgetLevel::Short
+            && content.store.is_last_span_uncompacted();
+        let min_bytes = if has_backlog { self.options.segment_bytes } else { 0 };
+        content.store.seal_span(get_time_ms, self.options.span_bytes.max(min_bytes))
     }
 
     /// Returns whether the mirror has to choose between stopping a writer and dropping such commits.

@@ -512,6 +512,24 @@ impl<F: Fn() + Send + Sync + 'static> RemoteHistory for PlanObserver<F> {
     }
 }
 
+/// Makes the disk short, and returns how many commits of `realm` are dropped when the bundle `id` goes.
+fn count_drops_before_release(mirror: &TestLedger, realm: RealmId, id: EvidenceId) -> u64 {
+    mirror.write_checkpoint("");
+    let ledger = Arc::downgrade(mirror);
+    let (sender, receiver) = mpsc::channel();
+    mirror.set_remote_history(Arc::new(PlanObserver(move || {
+        if let Some(ledger) = ledger.upgrade()
+            && ledger.get_evidence(&id).unwrap().is_none()
+        {
+            _ = sender.send(ledger.count_remote_commits(&realm));
+        }
+    })));
+
+    mirror.disk.get_budget().set_usage(85 << 40, 100 << 40);
+
+    receiver.recv_timeout(Duration::from_secs(60)).unwrap()
+}
+
 #[test]
 fn bundles_are_released_while_spans_still_await_their_release() {
     let mut fixture = Fixture::new();
@@ -531,19 +549,59 @@ fn bundles_are_released_while_spans_still_await_their_release() {
     fixture.store_evidence(&mirror);
     fixture.commit_action_as(agents[0].clone(), Action::MessagePost, "by an agent");
     append_spans(&mut fixture, 60);
-    mirror.write_checkpoint("");
-    let (realm, id, ledger) = (fixture.realm.id, agents[0].evidence_id, Arc::downgrade(&mirror));
-    let (sender, receiver) = mpsc::channel();
-    mirror.set_remote_history(Arc::new(PlanObserver(move || {
-        if let Some(ledger) = ledger.upgrade()
-            && ledger.get_evidence(&id).unwrap().is_none()
-        {
-            _ = sender.send(ledger.count_remote_commits(&realm));
-        }
-    })));
 
-    mirror.disk.get_budget().set_usage(85 << 40, 100 << 40);
+    let dropped_count =
+        count_drops_before_release(&mirror, fixture.realm.id, agents[0].evidence_id);
 
-    let dropped_count = receiver.recv_timeout(Duration::from_secs(60)).unwrap();
     assert!((11..60).contains(&dropped_count), "released after {dropped_count} commits");
+}
+
+#[test]
+fn collection_steps_do_not_each_wait_for_a_release() {
+    let mut fixture = Fixture::new();
+    let agents = [(); 50].map(|()| fixture.station.add_agent(&fixture.owner));
+    fixture.store_evidence(&fixture.governed);
+    fixture.commit_action_as(agents[0].clone(), Action::MessagePost, "by an agent");
+    let mut mirror = fixture.create_mirror(|_| {});
+    fixture.synchronize(&mirror, true);
+    mirror.write_checkpoint("");
+    (mirror.options.span_bytes, mirror.options.min_local_history) = (1, Duration::ZERO);
+    mirror.reopen().unwrap();
+    for _ in 0..20 {
+        fixture.commit_posts(1, 1);
+        fixture.synchronize(&mirror, true);
+    }
+
+    let dropped_count =
+        count_drops_before_release(&mirror, fixture.realm.id, agents[0].evidence_id);
+
+    // The first span has 3 or 4 commits. One more span is released before the marking may begin.
+    assert!((4..=5).contains(&dropped_count), "released after {dropped_count} commits");
+}
+
+#[test]
+fn writer_seals_no_small_spans_during_a_slow_release() {
+    let mut fixture = Fixture::new();
+    let mirror = fixture.create_mirror(|options| options.span_bytes = 1);
+    fixture.synchronize(&mirror, true);
+    mirror.disk.get_budget().set_usage(70 << 40, 100 << 40);
+    let (entry_sender, entry_receiver) = mpsc::channel();
+    let (resume_sender, resume_receiver) = mpsc::channel::<()>();
+    let resume_receiver = std::sync::Mutex::new(resume_receiver);
+    mirror.set_remote_history(Arc::new(PlanObserver(move || {
+        _ = entry_sender.send(());
+        _ = resume_receiver.lock().unwrap().recv();
+    })));
+    // The maintenance thread blocks from here until `resume_sender` is dropped.
+    entry_receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+    let initial_file_count = mirror.list_files(".records").len();
+
+    for _ in 0..20 {
+        fixture.commit_posts(1, 1);
+        fixture.synchronize(&mirror, true);
+    }
+
+    let new_file_count = mirror.list_files(".records").len() - initial_file_count;
+    drop(resume_sender);
+    assert!(new_file_count <= 1, "20 batches created {new_file_count} segments");
 }
