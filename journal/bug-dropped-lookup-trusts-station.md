@@ -1,19 +1,20 @@
-# A lookup in dropped history trusted the station
+# A lookup in dropped history trusted the station (partly open)
 
-**Found by** a model that read the documents. A source that omitted a commit from its answer made a mirror show a message without its edit, or answer `not_found` for an event.
+**Found by** a model that read the documents. A source that omitted a commit from its answer made a mirror show a message without its edit.
 
 **Cause.** A mirror dropped its index entries with the commits, and could verify only the commits that the station named.
 
-**Fix for edits.** A chunk with an edit or a redaction leaves a stub with its commit number for ever, and so keeps its index entries. A lookup adds those commits to the station's.
+**Fix.** A chunk with an edit or a redaction leaves a stub with its commit number for ever, and so keeps its index entries. A lookup adds those commits to the station's.
 A zero event id marks the stub, so the format is unchanged. History that 0.2.0 dropped has no such stubs. The test is `source_cannot_omit_a_dropped_edit`.
-It costs a calculated 175 to 370 bytes per edit that a mirror never frees: 7 to 11 bytes per event if 4% are edits.
 
-**Fix for events.** Before a client gets `not_found`, the node fetches the realm's dropped blocks, which it verifies, and keeps 4 bytes of each event id in memory. Later lookups fetch only what was dropped since.
-A hidden event takes the same path, so that a failure does not tell it from an absent one. Verdicts and redactions do not use the index.
-The tests are `source_cannot_deny_a_dropped_event`, `denials_fetch_dropped_history_once` and `every_read_crosses_the_boundary_or_fails_with_a_retryable_error`.
+**Cost.** A calculated 175 to 370 bytes per edit that a mirror never frees: 7 to 11 bytes per event if 4% are edits.
 
-**Cost.** After each start, the first unknown id downloads the realm's dropped history, while clients retry on `storage_unavailable`. The index takes up to 64 MiB.
-A realm with more dropped events than that holds, at most 16.7 million, gets `storage_unavailable` instead of `not_found` for good. A redaction of a post that the caller cannot read there first waits for `retry_timeout`. Lookups of readable events that an honest station names cost nothing more.
-
-**Not chosen.** A stub for every chunk keeps up to a quarter of the history's size. Filters on disk change the format, and history that 0.2.0 dropped has none.
+**Open.** A station can still deny an event, and the member answers `not_found`: `source_cannot_deny_a_dropped_event`, which is expected to fail.
+The same stub for every chunk keeps up to a quarter of the history's size. Filters per block must all be read for each unknown id.
 A denial that is cheap to verify needs an authenticated set of event ids in the state digest, which is a new `rules_version`.
+
+**Tried and undone.** 20a3cf84 fetched a realm's dropped blocks once after a denial, and kept 4 bytes of each event id in memory. It passed that test, and an independent model found it worse than the bug, because it needs no dishonest party:
+one mistyped id downloaded every body of the realm and still got 503 after 40 s at 1 MB/s, concurrent lookups took all fetch slots from other realms, and above 16 million dropped events no id was ever `not_found`.
+`history/unknown_posts_block_dropped_reads` keeps the second.
+
+**Also open,** found in that review: while the station is down, an absent event gives 503 and a hidden local one 404 (`history/station_outage_reveals_hidden_event`, expected to fail). No fix was tried.

@@ -13,3 +13,6 @@ It skips a span that is damaged, or that would shrink by less than an eighth of 
 
 **Tests.** `known/early_release_keeps_list_incomplete`, `full_station_without_an_archive_frees_dropped_realms_and_keeps_the_others` and `damaged_span_is_kept_and_does_not_fail_the_ledger` failed without the fix.
 One run with three nodes also read the other realm after the compaction, after a kill of all nodes, from a wiped node, and after an archive was added.
+
+**Open.** A model that reviewed the fix found that nothing is freed where the spans also hold another realm's expired or redacted bodies: `keep_body` counts those at their full size, so the span does not seem to shrink.
+No fix was tried. A pack omits expired bodies but writes erased ones as zeros, so the estimate alone would fix only the former. `known/expired_bodies_keep_dropped_commits` is expected to fail.

@@ -11,3 +11,6 @@ If that follower was lost, `install-key` demanded its removal, and `node remove`
 `node remove` still exits with an error, because the directory lists the node until then, and names that step.
 
 **Test.** `operator/interrupted_key_installation`.
+
+**Open.** A model that reviewed the fix found that the remedy fails if the lost node led. The survivors then refuse each other's old key, so `node remove` has no majority, and `install-key` demands the removal first.
+`install-key --local` on each survivor repairs it. No fix was tried. `known/lost_leader_with_new_key_blocks_remedy` is expected to fail.

@@ -8,7 +8,7 @@ use std::time::Instant;
 use foldhash::HashSet;
 use realmlog_client::{BodyStatus, EventOrder, EventPage, EventQuery, EventView, Head};
 use realmlog_core::VerifiedBundle;
-use realmlog_ledger::{EntryFilter, SearchPage, SearchRange, StoredEntry};
+use realmlog_ledger::{EntryFilter, SearchPage, SearchRange};
 use realmlog_protocol::{Action, CircleId, Cursor, EventId, MessageReference, reject, require};
 
 use crate::error::Result;
@@ -178,20 +178,14 @@ impl RealmSource<'_> {
         circles: &HashSet<CircleId>,
         post: EventId,
     ) -> Result<SearchPage> {
-        let select_post = |stored: Option<StoredEntry>| {
-            let event = stored?.entry.event;
-            (event.action == Action::MessagePost && circles.contains(&event.circle))
-                .then_some(event)
-        };
-        let event = match select_post(self.ledger.read_event(&self.realm, &post)?) {
-            None => select_post(self.ledger.search_dropped_event(&self.realm, &post)?),
-            found => found,
-        };
+        let event = self.ledger.read_event(&self.realm, &post)?.map(|stored| stored.entry.event);
         // A hidden post and an absent one give the same error.
-        let event = event.ok_or_else(|| {
-            let realm = self.realm;
-            reject!(NotFound, "realm {realm} has no post {post} that the caller may read")
-        })?;
+        let event = event
+            .filter(|event| event.action == Action::MessagePost && circles.contains(&event.circle))
+            .ok_or_else(|| {
+                let realm = self.realm;
+                reject!(NotFound, "realm {realm} has no post {post} that the caller may read")
+            })?;
         let author = self.api.resolve_signer(&event.evidence_id)?.get_identity();
         let message = MessageReference { author, post };
         Ok(self.ledger.find_message_entries(&self.realm, range, event.circle, &message)?)

@@ -69,10 +69,7 @@ impl AuditSource<'_> {
         include_body: bool,
     ) -> Result<EventProof, Rejection> {
         let (ledger, realm) = (self.select_ledger()?, &self.realm);
-        let event = match ledger.read_event(realm, event_id).map_err(reject_storage)? {
-            None => ledger.search_dropped_event(realm, event_id).map_err(reject_storage)?,
-            found => found,
-        };
+        let event = ledger.read_event(realm, event_id).map_err(reject_storage)?;
         let event =
             event.ok_or_else(|| reject!(NotFound, "realm {realm} has no event {event_id}"))?;
         let (head, tenures) = self.read_head_and_tenures()?;

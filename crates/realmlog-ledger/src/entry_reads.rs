@@ -165,7 +165,7 @@ impl Ledger {
     /// Returns the position of an event of any age.
     pub fn find_event(&self, realm: &RealmId, event_id: &EventId) -> Result<Option<Cursor>> {
         self.read_log(realm, u64::MAX, |reader| {
-            Ok(self.dropped_events.find_event(reader, event_id)?.map(|entry| entry.position))
+            Ok(reader.find_event(event_id, 0)?.map(|entry| entry.position))
         })
     }
 
@@ -186,23 +186,10 @@ impl Ledger {
         })
     }
 
-    /// Reads an event of any age, with its body. In a mirror, `None` can rest on the station's denial.
+    /// Reads an event of any age, with its body.
     pub fn read_event(&self, realm: &RealmId, event_id: &EventId) -> Result<Option<StoredEntry>> {
         self.read_log(realm, u64::MAX, |reader| {
             reader.find_event(event_id, 0)?.map(|entry| reader.attach_body(entry)).transpose()
-        })
-    }
-
-    /// Reads an event that a mirror has dropped, even if the station denies it. Call it before each
-    /// `not_found`, also for a hidden event, which a failure would otherwise tell from an absent one.
-    pub fn search_dropped_event(
-        &self,
-        realm: &RealmId,
-        event_id: &EventId,
-    ) -> Result<Option<StoredEntry>> {
-        self.read_log(realm, u64::MAX, |reader| {
-            let entry = self.dropped_events.find_dropped_event(reader, event_id)?;
-            entry.map(|entry| reader.attach_body(entry)).transpose()
         })
     }
 

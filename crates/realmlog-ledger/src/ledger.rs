@@ -15,7 +15,6 @@ use crate::error::{LedgerError, Result};
 use crate::failure::{DamageHandler, FailureHandler, LedgerFailure};
 use crate::maintenance::MaintenanceThread;
 use crate::retention::RetentionClock;
-use crate::search::DroppedEventIndex;
 
 /// Which of a node's two ledgers this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,7 +76,6 @@ pub struct Ledger {
     pub(crate) shared: Arc<Shared>,
     pub(crate) listeners: RwLock<Arc<Vec<BatchListener>>>,
     pub(crate) last_flush_time: Mutex<Option<Instant>>,
-    pub(crate) dropped_events: DroppedEventIndex,
 }
 
 /// The part of a ledger that its maintenance thread also uses.
@@ -147,7 +145,6 @@ impl Ledger {
             maintenance: MaintenanceThread::default(),
             shared,
             listeners: RwLock::default(),
-            dropped_events: DroppedEventIndex::default(),
             last_flush_time: Mutex::new(None),
         }
     }

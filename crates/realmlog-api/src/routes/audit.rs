@@ -65,10 +65,6 @@ async fn prove_event(
         let circle = proof.entry.event.get_body_circle(request.event_id);
         let is_readable =
             source.read_state(|state| Ok(state.check_read(&reader.bundle, &circle).is_ok()))?;
-        if !is_readable {
-            // An absent event needs this search, so a hidden one must fail whenever that does.
-            source.ledger.search_dropped_event(&request.realm, &request.event_id)?;
-        }
         require!(
             is_readable,
             NotFound,

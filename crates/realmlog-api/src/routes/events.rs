@@ -7,7 +7,6 @@ use axum::response::IntoResponse;
 use realmlog_client::{
     AllRealmsRequest, BodyStatus, EventDetail, EventPage, EventQuery, ReadQuery,
 };
-use realmlog_ledger::StoredEntry;
 use realmlog_protocol::{EventId, RealmId, reject};
 use utoipa_axum::routes;
 
@@ -65,22 +64,16 @@ async fn get_event(
         || reject!(NotFound, "realm {realm} has no event {event_id} that the caller may read");
     let read = |source: &RealmSource<'_>| {
         let initial_number = source.ledger.get_head(&realm).map(|head| head.number);
-        let check_access = |entry: Option<StoredEntry>| {
-            source.read_state(|state| {
-                access::check_realm(state, &reader.bundle)?;
-                let entry = entry.filter(|entry| {
-                    state
-                        .check_read(&reader.bundle, &entry.entry.event.get_body_circle(event_id))
-                        .is_ok()
-                });
-                entry.map(|entry| Ok((entry, build_head(state)?))).transpose()
-            })
-        };
-        let (mut entry, head) = match check_access(source.ledger.read_event(&realm, &event_id)?)? {
-            Some(found) => found,
-            None => check_access(source.ledger.search_dropped_event(&realm, &event_id)?)?
-                .ok_or_else(create_error)?,
-        };
+        let entry = source.ledger.read_event(&realm, &event_id)?;
+        let (mut entry, head) = source.read_state(|state| {
+            access::check_realm(state, &reader.bundle)?;
+            let entry = entry.filter(|entry| {
+                state
+                    .check_read(&reader.bundle, &entry.entry.event.get_body_circle(event_id))
+                    .is_ok()
+            });
+            Ok((entry.ok_or_else(create_error)?, build_head(state)?))
+        })?;
         if initial_number != Some(head.commit_number) {
             // A commit up to `head` may have redacted the body since it was read.
             entry = source.ledger.read_entry(&realm, entry.position)?.ok_or_else(create_error)?;

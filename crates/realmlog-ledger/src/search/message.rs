@@ -30,20 +30,14 @@ impl Ledger {
             _ => false,
         };
         let message_id = message.compute_message_id(*realm, circle);
-        let keys = [Key::Edit(&message_id), Key::Redaction(&message_id)];
+        let keys = [Key::Event(&message.post), Key::Edit(&message_id), Key::Redaction(&message_id)];
         self.search_log(realm, range.positions.end, |reader| {
             let mut builder = PageBuilder::new(range);
-            let mut starts = reader.list_key_chunks(&keys, &[RemoteKey::Message(message_id)])?;
-            if let Some(post) = self.dropped_events.find_event(reader, &message.post)? {
-                let offset = post.position.entry_index % MAX_CHUNK_ENTRIES as u32;
-                starts.insert(Cursor {
-                    entry_index: post.position.entry_index - offset,
-                    ..post.position
-                });
-            }
+            let remote_keys = [RemoteKey::Event(message.post), RemoteKey::Message(message_id)];
             let is_redaction =
                 |event: &Event| matches!(event.action, Action::MessageRedact(_)) && is_match(event);
-            for start in range.order_items(starts.into_iter()) {
+            for start in range.order_items(reader.list_key_chunks(&keys, &remote_keys)?.into_iter())
+            {
                 let end =
                     Cursor { entry_index: start.entry_index + MAX_CHUNK_ENTRIES as u32, ..start };
                 if start >= range.positions.end || end <= range.positions.start {

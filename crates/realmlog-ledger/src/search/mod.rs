@@ -5,7 +5,6 @@
 
 mod block;
 mod cache;
-mod dropped_events;
 mod entries;
 mod message;
 mod ordinals;
@@ -15,7 +14,6 @@ use realmlog_protocol::RealmId;
 
 use self::block::Block;
 pub use self::cache::SizedCache;
-pub(crate) use self::dropped_events::DroppedEventIndex;
 use self::entries::SearchKey;
 pub use self::entries::{EntryFilter, SearchPage, SearchRange};
 pub use self::parallel::map_in_parallel;
