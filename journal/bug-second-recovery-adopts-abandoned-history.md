@@ -7,19 +7,22 @@ The station imports its commits, and answers `not_found` for the posts confirmed
 
 **Cause.** Both histories continue the restored head, so `detect_member_fork` has no differing hash to compare. `recover_latest_key_first` prefers the later key only among the peers that are reachable in one round, and an import is final.
 
-**Tests.** `known/second_recovery_adopts_abandoned_history`. `known/second_recovery_from_one_backup_adopts_abandoned_history` has a backup from before the first recovery, and `known/deferred_report_keeps_other_realms` the loss of the first attempt.
+**Tests.** `known/second_recovery_adopts_abandoned_history`, `known/skip_keeps_commits_deferred` and `known/deferred_commit_proves_revocation`. `known/deferred_report_keeps_other_realms` has the loss of the first attempt.
 
 **First attempt.** Until the station signed, `recover_latest_key_first` deferred every report while a member of a realm with no commit since its reopening was unreachable. The case and five neighbours passed once each, but the change caused another loss, so it was dropped.
 With that member down, `--skip-unreachable --reopen-all` also skipped a reachable organization, and reopened a realm that it had joined after the backup. Its confirmed post was `not_found` in 2 of 2 runs, and was kept in the one run without the change.
 
 **Rejected**, by reading. Refusing the earlier key's commits after a reopening loses them where the station never reused their positions, which [late reports](../docs/recovery.md#late-reports) must return.
 
-**Fix.** If the station can have had a key between the backup and its current one, it checks the key of each reported head before it copies the realm. A head under an earlier key waits until the other organizations have answered, and the latest key then comes first.
-The rest of that report is imported, and counts for every other realm. A peer has answered once its heads are copied or deferred, so two deferred reports do not wait for each other. A skip first imports what has waited only for non-members.
+**Second attempt.** Every realm was deferred whenever the key counter had a gap, and a skip ended the wait. That also covered a backup from before the first recovery, but [broke first recoveries](bug-deferral-in-first-recovery.md).
 
-**Cost.** In such a recovery, one more page per realm and node, and one more round of reports. The holder of a deferred head is listed as unreported. The realm stays closed while one of its restored members is down, even if the deferred commits remove that member.
-A skip imports within its request, so with much data `recover` can time out and must be repeated.
+**Fix.** If the station's own state shows that a recovery reopened a realm and that it has had no commit since, the station checks the key of each reported head before it copies that realm. A head under an earlier key waits until the other organizations have answered, and the latest key then comes first.
+The rest of that report is imported, and counts for every other realm. A peer has answered once its heads are copied or deferred, so two deferred reports do not wait for each other.
+The revocations that the deferred admissions prove are restored at once. A skip does not end the wait. `--reopen` and `--reopen-all` first import what has waited only for non-members.
 
-**Open.** With a copy of `identity/` from before the first recovery, the new key has that recovery's epoch by default, and nothing shows an intermediate key (`known/reused_key_epoch_adopts_abandoned_history`, expected to fail).
-Deferring in every recovery would cover it, and was not tried: every recovery with an unreachable organization would import nothing before its skip.
-Neither was a record of the highest counter beside the root key, which would keep `certify` from repeating an epoch.
+**Cost.** For such a realm, the deferred commits are downloaded twice, and the holder is listed as unreported. The realm stays closed while one of its restored members is down, even if the deferred commits remove that member.
+A reopening imports within its request, so with much data `recover` can time out and must be repeated.
+
+**Open.** A backup from before the first reopening does not show it, so the first history to be reported still wins, with or without a skip. Expected to fail: `known/second_recovery_from_one_backup_adopts_abandoned_history`, `known/skip_adopts_abandoned_history` and, with an old copy of `identity/` too, `known/reused_key_epoch_adopts_abandoned_history`.
+By reading, the same holds for a realm that was reopened twice with commits in between, because its generation keeps the first position.
+Not tried: asking the members for their generations before any import, and a record of the highest counter beside the root key, which would keep `certify` from repeating an epoch.

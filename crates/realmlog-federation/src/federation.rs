@@ -11,8 +11,8 @@ use realmlog_ledger::{
     AppliedBatch, Ledgers, RealmHead, RedactionChain, RepairScope, ThreadPriority,
 };
 use realmlog_protocol::{
-    Body, CommitCertificate, Cursor, Entry, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
-    RealmId, Rejection, Resume, Signed, Timestamp,
+    AuthorityCheckpoint, Body, CommitCertificate, Cursor, Entry, ErrorCode, EvidenceId, Hash,
+    KeyEpoch, OrganizationId, RealmId, Rejection, Resume, Signed, Timestamp,
 };
 use realmlog_transport::{Link, NodeId, Transport};
 
@@ -57,6 +57,18 @@ pub trait StationLink: Send + Sync + 'static {
 
     /// Reports that the head of `realm` at `peer` was not copied, because `key_epoch` is below that epoch.
     fn record_deferral(&self, peer: OrganizationId, realm: RealmId, key_epoch: KeyEpoch);
+
+    /// Reports the own `checkpoints` in the admissions of the deferred commits below `commit_count`.
+    fn record_deferred_checkpoints(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        commit_count: u64,
+        checkpoints: Vec<AuthorityCheckpoint>,
+    );
+
+    /// Returns the last `commit_count` of [`Self::record_deferred_checkpoints`], or 0.
+    fn get_scanned_commit_count(&self, peer: OrganizationId, realm: RealmId) -> u64;
 
     /// Returns the key epochs that can have signed the commits lost before the last recovery, if that
     /// has ended without a report of `peer` although the consortium had admitted it.

@@ -324,8 +324,39 @@ impl Context {
             .filter(|key| key.key_epoch < deferral_epoch && self.covers_history(origin.route, key));
         if let Some(key) = key {
             station.record_deferral(self.get_link_organization(origin.link), realm, key.key_epoch);
+            self.scan_deferred_commits(realm, origin, number).await?;
         }
         Ok(key.is_some())
+    }
+
+    /// Gives the station the own checkpoints in the admissions of the commits through `last_number` at
+    /// `origin`, without copying those commits. They can prove revocations.
+    async fn scan_deferred_commits(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        last_number: u64,
+    ) -> Result<()> {
+        let Some(station) = self.station.get() else { return Ok(()) };
+        let peer = self.get_link_organization(origin.link);
+        let governed_count = self.ledgers.governed.get_commit_count(&realm);
+        let mut first_number = station.get_scanned_commit_count(peer, realm).max(governed_count);
+        while first_number <= last_number {
+            let request =
+                PageRequest { realm, first_number, last_number, max_bytes: MAX_PAGE_BYTES };
+            let commits = match self.clone().fetch_page(origin, request).await {
+                // An import would not get these commits from `peer` either.
+                Err(FederationError::Dropped) => return Ok(()),
+                page => page?.run.commits,
+            };
+            let entries = commits.iter().flat_map(|commit| commit.get_entries());
+            let checkpoints = entries
+                .map(|entry| *entry.get_checkpoint().get_checkpoint())
+                .filter(|checkpoint| checkpoint.organization == self.organization);
+            first_number += commits.len().max(1) as u64;
+            station.record_deferred_checkpoints(peer, realm, first_number, checkpoints.collect());
+        }
+        Ok(())
     }
 
     async fn recover_realm(

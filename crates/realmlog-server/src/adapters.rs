@@ -9,8 +9,8 @@ use realmlog_api::{NodeView, SiblingDenials};
 use realmlog_federation::{Federation, RealmCondition, StationLink, probe_commit_count};
 use realmlog_ledger::{RealmHead, RedactionChain};
 use realmlog_protocol::{
-    Body, CommitCertificate, Cursor, Entry, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId,
-    RealmId, Rejection, Timestamp,
+    AuthorityCheckpoint, Body, CommitCertificate, Cursor, Entry, EvidenceId, GrantId, Hash,
+    KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp,
 };
 use realmlog_station::{PeerServices, Station};
 use realmlog_transport::{Link, NodeId, Transport};
@@ -52,6 +52,20 @@ impl StationLink for StationAdapter {
 
     fn record_deferral(&self, peer: OrganizationId, realm: RealmId, key_epoch: KeyEpoch) {
         self.0.record_deferral(peer, realm, key_epoch);
+    }
+
+    fn record_deferred_checkpoints(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        commit_count: u64,
+        checkpoints: Vec<AuthorityCheckpoint>,
+    ) {
+        self.0.record_deferred_checkpoints(peer, realm, commit_count, checkpoints);
+    }
+
+    fn get_scanned_commit_count(&self, peer: OrganizationId, realm: RealmId) -> u64 {
+        self.0.get_scanned_commit_count(peer, realm)
     }
 
     fn find_unreported_key_epochs(&self, peer: &OrganizationId) -> Option<Range<KeyEpoch>> {

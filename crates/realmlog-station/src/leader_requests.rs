@@ -106,11 +106,9 @@ impl Node {
                 &self.push_checkpoint_durably(Duration::from_millis(timeout_ms.into())).await?,
             ),
             LeaderRequest::Halt { max_key_epoch } => encode(&self.halt(max_key_epoch).await?),
-            LeaderRequest::SkipUnreachableOrganizations => {
-                self.import_deferred_commits().await;
-                let progress = RecoveryProgress::UnreachableOrganizationsSkipped;
-                encode(&self.advance_recovery(progress).await?)
-            }
+            LeaderRequest::SkipUnreachableOrganizations => encode(
+                &self.advance_recovery(RecoveryProgress::UnreachableOrganizationsSkipped).await?,
+            ),
             LeaderRequest::StoreGenerations(entries) => {
                 encode(&self.store_generations(&entries).await?)
             }
@@ -120,7 +118,7 @@ impl Node {
             }
             LeaderRequest::ReopenRealms(reopening) => {
                 self.dismiss_dropped_claims(&reopening.realms).await?;
-                encode(&self.reopen_realms(&reopening).await?)
+                encode(&self.reopen_with_deferred_commits(reopening).await?)
             }
             LeaderRequest::MarkFork { realm, new_station } => {
                 encode(&self.mark_fork(realm, new_station).await?)

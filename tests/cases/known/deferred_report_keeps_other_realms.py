@@ -37,10 +37,8 @@ def run_scenario():
     command = ["station", "recover", certify_key(node, "alpha")]
     node.run_command(*command, "--wait", 1, check=False)
     # The skip must not precede beta's answer.
-    answer = re.compile(
-        f"wait for the other organizations.*{other_realm}|{other_realm}.*wait for the other organizations"
-    )
-    wait_until(lambda: IS_CONTROL or answer.search(Path(f"{node.directory}.log").read_text()), 60)
+    answer = "a report is complete except for deferred commits"
+    wait_until(lambda: IS_CONTROL or answer in Path(f"{node.directory}.log").read_text(), 60)
     result = node.run_command(*command, "--wait", 1, "--skip-unreachable", "--reopen-all", "--json")
     closed_realms = json.loads(result.stdout)["closed_realms"]
     other_status = read_body_status(other_realm, other_id, "alpha")

@@ -1,7 +1,7 @@
 """A second recovery from one backup and one copy of `identity/` adopts the history that the first one gave up.
 
 Its key has the first recovery's epoch, so nothing shows that recovery until gamma answers. Beta, which was skipped,
-answers first. With `--control` the key gets a higher `--counter`.
+answers first. With `--control` the key gets a higher `--counter`, and gamma answers first.
 """
 
 from support import *
@@ -27,18 +27,19 @@ def run_scenario():
     shutil.rmtree(node.directory / "identity")
     os.rename("alpha-identity", node.directory / "identity")
     restore_backup(node, "alpha.backup")
-    beta.start_server()
-    beta.wait_until_ready()
+    first_member, second_member = (gamma, beta) if IS_CONTROL else (beta, gamma)
+    first_member.start_server()
+    first_member.wait_until_ready()
     retry_cli("station", "request-key", "--output", "request.json", "--config", node.directory)
     options = ["--root-key", "alpha-keys/root.key", "--output", "key.json", "--counter", 2 if IS_CONTROL else 1]
     run_cli("station", "certify", "request.json", *options)
     node.run_command("station", "recover", "key.json", "--wait", 1, check=False)
 
-    def has_beta_reported():
+    def has_one_report():
         return len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1
 
-    wait_until(has_beta_reported, 5 if IS_CONTROL else 60)
-    gamma.start_server()
+    wait_until(has_one_report, 60)
+    second_member.start_server()
     if node.run_command("station", "recover", "key.json", check=False).returncode:
         recover_station(node, "alpha")
     body_status = read_body_status(realm, receipt["event_id"], "alpha")

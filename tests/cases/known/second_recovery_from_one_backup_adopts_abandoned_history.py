@@ -28,7 +28,8 @@ def run_scenario():
     first_member, second_member = (gamma, beta) if IS_CONTROL else (beta, gamma)
     first_member.start_server()
     command = ["station", "recover", certify_key(node, "alpha")]
-    node.run_command(*command, "--wait", 6, check=False)
+    node.run_command(*command, "--wait", 1, check=False)
+    wait_until(lambda: len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1, 60)
     second_member.start_server()
     node.run_command(*command)
     body_status = read_body_status(realm, receipt["event_id"], "alpha")

@@ -18,9 +18,9 @@ use realmlog_ledger::{
     BodyStatus, Ledger, LedgerKind, LedgerOptions, Ledgers, RemoteCommit, RemoteHistory, RemoteKey,
 };
 use realmlog_protocol::{
-    Action, Body, CertifiedRun, CircleId, CommitCertificate, Cursor, EvidenceObject, Hash,
-    KeyEpoch, OrganizationId, RealmId, Rejection, Role, Signable, SigningKey, decode, encode,
-    limits::MAX_BODY_BYTES,
+    Action, AuthorityCheckpoint, Body, CertifiedRun, CircleId, CommitCertificate, Cursor,
+    EvidenceObject, Hash, KeyEpoch, OrganizationId, RealmId, Rejection, Role, Signable, SigningKey,
+    decode, encode, limits::MAX_BODY_BYTES,
 };
 use realmlog_store::disk::Disk;
 use realmlog_transport::testing::TestNetwork;
@@ -102,6 +102,19 @@ impl StationLink for TestStation {
     }
 
     fn record_deferral(&self, _: OrganizationId, _: RealmId, _: KeyEpoch) {}
+
+    fn record_deferred_checkpoints(
+        &self,
+        _: OrganizationId,
+        _: RealmId,
+        _: u64,
+        _: Vec<AuthorityCheckpoint>,
+    ) {
+    }
+
+    fn get_scanned_commit_count(&self, _: OrganizationId, _: RealmId) -> u64 {
+        0
+    }
 
     fn find_unreported_key_epochs(&self, _: &OrganizationId) -> Option<std::ops::Range<KeyEpoch>> {
         None

@@ -1,18 +1,22 @@
 //! Defers the commits of an earlier key until the peers that may hold those of a later one have answered.
 //!
 //! An earlier recovery may have abandoned the former and reused their positions. Both histories then
-//! continue the restored head, and an import is final.
+//! continue the restored head, and an import is final. Only a realm that has had no commit since its
+//! reopening is deferred, so a first recovery copies every commit at once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use futures::{StreamExt, stream};
-use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId};
+use realmlog_protocol::{
+    AuthorityCheckpoint, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection, require,
+};
 
 use super::recovery::MAX_CONCURRENT_PEERS;
-use crate::Station;
-use crate::machine::{MarkKind, Recovery};
+use crate::machine::{MarkKind, Recovery, read_last_recovery};
 use crate::node::Node;
+use crate::{Reopening, Station};
 
 /// What the leader knows of the deferrals in one recovery.
 #[derive(Default)]
@@ -23,7 +27,12 @@ pub(super) struct Deferrals {
     heads: BTreeMap<RealmId, BTreeMap<OrganizationId, (KeyEpoch, Instant)>>,
     /// The peers whose report lacks only deferred commits, each with its invalidation count then.
     pub partial_reports: BTreeMap<OrganizationId, u64>,
-    is_skip_requested: bool,
+    /// For each peer and realm, the number of commits whose admissions are in `checkpoints`.
+    scanned_counts: BTreeMap<(OrganizationId, RealmId), u64>,
+    /// For each peer and station certificate, the highest own checkpoint in a deferred admission.
+    checkpoints: BTreeMap<OrganizationId, BTreeMap<EvidenceId, AuthorityCheckpoint>>,
+    /// The operator's requests that are in progress.
+    reopenings: Vec<Weak<Reopening>>,
 }
 
 /// The head of `realm` at `peer`, which a key of `key_epoch` has certified.
@@ -46,6 +55,32 @@ impl Station {
             tracing::info!(%peer, %realm, %key_epoch, "commits of an earlier key wait for the other organizations");
         }
     }
+
+    /// Keeps the own `checkpoints` of the deferred commits below `commit_count` for the report of `peer`.
+    pub fn record_deferred_checkpoints(
+        &self,
+        peer: OrganizationId,
+        realm: RealmId,
+        commit_count: u64,
+        checkpoints: Vec<AuthorityCheckpoint>,
+    ) {
+        let deferrals = &mut self.node.lock_observations().deferrals;
+        deferrals.scanned_counts.insert((peer, realm), commit_count);
+        let highest_checkpoints = deferrals.checkpoints.entry(peer).or_default();
+        for checkpoint in checkpoints {
+            let highest =
+                highest_checkpoints.entry(checkpoint.station_certificate).or_insert(checkpoint);
+            if checkpoint.revocation_count > highest.revocation_count {
+                *highest = checkpoint;
+            }
+        }
+    }
+
+    /// Returns the last `commit_count` of [`Self::record_deferred_checkpoints`], or 0.
+    pub fn get_scanned_commit_count(&self, peer: OrganizationId, realm: RealmId) -> u64 {
+        let scanned_counts = &self.node.lock_observations().deferrals.scanned_counts;
+        scanned_counts.get(&(peer, realm)).copied().unwrap_or(0)
+    }
 }
 
 impl Node {
@@ -55,31 +90,43 @@ impl Node {
         let current_epoch = self.read_state().get_key_epoch()?;
         let is_closed = !MarkKind::Open.has_mark(governed, realm)
             && governed.get_head(realm).is_none_or(|head| head.station == self.organization);
-        if !is_closed || !self.may_lack_generations().unwrap_or(true) {
+        let generation = self.get_generation(realm);
+        let is_at_reopening = !generation.is_original()
+            && generation.first_commit == governed.get_commit_count(realm);
+        if !is_closed || !is_at_reopening || !self.may_lack_generations().unwrap_or(true) {
             return None;
         }
         let directory = self.transport.directory();
-        let is_skipping =
-            recovery.is_authority_restored || self.lock_observations().deferrals.is_skip_requested;
-        // Any organization can have joined after the backup. No skip opens a realm without its members.
+        let is_reopening = self.is_reopening_requested(realm);
+        // Any organization can have joined after the backup. No request opens a realm without its members.
         let mut peers = Vec::from_iter(directory.list_organizations().iter().map(|peer| peer.id));
         peers.retain(|peer| {
             !recovery.reported_organizations.contains(peer)
-                && (!is_skipping || governed.has_current_organization(realm, peer))
+                && (!is_reopening || governed.has_current_organization(realm, peer))
         });
         let has_answered = |peer| {
             let has_all_nodes = self.lock_observations().deferrals.answers.get(peer).copied();
-            has_all_nodes.is_some_and(|has_all_nodes| has_all_nodes || is_skipping)
+            has_all_nodes.is_some_and(|has_all_nodes| has_all_nodes || is_reopening)
         };
         if !peers.iter().all(has_answered) {
-            // Only the previous key has no successor that can have signed lost commits.
+            // The earlier recovery has abandoned no commit of its own key. Once the station signs, the
+            // record names the present recovery, and only the previous key is known to have no successor.
+            let last_epoch = read_last_recovery(governed).ok().flatten().map(|(epoch, _)| epoch);
             let counter = current_epoch.counter.saturating_sub(1);
-            return Some(KeyEpoch { counter, ..current_epoch });
+            let previous_epoch = KeyEpoch { counter, ..current_epoch };
+            return Some(last_epoch.map_or(previous_epoch, |epoch| epoch.min(previous_epoch)));
         }
         // Among the deferred heads, that of the latest key comes first.
         let heads = self.lock_observations().deferrals.heads.get(realm).cloned()?;
         let heads = heads.into_iter().filter(|(peer, _)| self.is_report_awaited(peer));
         heads.map(|(_, (key_epoch, _))| key_epoch).max()
+    }
+
+    fn is_reopening_requested(&self, realm: &RealmId) -> bool {
+        let reopenings = &self.lock_observations().deferrals.reopenings;
+        let mut reopenings = reopenings.iter().filter_map(Weak::upgrade);
+        reopenings
+            .any(|reopening| reopening.includes_all_reported || reopening.realms.contains(realm))
     }
 
     fn is_report_awaited(&self, peer: &OrganizationId) -> bool {
@@ -118,10 +165,43 @@ impl Node {
         reports.into_keys().collect()
     }
 
-    /// Before a skip, imports the commits that have waited only for the skipped organizations. Their
-    /// admissions can prove revocations.
-    pub async fn import_deferred_commits(&self) {
-        self.lock_observations().deferrals.is_skip_requested = true;
+    /// Restores the revocations that the admissions in the deferred commits of `peer` prove.
+    pub(super) async fn recover_deferred_revocations(
+        &self,
+        peer: OrganizationId,
+    ) -> Result<(), Rejection> {
+        let checkpoints = self.lock_observations().deferrals.checkpoints.get(&peer).cloned();
+        let checkpoints = checkpoints.unwrap_or_default().into_values();
+        for checkpoint in checkpoints.filter(|checkpoint| checkpoint.revocation_count > 0) {
+            let ids = vec![checkpoint.station_certificate, checkpoint.revocation_hash];
+            require!(
+                self.fetch_evidence(peer, ids).await,
+                StationUnavailable,
+                "organization {peer} has not returned revocation entry {}",
+                checkpoint.revocation_hash
+            );
+            self.recover_checkpoint(&checkpoint).await?;
+        }
+        Ok(())
+    }
+
+    /// Opens the realms of `reopening`, after importing their commits that wait only for non-members.
+    pub async fn reopen_with_deferred_commits(
+        &self,
+        reopening: Reopening,
+    ) -> Result<(), Rejection> {
+        let reopening = Arc::new(reopening);
+        if self.read_state().recovery.as_ref().is_some_and(|it| it.is_authority_restored) {
+            let reopenings = &mut self.lock_observations().deferrals.reopenings;
+            reopenings.retain(|reopening| reopening.strong_count() > 0);
+            reopenings.push(Arc::downgrade(&reopening));
+        }
+        self.import_deferred_commits().await;
+        self.reopen_realms(&reopening).await
+    }
+
+    /// Imports the deferred commits whose wait has ended.
+    async fn import_deferred_commits(&self) {
         let import_report = |peer| async move {
             if let Err(rejection) = self.recover_from_peer(peer).await {
                 tracing::warn!(%peer, %rejection, "a report with deferred commits is incomplete");

@@ -208,6 +208,7 @@ impl Node {
             }
         }
         self.record_answer(peer, absent_nodes.is_empty());
+        self.recover_deferred_revocations(peer).await?;
         // The lost data may hold a whole tenure, which must be known so that it is not begun again.
         let has_unknown_tenure = |head: &RealmHead| {
             let known_end =
@@ -268,7 +269,10 @@ impl Node {
             "organization {peer} may hold bodies or redactions of commits that were imported during its report"
         );
         if let Some(head) = self.list_deferred_heads().iter().find(|head| head.peer == peer) {
-            self.lock_observations().deferrals.partial_reports.insert(peer, invalidation_count);
+            let partial_reports = &mut self.lock_observations().deferrals.partial_reports;
+            if partial_reports.insert(peer, invalidation_count).is_none() {
+                tracing::info!(%peer, "a report is complete except for deferred commits");
+            }
             return Err(reject!(
                 StationUnavailable,
                 "organization {peer} holds commits of realm {} under an earlier key, which wait for the other organizations",
