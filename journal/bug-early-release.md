@@ -14,5 +14,14 @@ It skips a span that is damaged, or that would shrink by less than an eighth of 
 **Tests.** `known/early_release_keeps_list_incomplete`, `full_station_without_an_archive_frees_dropped_realms_and_keeps_the_others` and `damaged_span_is_kept_and_does_not_fail_the_ledger` failed without the fix.
 One run with three nodes also read the other realm after the compaction, after a kill of all nodes, from a wiped node, and after an archive was added.
 
-**Open.** A model that reviewed the fix found that nothing is freed where the spans also hold another realm's expired or redacted bodies: `keep_body` counts those at their full size, so the span does not seem to shrink.
-No fix was tried. A pack omits expired bodies but writes erased ones as zeros, so the estimate alone would fix only the former. `known/expired_bodies_keep_dropped_commits` is expected to fail.
+## Spans with expired or redacted bodies
+
+**Found by** a model that reviewed the fix: nothing was freed where the spans also held another realm's expired or redacted bodies.
+
+**Cause.** The estimate counted those at their full size, so the span did not seem to shrink. A pack omits expired bodies, but it stored erased ones as allocated zeros.
+
+**Fix.** A pack frees its runs of zeros before it is synced, which changes none of its bytes. The estimate of each body log is at most what that log has allocated in the span.
+
+**Cost.** A compaction scans the kept bytes for zeros, and punches one hole for each run of at least 4 KiB.
+
+**Tests.** `known/expired_bodies_keep_dropped_commits`, run once with `--redact` too, and `packs_allocate_no_blocks_for_erased_bodies`.

@@ -26,6 +26,9 @@ const MAX_RECENT_BLOCKS: usize = 4;
 /// A block's bytes are read at once after this many reads of its ranges, up to this length.
 const MIN_CACHED_READS: u32 = 2;
 const MAX_CACHED_BYTES: u64 = 32 << 10;
+/// The granularity at which a writer detects zeros, and the shortest run that can free a file block.
+const ZERO_SCAN_BYTES: usize = 64;
+const MIN_HOLE_BYTES: u64 = 4096;
 
 /// What the bytes of a [`PackedRange`] are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -200,12 +203,15 @@ pub(crate) struct PackWriter {
     file_number: u64,
     writer: RegionWriter,
     ranges: Vec<PackedRange>,
+    /// The file offsets of runs of zeros, such as erased bodies. Only the last one can be short.
+    zero_runs: Vec<Range<u64>>,
 }
 
 impl PackWriter {
     pub fn create(directory: &StoreDirectory, file_number: u64, extension: &str) -> Result<Self> {
         let file = directory.create_file(&PackDescriptor::format_name(file_number, extension))?;
-        Ok(Self { writer: RegionWriter::new(&file, 0), file, file_number, ranges: Vec::new() })
+        let writer = RegionWriter::new(&file, 0);
+        Ok(Self { writer, file, file_number, ranges: Vec::new(), zero_runs: Vec::new() })
     }
 
     /// Returns the location after the last piece.
@@ -220,10 +226,26 @@ impl PackWriter {
             Some(last) if let Some(sum) = last.length.checked_add(length) => last.length = sum,
             _ => self.ranges.push(PackedRange { location, offset, length, kind }),
         }
+        self.record_zero_runs(offset, bytes);
         Ok(self.writer.write(bytes)?)
     }
 
-    /// Writes the table and syncs the file.
+    /// Adds the zeros of `bytes`, which start at the file offset `offset`, to `zero_runs`.
+    fn record_zero_runs(&mut self, mut offset: u64, bytes: &[u8]) {
+        for chunk in bytes.chunks(ZERO_SCAN_BYTES) {
+            let end = offset + chunk.len() as u64;
+            if chunk.iter().all(|byte| *byte == 0) {
+                match self.zero_runs.last_mut() {
+                    Some(run) if run.end == offset => run.end = end,
+                    Some(run) if run.end - run.start < MIN_HOLE_BYTES => *run = offset..end,
+                    _ => self.zero_runs.push(offset..end),
+                }
+            }
+            offset = end;
+        }
+    }
+
+    /// Writes the table, frees the blocks that hold only zeros, and syncs the file.
     pub fn finish(mut self, directory: &StoreDirectory) -> Result<PackDescriptor> {
         let descriptor = PackDescriptor {
             file_number: self.file_number,
@@ -234,6 +256,9 @@ impl PackWriter {
         blocks.clone().try_for_each(|block| write_list(&mut self.writer, block))?;
         write_list(&mut self.writer, &Vec::from_iter(blocks.map(|block| block[0].location)))?;
         self.writer.flush()?;
+        for run in self.zero_runs.into_iter().filter(|run| run.end - run.start >= MIN_HOLE_BYTES) {
+            self.file.zero_range(run)?;
+        }
         directory.sync_file(&self.file)?;
         Ok(descriptor)
     }

@@ -103,6 +103,10 @@ impl KeptItems {
 
     /// Returns about the length of the packs that would hold these items.
     pub fn count_bytes(&mut self) -> u64 {
+        self.count_bytes_per_log().iter().sum()
+    }
+
+    fn count_bytes_per_log(&mut self) -> [u64; LOG_COUNT] {
         let count_log_bytes = |ranges: &mut Vec<KeptRange>| {
             ranges.sort_unstable_by_key(|range| range.location);
             let (mut byte_count, mut end, mut kind) = (0, 0, RangeKind::Substitute);
@@ -119,7 +123,7 @@ impl KeptItems {
             }
             byte_count
         };
-        self.0.iter_mut().map(count_log_bytes).sum()
+        self.0.each_mut().map(count_log_bytes)
     }
 
     fn keep_range(&mut self, log: usize, locations: Range<u64>, kind: RangeKind) {
@@ -157,13 +161,21 @@ impl Store {
         self.manifest.lock().list_spans()
     }
 
-    /// Returns the allocated bytes of the files of `span`, which exclude the blocks of erased bodies.
-    pub fn measure_span_bytes(&self, span: &Span) -> Result<u64> {
-        let (manifest, mut byte_count) = (self.manifest.lock(), 0);
-        for name in (0..LOG_COUNT).flat_map(|log| manifest.list_span_files(span, log)) {
-            byte_count += self.get_path().join(name).metadata()?.blocks() * 512;
+    /// Returns the allocated bytes of the files of `span`, and an estimate of them after a compaction
+    /// to `kept`. Expired and erased bodies occupy no blocks, in segments or in packs.
+    pub fn estimate_compaction(&self, span: &Span, kept: &mut KeptItems) -> Result<(u64, u64)> {
+        let kept_byte_counts = kept.count_bytes_per_log();
+        let (manifest, mut allocated_bytes, mut remaining_bytes) = (self.manifest.lock(), 0, 0);
+        for (log, kept_bytes) in kept_byte_counts.into_iter().enumerate() {
+            let mut log_bytes = 0;
+            for name in manifest.list_span_files(span, log) {
+                log_bytes += self.get_path().join(name).metadata()?.blocks() * 512;
+            }
+            allocated_bytes += log_bytes;
+            remaining_bytes +=
+                if log == RECORD_LOG { kept_bytes } else { kept_bytes.min(log_bytes) };
         }
-        Ok(byte_count)
+        Ok((allocated_bytes, remaining_bytes))
     }
 
     /// Returns the location from which no record has been released.

@@ -1,7 +1,7 @@
-"""A full station without an archive keeps a transferred realm's commits if they share spans with expired bodies.
+"""A full station without an archive frees a transferred realm's commits although they share spans with expired bodies.
 
-`remove_dropped_commits` compares the lengths of the kept bodies, expired ones included, with the span's allocated
-bytes. Realm lists then stay incomplete, and no offboarding finishes. `--control` posts the other realm's messages
+`remove_dropped_commits` must not count expired bodies when it estimates the span's size after a compaction.
+Otherwise realm lists stay incomplete, and no offboarding finishes. `--control` posts the other realm's messages
 before the transferred realm's, so that they share no span. With `--redact` they are redacted and there is no retention.
 """
 

@@ -52,9 +52,9 @@ impl Shared {
         plan.realms.values_mut().for_each(|realm| realm.policy = ReleasePolicy::Keep);
         plan.keeps_blocking_commits = true;
         plan.scan_span(span)?;
-        // A pack has no holes, so it can be larger than segments with erased bodies.
-        let allocated_bytes = content.store.measure_span_bytes(span)?;
-        if plan.kept.count_bytes() < allocated_bytes - allocated_bytes / MIN_GAIN_DIVISOR {
+        let (allocated_bytes, remaining_bytes) =
+            content.store.estimate_compaction(span, &mut plan.kept)?;
+        if remaining_bytes < allocated_bytes - allocated_bytes / MIN_GAIN_DIVISOR {
             self.compact_span(plan, span)?;
         }
         Ok(true)

@@ -67,3 +67,41 @@ fn disk_usage_counts_a_span_once_during_its_compaction() {
         }
     });
 }
+
+#[test]
+fn packs_allocate_no_blocks_for_erased_bodies() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(directory.path(), Disk::new(), 1 << 20).unwrap();
+    let (store, mut bodies) = (open_store(), Vec::new());
+    let contents = [vec![1; 5000], vec![0; 9000], [vec![0; 9000], vec![2]].concat()];
+    for _ in 0..2 {
+        let (mut kept, mut erased_bodies) = (KeptItems::default(), Vec::new());
+        for content in &contents {
+            for content in [content, &vec![3; 600_000]] {
+                let body = store.lock_writer().append_body(BodyLog::Messages, &[content]);
+                let is_erased = content[0] == 3;
+                kept.keep_body(&body);
+                erased_bodies.extend(is_erased.then_some(body));
+                bodies.push((body, (!is_erased).then(|| content.clone())));
+            }
+        }
+        store.seal_span(|| 0, 0).unwrap();
+        store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
+        assert!(store.erase_bodies(erased_bodies).unwrap().is_empty());
+        let span = *store.list_spans().last().unwrap();
+        let (_, remaining_bytes) = store.estimate_compaction(&span, &mut kept).unwrap();
+        assert!(remaining_bytes < 300_000, "estimated {remaining_bytes} bytes");
+        store.compact_span(&span, kept).unwrap();
+    }
+
+    assert!(store.merge_compacted_spans(u64::MAX).unwrap());
+
+    drop(store);
+    let store = open_store();
+    let byte_count = store.measure_disk_usage().unwrap();
+    assert!(byte_count < 600_000, "measured {byte_count} bytes");
+    for (body, expected) in bodies {
+        let content = store.create_reader().read_body(&body).unwrap();
+        assert_eq!(content.as_deref(), expected.as_deref());
+    }
+}
