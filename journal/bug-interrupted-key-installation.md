@@ -12,5 +12,6 @@ If that follower was lost, `install-key` demanded its removal, and `node remove`
 
 **Test.** `operator/interrupted_key_installation`.
 
-**Open.** A model that reviewed the fix found that the remedy fails if the lost node led. The survivors then refuse each other's old key, so `node remove` has no majority, and `install-key` demands the removal first.
-`install-key --local` on each survivor repairs it. No fix was tried. `known/lost_leader_with_new_key_blocks_remedy` is expected to fail.
+**If the lost node led.** A model that reviewed the fix found that the remedy failed then. The survivors refuse each other's old key, so `node remove` had no majority, and `install-key` demanded the removal first.
+Now `install-key` skips and names an unreachable minority if there is no leader, and the directory already has the key's epoch while the local node does not. `node remove` works afterwards.
+`known/lost_leader_with_new_key_blocks_remedy` failed without that.

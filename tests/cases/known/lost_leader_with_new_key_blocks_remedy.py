@@ -1,8 +1,8 @@
-"""If the leader is the only node with a new station key and is lost, the documented remedy fails.
+"""If the leader is the only node with a new station key and is lost, the documented remedy must work.
 
 station-operations.md: "If the only node with the new key is lost, run `node remove` ... and then `install-key`".
 The other nodes refuse each other, so `node remove` has no majority, and `install-key`, which `doctor` advises,
-demands the removal first. Only `install-key --local` on each works. `--control` gives the key to a follower.
+must not demand the removal first. `--control` gives the key to a follower.
 """
 
 from support import *

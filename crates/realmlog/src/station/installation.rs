@@ -36,11 +36,20 @@ pub async fn install_key(arguments: Arguments, output: Output) -> Result<()> {
             format!("this node has the key of epoch {key_epoch}"),
         );
     }
-    let nodes = StationNodes::connect_for_installation(&config).await?;
+    let (nodes, skipped_indexes) = StationNodes::connect_for_installation(&config, &key).await?;
     nodes.check_key(&key).await?;
     nodes.distribute_key(&key).await?;
     nodes.wait_until_key_is_current(&key).await?;
     nodes.submit_resumes(&key).await?;
+    if !skipped_indexes.is_empty() {
+        return output.print(
+            &json!({ "key_epoch": key_epoch, "unreachable_nodes": skipped_indexes }),
+            format!(
+                "key epoch {key_epoch} is current, but nodes {skipped_indexes:?} are unreachable; \
+                 run `realmlog node remove` for each, or `realmlog station install-key --local` on it"
+            ),
+        );
+    }
     output.print(
         &json!({ "key_epoch": key_epoch }),
         format!(

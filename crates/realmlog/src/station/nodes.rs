@@ -39,14 +39,38 @@ impl StationNodes {
 
     /// Like [`Self::connect`], without the nodes that have left the Raft group after an interrupted
     /// installation. The directory lists those until the leader has the new key.
-    pub async fn connect_for_installation(config: &NodeConfig) -> Result<Self> {
+    ///
+    /// If the directory already has the epoch of `key` and there is no leader, a minority may be
+    /// unreachable, since the others cannot remove it without `key`. Also returns that minority.
+    pub async fn connect_for_installation(
+        config: &NodeConfig,
+        key: &CertifiedKey,
+    ) -> Result<(Self, Vec<NodeIndex>)> {
         let local_node = OperatorClient::from_config(config)?;
         let installed_epoch = get_station_status(&local_node).await?.installed_key_epoch;
         let mut status = local_node.get_status().await?;
         if status.is_ready && installed_epoch < status.key_epoch {
             status.nodes.retain(|address| status.consensus.has_member(address.index));
         }
-        Self::connect_to_addresses(config, local_node, status.nodes).await
+        let mut skipped_indexes = Vec::new();
+        if installed_epoch < status.key_epoch
+            && key.get_key_epoch() == status.key_epoch
+            && status.consensus.health.leader.is_none()
+            && status.consensus.has_member(config.node_index)
+            && !status.consensus.needs_forced_recovery
+        {
+            for address in status.nodes.iter().filter(|node| node.index != config.node_index) {
+                let client = OperatorClient::for_sibling(config, &address.client_url)?;
+                if get_station_status(&client).await.is_err() {
+                    skipped_indexes.push(address.index);
+                }
+            }
+            if 2 * skipped_indexes.len() >= status.nodes.len() {
+                skipped_indexes.clear();
+            }
+            status.nodes.retain(|address| !skipped_indexes.contains(&address.index));
+        }
+        Ok((Self::connect_to_addresses(config, local_node, status.nodes).await?, skipped_indexes))
     }
 
     async fn connect_to_addresses(
