@@ -280,12 +280,15 @@ impl RecordAccess<'_> {
         key: &str,
         options: ClaimOptions,
     ) -> Result<(Committed, Content)> {
-        let (view, value) = require_value(key, self.read_claim_target(key, &options).await?)?;
-        self.client.synchronize_realm_clock(self.realm).await?;
-        self.check_claim(key, &view, &options)?;
-        if options.expected.is_none() {
-            self.check_claim_listings(key, view.version).await?;
+        let view = self.read_claim_target(key, &options).await?;
+        // A missing record or value is a result that a write can follow, as after `get_record`.
+        let record = view.as_ref().map(|view| (view.version, &view.value));
+        if !options.is_extension && record.is_none_or(|(_, value)| value.is_none()) {
+            self.store_reads(vec![(self.compute_id(key), describe_read(record))])?;
         }
+        let (view, value) = require_value(key, view)?;
+        self.client.synchronize_realm_clock(self.realm).await?;
+        self.check_claim(key, &view, &options).await?;
         let write =
             RecordWrite { hold: Some(options.hold), ..ExpectedVersion::Exact(view.version).into() };
         let committed = self.send_write(key, Some(value.0.clone()), write).await?;
@@ -317,7 +320,12 @@ impl RecordAccess<'_> {
         Ok(self.client.get_record(self.realm, self.circle, key).await?)
     }
 
-    fn check_claim(&self, key: &str, view: &RecordView, options: &ClaimOptions) -> Result<()> {
+    async fn check_claim(
+        &self,
+        key: &str,
+        view: &RecordView,
+        options: &ClaimOptions,
+    ) -> Result<()> {
         let (version, expected) = (view.version, options.expected.unwrap_or(view.version));
         require!(
             version == expected,
@@ -331,6 +339,9 @@ impl RecordAccess<'_> {
             RecordHeld,
             "record {key:?} is held until {hold_end}; if that is your claim, extend it instead"
         );
+        if options.expected.is_none() && !options.is_extension {
+            self.check_claim_listings(key, version).await?;
+        }
         let is_own_claim =
             options.expected.is_some() || self.check_claim_read(key, view, options)?;
         require!(
@@ -341,21 +352,38 @@ impl RecordAccess<'_> {
         Ok(())
     }
 
-    /// Fails if a worker has not seen the record, and one of its listings may have shown it as absent.
+    /// Fails, once for each `version`, if a worker has not seen that version and one of its listings
+    /// may have shown the record as absent. A listing does not update the entries of omitted keys.
     async fn check_claim_listings(&self, key: &str, version: u64) -> Result<()> {
-        if !self.seen_versions.is_worker()
-            || matches!(self.find_read_state(key), Ok(ReadState::Seen(_)))
-        {
+        if !self.seen_versions.is_worker() {
             return Ok(());
         }
-        let mut heads = self.find_listing_heads(key);
-        // As with reads, only the listings that a server knows count for its claims.
-        if self.seen_versions.is_server() {
-            heads = Ok(Vec::from_iter(heads.into_iter().flatten().filter(Option::is_some)));
+        let fingerprint = Some(compute_version_fingerprint(version));
+        let seen = match self.find_read_state(key) {
+            Ok(ReadState::Seen(seen)) => Some(seen),
+            _ => None,
+        };
+        if seen.is_some_and(|seen| {
+            seen.version == ExpectedVersion::Exact(version) || seen.fingerprint == fingerprint
+        }) {
+            return Ok(());
         }
-        for head in heads? {
+        let mut heads = match self.find_listing_heads(key) {
+            // As in `check_claim_read`, a server claims without the version files.
+            Err(_) if self.seen_versions.is_server() => Vec::new(),
+            heads => heads?,
+        };
+        // A server without a name knows the head of each of its own listings.
+        if self.seen_versions.get_worker_name().is_none() {
+            heads.retain(Option::is_some);
+        }
+        for head in heads {
             if !self.is_version_in_head(version, head).await? {
-                self.store_outcome(key, Observation::ClaimConflict);
+                let conflict = Observation::ClaimConflict { fingerprint };
+                if seen.is_some() {
+                    return Err(self.report_conflict(key, conflict));
+                }
+                self.store_outcome(key, conflict);
                 let message = "may have been written after you listed its prefix; read it before you claim it";
                 return Err(reject!(VersionConflict, "record {key:?} {message}").into());
             }
@@ -382,7 +410,7 @@ impl RecordAccess<'_> {
             }
             ReadState::Unknown if options.is_extension => Ok(false),
             ReadState::Unknown => {
-                self.store_outcome(key, Observation::ClaimConflict);
+                self.store_outcome(key, Observation::ClaimConflict { fingerprint: None });
                 let message = "may have been written after you last read it; read it again";
                 Err(reject!(VersionConflict, "record {key:?} {message}").into())
             }
@@ -392,8 +420,12 @@ impl RecordAccess<'_> {
                         return Err(self.report_conflict(key, Observation::WriteConflict));
                     }
                 // An abandoned claim changes the version but not the task.
-                } else if fingerprint.is_some_and(|seen| seen != compute_fingerprint(&view.value)) {
-                    return Err(self.report_conflict(key, Observation::ClaimConflict));
+                } else if fingerprint.is_some_and(|seen| {
+                    seen != compute_fingerprint(&view.value)
+                        && seen != compute_version_fingerprint(view.version)
+                }) {
+                    let conflict = Observation::ClaimConflict { fingerprint: None };
+                    return Err(self.report_conflict(key, conflict));
                 }
                 Ok(is_claim)
             }
@@ -438,7 +470,7 @@ impl RecordAccess<'_> {
     fn store_outcome(&self, key: &str, outcome: Observation) {
         // A conflict concerns the version that this call saw, not one that a parallel call has stored.
         let is_conflict =
-            matches!(outcome, Observation::WriteConflict | Observation::ClaimConflict);
+            matches!(outcome, Observation::WriteConflict | Observation::ClaimConflict { .. });
         if is_conflict && self.seen_versions.is_snapshot_outdated(self.compute_id(key)) {
             return;
         }
@@ -506,6 +538,11 @@ fn describe_read(record: Option<(u64, &Option<Content>)>) -> Observation {
             record.map_or(ABSENT_FINGERPRINT, |(_, value)| compute_fingerprint(value)),
         ),
     }
+}
+
+/// Its hash domain differs from that of [`compute_fingerprint`], so it matches no value.
+fn compute_version_fingerprint(version: u64) -> u64 {
+    truncate_hash(Domain::RecordKey.hash(&version))
 }
 
 fn compute_fingerprint(value: &Option<Content>) -> u64 {

@@ -8,6 +8,7 @@ pub struct SeenVersion {
     /// The version that the worker's next write expects.
     pub version: ExpectedVersion,
     /// Of the value that the worker last read or wrote. A new claim requires that value.
+    /// After a claim has conflicted with a listing, it is of the record's version at that time.
     pub fingerprint: Option<u64>,
     /// A read does not replace a claim's version: that would let a late result overwrite another.
     pub is_claim: bool,
@@ -47,7 +48,10 @@ pub enum Observation {
         is_conditional: bool,
     },
     WriteConflict,
-    ClaimConflict,
+    ClaimConflict {
+        /// Of the only version that a repeated claim accepts. `None` accepts any.
+        fingerprint: Option<u64>,
+    },
 }
 
 impl Observation {
@@ -87,8 +91,9 @@ impl Observation {
             }
             // The outdated version stays, so that a repeated write fails too.
             Self::WriteConflict => old.map(|old| SeenVersion { is_claim: false, ..old }),
-            Self::ClaimConflict => Some(SeenVersion {
+            Self::ClaimConflict { fingerprint } => Some(SeenVersion {
                 version: old.unwrap_or(SeenVersion::UNKNOWN).version,
+                fingerprint,
                 ..SeenVersion::UNKNOWN
             }),
         }
