@@ -9,3 +9,6 @@
 **Fix.** It also asks if the recovery has opened the realm and the station has then built the transfer, rather than imported it.
 
 **Left.** Known only from reading: a mirror with bodies that a follower began before it had applied the transfer is dropped only once the recovery ends.
+
+**Regression,** found by another model. The first version also deleted a reopened realm, whose governed copy the check of a late report needs, so a fork went unreported (`operator/released_realm_hides_fork`).
+A realm with a generation now stays, with its bodies, until the recovery ends.

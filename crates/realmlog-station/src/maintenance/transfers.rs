@@ -52,9 +52,11 @@ async fn poll_releases(node: &Node) {
     let is_whole = || node.shared_state.mode.borrow().is_whole();
     // A recovery may need the governed copy for a later own tenure, unless it has opened the realm and
     // the station has then built the transfer. An imported transfer has an entry in `handoffs`.
+    // A realm with a generation may have lost commits, and a late report of them needs the copy too.
     let is_transfer_new = |realm: &RealmId| {
         MarkKind::Open.has_mark(&node.ledgers.governed, realm)
             && !node.read_state().handoffs.contains_key(realm)
+            && node.get_generation(realm).is_original()
     };
     let awaits_release = |head: &RealmHead| {
         head.station != node.organization
