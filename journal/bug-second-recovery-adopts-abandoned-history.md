@@ -26,3 +26,6 @@ A reopening imports within its request, so with much data `recover` can time out
 **Open.** A backup from before the first reopening does not show it, so the first history to be reported still wins, with or without a skip. Expected to fail: `known/second_recovery_from_one_backup_adopts_abandoned_history`, `known/skip_adopts_abandoned_history` and, with an old copy of `identity/` too, `known/reused_key_epoch_adopts_abandoned_history`.
 By reading, the same holds for a realm that was reopened twice with commits in between, because its generation keeps the first position.
 Not tried: asking the members for their generations before any import, and a record of the highest counter beside the root key, which would keep `certify` from repeating an epoch.
+
+**A further regression,** found by another model. Once the station signed, the deferral also covered commits of the earlier recovery's own key, which a `--reopen` could then give up (`known/late_deferral_loses_confirmed_post`, `known/late_deferral_waits_for_removed_member`).
+The leader now remembers that recovery's key epoch, and defers only earlier keys. It defers nothing without that epoch: after a restart or election since the skip, or if version 0.2.0 ran the earlier recovery. Those two have no test.

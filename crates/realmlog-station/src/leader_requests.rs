@@ -106,9 +106,14 @@ impl Node {
                 &self.push_checkpoint_durably(Duration::from_millis(timeout_ms.into())).await?,
             ),
             LeaderRequest::Halt { max_key_epoch } => encode(&self.halt(max_key_epoch).await?),
-            LeaderRequest::SkipUnreachableOrganizations => encode(
-                &self.advance_recovery(RecoveryProgress::UnreachableOrganizationsSkipped).await?,
-            ),
+            LeaderRequest::SkipUnreachableOrganizations => {
+                self.load_earlier_recovery_epoch();
+                encode(
+                    &self
+                        .advance_recovery(RecoveryProgress::UnreachableOrganizationsSkipped)
+                        .await?,
+                )
+            }
             LeaderRequest::StoreGenerations(entries) => {
                 encode(&self.store_generations(&entries).await?)
             }

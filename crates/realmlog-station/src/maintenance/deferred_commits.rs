@@ -31,6 +31,8 @@ pub(super) struct Deferrals {
     scanned_counts: BTreeMap<(OrganizationId, RealmId), u64>,
     /// For each peer and station certificate, the highest own checkpoint in a deferred admission.
     checkpoints: BTreeMap<OrganizationId, BTreeMap<EvidenceId, AuthorityCheckpoint>>,
+    /// The key epoch of the recovery before this one.
+    earlier_recovery_epoch: Option<KeyEpoch>,
     /// The operator's requests that are in progress.
     reopenings: Vec<Weak<Reopening>>,
 }
@@ -87,7 +89,6 @@ impl Node {
     fn find_deferral_epoch(&self, realm: &RealmId) -> Option<KeyEpoch> {
         let governed = &self.ledgers.governed;
         let recovery = self.read_state().recovery.clone()?;
-        let current_epoch = self.read_state().get_key_epoch()?;
         let is_closed = !MarkKind::Open.has_mark(governed, realm)
             && governed.get_head(realm).is_none_or(|head| head.station == self.organization);
         let generation = self.get_generation(realm);
@@ -109,17 +110,24 @@ impl Node {
             has_all_nodes.is_some_and(|has_all_nodes| has_all_nodes || is_reopening)
         };
         if !peers.iter().all(has_answered) {
-            // The earlier recovery has abandoned no commit of its own key. Once the station signs, the
-            // record names the present recovery, and only the previous key is known to have no successor.
-            let last_epoch = read_last_recovery(governed).ok().flatten().map(|(epoch, _)| epoch);
-            let counter = current_epoch.counter.saturating_sub(1);
-            let previous_epoch = KeyEpoch { counter, ..current_epoch };
-            return Some(last_epoch.map_or(previous_epoch, |epoch| epoch.min(previous_epoch)));
+            // The earlier recovery has abandoned no commit of its own key.
+            return self.load_earlier_recovery_epoch();
         }
         // Among the deferred heads, that of the latest key comes first.
         let heads = self.lock_observations().deferrals.heads.get(realm).cloned()?;
         let heads = heads.into_iter().filter(|(peer, _)| self.is_report_awaited(peer));
         heads.map(|(_, (key_epoch, _))| key_epoch).max()
+    }
+
+    /// Returns the key epoch of the recovery before this one, and remembers it. Once the station signs,
+    /// the record names the present recovery, so only a leader that has read it before then knows it.
+    pub fn load_earlier_recovery_epoch(&self) -> Option<KeyEpoch> {
+        let current_epoch = self.read_state().get_key_epoch()?;
+        let last_recovery = read_last_recovery(&self.ledgers.governed).ok().flatten();
+        let stored_epoch = last_recovery.map(|(epoch, _)| epoch).filter(|it| *it < current_epoch);
+        let epoch = &mut self.lock_observations().deferrals.earlier_recovery_epoch;
+        *epoch = stored_epoch.or(*epoch);
+        *epoch
     }
 
     fn is_reopening_requested(&self, realm: &RealmId) -> bool {
