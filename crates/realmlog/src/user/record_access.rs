@@ -283,7 +283,9 @@ impl RecordAccess<'_> {
         let view = self.read_claim_target(key, &options).await?;
         // A missing record or value is a result that a write can follow, as after `get_record`.
         let record = view.as_ref().map(|view| (view.version, &view.value));
-        if !options.is_extension && record.is_none_or(|(_, value)| value.is_none()) {
+        // Without a worker, that read would fail every later claim, and so a loop that polls with claims.
+        let is_missing = record.is_none_or(|(_, value)| value.is_none());
+        if is_missing && !options.is_extension && self.seen_versions.is_worker() {
             self.store_reads(vec![(self.compute_id(key), describe_read(record))])?;
         }
         let (view, value) = require_value(key, view)?;
