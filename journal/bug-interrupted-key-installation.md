@@ -15,3 +15,6 @@ If that follower was lost, `install-key` demanded its removal, and `node remove`
 **If the lost node led.** A model that reviewed the fix found that the remedy failed then. The survivors refuse each other's old key, so `node remove` had no majority, and `install-key` demanded the removal first.
 Now `install-key` skips and names an unreachable minority if there is no leader, and the directory already has the key's epoch while the local node does not. `node remove` works afterwards.
 `known/lost_leader_with_new_key_blocks_remedy` failed without that.
+
+**Open regression** of the fix for a lost leader, found by another model. `install-key` compares only epochs, so it installs a different key of the committed epoch and exits with 0, although the station signs nothing.
+The fix stays, because without it the right key cannot be installed either. `known/second_key_of_epoch_is_installed` is expected to fail.
