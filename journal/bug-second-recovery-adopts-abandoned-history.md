@@ -28,4 +28,7 @@ By reading, the same holds for a realm that was reopened twice with commits in b
 Not tried: asking the members for their generations before any import, and a record of the highest counter beside the root key, which would keep `certify` from repeating an epoch.
 
 **A further regression,** found by another model. Once the station signed, the deferral also covered commits of the earlier recovery's own key, which a `--reopen` could then give up (`known/late_deferral_loses_confirmed_post`, `known/late_deferral_waits_for_removed_member`).
-The leader now remembers that recovery's key epoch, and defers only earlier keys. It defers nothing without that epoch: after a restart or election since the skip, or if version 0.2.0 ran the earlier recovery. Those two have no test.
+The leader now remembers that recovery's key epoch, and defers only earlier keys. It defers nothing without that epoch: after a restart or election since the skip, or if version 0.2.0 ran the earlier recovery. The former is `known/restart_after_skip_adopts_abandoned_history`, expected to fail, and the latter has no test.
+
+**Open regression,** found by the last promise check. An `install-key` after the skip makes the present recovery count as the earlier one, so the same commits are deferred again, and a `--reopen` while their holder is down gives them up.
+`known/rotation_after_skip_defers_confirmed_post` is expected to fail, and passes without the deferral. The deferral stays, because the loss that it ends needs no operator's override. No fix was tried.
