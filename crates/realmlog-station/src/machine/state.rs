@@ -116,7 +116,10 @@ impl StationState {
     pub const ARCHIVE_VERSION: u32 = 4;
     /// The version that has the commands after `Command::CompleteImport`, and the checks that 0.2.0 lacks.
     pub const INTEGRITY_VERSION: u32 = 5;
-    pub const LATEST_VERSION: u32 = Self::INTEGRITY_VERSION;
+    /// The version that has the commands after `Command::DiscardPartialImport`, and the rules that
+    /// 0.3.0 lacks.
+    pub const SUCCESSION_VERSION: u32 = 6;
+    pub const LATEST_VERSION: u32 = Self::SUCCESSION_VERSION;
 
     pub fn new(organization: OrganizationId) -> Self {
         Self {
