@@ -10,7 +10,7 @@ because its files are a copy, and the leader replaces the original's id. `doctor
 | Accept a sibling only if it answers at its published address | Breaks a change of address, in which the node dials before its new address is published |
 | **Refuse it if another process of that node answers at the published address** | Chosen. It costs one TLS handshake for each new sibling session, and changes no message. If nothing answers, an open session decides |
 
-A copy that connects while the original is stopped [gets no Raft id](bug-removed-node-votes-again.md).
+A copy that connects while the original is stopped [gets no Raft id](bugs/removed-node-votes-again.md).
 
 **Readiness on a full disk.** The first idea was that every node with a full disk is not ready. When all disks are full, a load balancer would then drop the
 leader too, and with it the revocations for which the reserve exists. The second was that every full follower is unready.

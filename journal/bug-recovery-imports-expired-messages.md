@@ -1,17 +1,0 @@
-# A recovery imported expired messages
-
-**Found by** a tester (a model), on real processes. Release 3790743 has the bug.
-
-**How it showed.** A message after the backup had expired. After the recovery it read `available` for another period, and a later member received it.
-
-**Cause.** The import of commits took all the bodies that a member had kept, and the ledger counts a body's age from its storage. The adoption of the archive had the same mistake.
-
-**Fix.** With an archive, both imports omit the messages whose commit is past retention. Without one, that [lost messages](bug-recovery-expires-messages-early.md) and was undone, so the bug is open there.
-
-**Test.** `archive/recovery_imports_expired_messages` has no archive, and is expected to fail. The fix with an archive has no test of its own.
-
-**Cost.** None.
-
-**Still open.** `known/recovery_restarts_retention`: a message that has not yet expired at the recovery gets a whole new period in the local files, as does one of the last 10 s before the backup.
-[Single erasures](bug-transfer-restarts-retention.md) could remove them, but the age marks were lost with the disk. Commit time is no proof without an archive, since retention may have been turned on later,
-and a member's record of the station's setting is unsigned.
