@@ -12,4 +12,4 @@ A first version marked the volumes of every recovery, with their grants. A teste
 
 **Cost.** After `--skip-archive`, the backup's unarchived grants reach the archive up to one `interval` later.
 
-**Tests.** `known/abandoned_recovery_loses_grants` and `known/completed_recovery_loses_archived_grant`.
+**Tests.** `recovery_evidence/abandoned_recovery_loses_grants` and `recovery_evidence/completed_recovery_loses_archived_grant`.

@@ -1,6 +1,6 @@
 # A station accepted a realm that its mirror had stopped
 
-**Found by** a model acting as tester: `operator/mirror_quota_blocks_transfer`.
+**Found by** a model acting as tester: `transfer/mirror_quota_blocks_transfer`.
 
 **How it showed.** `accept-transfer` succeeded although the node had paused the realm under `max_bytes_per_station`. It never applied the transfer, so nobody could write.
 

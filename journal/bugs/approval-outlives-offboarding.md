@@ -8,4 +8,4 @@
 
 **Fix.** Every repeated attempt checks whether the person has had a grant.
 
-**Test.** `clients/approval_outlives_offboarding`.
+**Test.** `offboarding/approval_outlives_offboarding`.

@@ -9,7 +9,7 @@
 **Fix.** A round writes the new redactions of closed realms to a manifest, and the adoption stores them again. It first archives the realm's remaining commits, whatever their age, since the realm would otherwise come back open.
 The catalog counts a redaction as finished only once a listed volume has it. The erasure itself does not wait for that volume.
 
-**Test.** `known/archive_lacks_closed_redaction`.
+**Test.** `recovery_archive/archive_lacks_closed_redaction`.
 
 **Cost.** One more volume in a round with such redactions, and about 600 bytes each. Manifests have a new trailing field, which is written once every node runs 0.3.0.
 Redactions that 0.2.0 has finished are in no volume, so back up after the upgrade.

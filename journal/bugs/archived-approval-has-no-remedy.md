@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `operator/archived_approval_has_no_remedy`.
+**Test.** `persons/archived_approval_has_no_remedy`.

@@ -10,7 +10,7 @@
 
 **Test.** `exports::export_certified_by_a_key_that_its_log_retires_is_refused` in `realmlog-audit`. It costs one map update per event.
 
-**What remains.** `operator/audit_accepts_retired_key` forks the log before the rotation. That file is identical to a genuine export of a station that has not rotated, so no verifier of the file alone can refuse it. The same holds for a proof.
+**What remains.** `operations/audit_accepts_retired_key` forks the log before the rotation. That file is identical to a genuine export of a station that has not rotated, so no verifier of the file alone can refuse it. The same holds for a proof.
 
 | Option | Verdict |
 |---|---|

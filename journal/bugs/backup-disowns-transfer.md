@@ -1,6 +1,6 @@
 # A station restored from a backup of 0.1 disowned its transfer
 
-**Found by** a model acting as tester: `operator/pre_upgrade_backup_disowns_transfer`, which is also the test.
+**Found by** a model acting as tester: `upgrade/pre_upgrade_backup_disowns_transfer`, which is also the test.
 
 **How it showed.** Neither the former station nor a new member could read the realm.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The refusal stays, since such a backup would silently lack commits. It and the document now name a copy of the stopped node's data directory, which has the log.
 
-**Test.** `operator/copied_data_survives_forced_recovery` recovers from such a copy.
+**Test.** `recovery/copied_data_survives_forced_recovery` recovers from such a copy.

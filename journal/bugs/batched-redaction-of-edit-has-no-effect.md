@@ -1,6 +1,6 @@
 # A redaction that named an undecided edit committed without effect
 
-**Found by** a model acting as tester: `history/batched_redaction_of_edit_has_no_effect`.
+**Found by** a model acting as tester: `deletion/batched_redaction_of_edit_has_no_effect`.
 
 **How it showed.** One request held an edit and a redaction of the edit's event id. Both got receipts, and the body stayed available.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `clients/before_cursor_beyond_head_is_retried`.
+**Test.** `reads/before_cursor_beyond_head_is_retried`.

@@ -10,4 +10,4 @@
 
 **Cost.** Two threads per command, and a thread handoff per line that can block (`tail-output-is-slow.md`). An abandoned line can be incomplete. If standard error is blocked too, the cursors are saved but the exit waits.
 
-**Test.** `clients/blocked_tail_ignores_sigterm`.
+**Test.** `reads/blocked_tail_ignores_sigterm`.

@@ -1,6 +1,6 @@
 # One organization's writes filled another's disk budget
 
-**Found by** a model acting as tester: `known/busy_foreign_realm_stops_member`. An earlier model had reported the same for realms that a station hosts for another organization.
+**Found by** a model acting as tester: `reads/busy_foreign_realm_stops_member`. An earlier model had reported the same for realms that a station hosts for another organization.
 
 **How it showed.** 80 MiB in one foreign realm filled a member's 64 MiB. A third station's post did not arrive, and the member's own realm refused a post.
 

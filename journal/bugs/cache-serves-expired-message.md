@@ -8,7 +8,7 @@
 
 **Fix.** Each replica empties that cache when it applies the expiry, and reads a block again that it had fetched ahead.
 
-**Test.** `archive/cache_serves_expired_message`.
+**Test.** `retention/cache_serves_expired_message`.
 
 **Cost.** Cached blocks are fetched again after each expiry.
 

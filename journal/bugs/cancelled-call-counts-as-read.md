@@ -1,6 +1,6 @@
 # A cancelled MCP call counted as a read
 
-**Found by** a model acting as tester: `client-leads/cancelled_wait_loses_update`.
+**Found by** a model acting as tester: `records/cancelled_wait_loses_update`.
 
 **How it showed.** After the host cancelled a `wait`, the agent's `put` overwrote a value that it had never seen.
 

@@ -1,6 +1,6 @@
 # A `chown` after a power loss stopped a station
 
-**Found by** reading a documented caveat. A model acting as tester showed it with `known/chown_after_power_loss_stops_station`, which is also the test.
+**Found by** reading a documented caveat. A model acting as tester showed it with `damage/chown_after_power_loss_stops_station`, which is also the test.
 
 **How it showed.** All three intact nodes needed a forced recovery.
 

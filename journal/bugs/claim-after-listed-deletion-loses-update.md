@@ -5,4 +5,4 @@
 - **Cause:** A listing keeps the entries of omitted keys, and `check_claim_listings` skipped every record with an entry.
 - **Fix:** It skips only the version that the worker has seen. A conflict stores a fingerprint of the record's version, so a repeated claim succeeds for that version alone.
 - **Cost:** A worker that has listed the prefix must also repeat a claim if only the version has changed, as after another worker's abandoned claim. The files do not say which keys a later listing omitted.
-- **Tests:** `tests/cases/clients/claim_after_listed_deletion_loses_update.py` and `claim_after_conflict_and_listing_loses_update.py`.
+- **Tests:** `tests/cases/records/claim_after_listed_deletion_loses_update.py` and `claim_after_conflict_and_listing_loses_update.py`.

@@ -1,6 +1,6 @@
 # A finished task was claimed and overwritten
 
-**Found by** models acting as testers: `clients/claim_after_abandoned_claim`, and by reading, the same after the worker's own `put`.
+**Found by** models acting as testers: `records/claim_after_abandoned_claim`, and by reading, the same after the worker's own `put`.
 
 **How it showed.** A worker read "todo", another finished the task, and the first still claimed it and replaced the result.
 

@@ -1,6 +1,6 @@
 # A read during a claim returned a value older than the claim
 
-**Found by** a model acting as tester: `clients/claimed_record_reads_stale` and `clients/held_record_loses_own_update`.
+**Found by** a model acting as tester: `records/claimed_record_reads_stale` and `records/held_record_loses_own_update`.
 
 **How it showed.** A named worker ran `record claim`, `get` and `put` in a member organization. The `get` reached a mirror that lagged, and the `put` erased a confirmed update.
 

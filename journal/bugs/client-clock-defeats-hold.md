@@ -1,6 +1,6 @@
 # A client's wrong clock let two claims succeed
 
-**Found by** a model acting as tester: `client-leads/clock_skew_defeats_hold`.
+**Found by** a model acting as tester: `records/clock_skew_defeats_hold`.
 
 **How it showed.** A worker whose clock was ahead claimed a record that its own credential held. One that was behind got a hold that had already ended.
 

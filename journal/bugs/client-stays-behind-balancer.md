@@ -1,6 +1,6 @@
 # Behind a load balancer, a client stayed with a failed node
 
-**Found by** a model acting as tester: `clients/haproxy_hung_node_writes`, `clients/haproxy_partitioned_node_writes`.
+**Found by** a model acting as tester: `writes/haproxy_hung_node_writes`, `writes/haproxy_partitioned_node_writes`.
 
 **How it showed.** Writes failed for 30 s while two of three nodes were healthy.
 

@@ -1,6 +1,6 @@
 # Open: no hold ends after a corrected clock jump
 
-**Found by** a model acting as tester: `known/clock_jump_freezes_holds`.
+**Found by** a model acting as tester: `records/clock_jump_freezes_holds`.
 
 **How it showed.** All clocks were 8 hours ahead for 6 s. A later hold of 2 s then lasted 8 hours.
 

@@ -1,6 +1,6 @@
 # A redaction in a closed realm raised a definite error and took effect
 
-**Found by** a model that read the documents; a model acting as tester showed it with `known/refused_redaction_takes_effect`.
+**Found by** a model that read the documents; a model acting as tester showed it with `deletion/refused_redaction_takes_effect`.
 
 **Cause.** A closed realm takes no commit, so the station stores the redaction beside the log and answers `realm_closed`. Only the command line knew that.
 

@@ -1,6 +1,6 @@
 # A node that had lost its mirror needed the station to serve a closed realm
 
-**Found by** a model acting as tester: `operator/closed_redaction_needs_station`. By reading, a regression of e8cf717.
+**Found by** a model acting as tester: `deletion/closed_redaction_needs_station`. By reading, a regression of e8cf717.
 
 **How it showed.** Reads failed with `replica_behind` while the station was down, although another member had the whole realm.
 

@@ -1,6 +1,6 @@
 # Commands decided from a lagging or partial view and reported success
 
-**Found by** models acting as testers: `clients/lagging_mirror_commands`, `clients/offboard_on_lagging_mirror` and `operator/offboard_skips_unreadable_realm`. A model acting as developer found the `circle create` and `--predecessor` variants by reading.
+**Found by** models acting as testers: `reads/lagging_mirror_commands`, `offboarding/offboard_on_lagging_mirror` and `offboarding/offboard_skips_unreadable_realm`. A model acting as developer found the `circle create` and `--predecessor` variants by reading.
 
 **Symptom.** While a member organization caught up, `invite` opened a circle that held messages, `record erase` erased nothing, and `person offboard` reported `has_left_all_realms` for a person who stayed a member, and deleted the file that a repetition needs. The last also happened on a node with a replaced disk. `circle create` made a second circle of one name, and a successor realm named an old head.
 

@@ -1,6 +1,6 @@
 # A committed write was reported as unknown after a recovery and a transfer
 
-**Found by** a model acting as tester: `client-leads/committed_write_reported_unknown`.
+**Found by** a model acting as tester: `writes/committed_write_reported_unknown`.
 
 **How it showed.** An idle client got `unknown_outcome` with `invalid_cursor` for an event that was in the log.
 

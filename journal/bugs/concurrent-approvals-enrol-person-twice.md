@@ -10,4 +10,4 @@
 
 **Cost.** One more list of persons. Both approvals can yield, and then need `enrolment remove` and a new import. A command that is killed before its revocation leaves an unpublished grant listed [until it is repeated](interrupted-duplicate-keeps-live-grant.md).
 
-**Test.** `clients/concurrent_approvals_enrol_person_twice`.
+**Test.** `persons/concurrent_approvals_enrol_person_twice`.

@@ -1,6 +1,6 @@
 # Connections stop the listener or end the process
 
-**Found by** models acting as testers: `stress/full_listener_stops_accepting`, `stress/peer_connections_stop_node` and `review/first_read_aborts_without_descriptors`.
+**Found by** models acting as testers: `overload/full_listener_stops_accepting`, `overload/peer_connections_stop_node` and `overload/first_read_aborts_without_descriptors`.
 
 **How it showed.** With a limit of 1,024 open files, a node stopped accepting clients, exited because storage could not open a file, or aborted at its first read.
 

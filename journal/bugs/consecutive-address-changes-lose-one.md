@@ -10,4 +10,4 @@
 
 **Cost.** A connected sibling that does not answer delays such a command by up to 4 s.
 
-**Test.** `operator/consecutive_address_changes_lose_one`.
+**Test.** `operations/consecutive_address_changes_lose_one`.

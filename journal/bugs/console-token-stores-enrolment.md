@@ -10,4 +10,4 @@
 
 **Cost.** A second signature check per console request. A node of 0.2.0 refuses the new token, so the command gives it an ordinary one. Behind a load balancer, a link of an upgraded node fails on its siblings until they are upgraded.
 
-**Test.** `clients/console_token_stores_enrolment`, `clients/console_link_opens_on_released_node`.
+**Test.** `persons/console_token_stores_enrolment`, `upgrade/console_link_opens_on_released_node`.

@@ -8,6 +8,6 @@
 
 **Fix.** That part is undone: a full station refuses all content. A cap would still have let content take room from erasures.
 
-**Tests.** `authority/full_station_takes_content_before_removals`, and the quicker `authority/full_station_commits_post_before_removal`.
+**Tests.** `disk/full_station_takes_content_before_removals`, and the quicker `disk/full_station_commits_post_before_removal`.
 
-**Cost.** `authority/full_station_refuses_batched_removal` is open again. Its refusal is visible, affects only that request, and ends if the removal is sent alone.
+**Cost.** `disk/full_station_refuses_batched_removal` is open again. Its refusal is visible, affects only that request, and ends if the removal is sent alone.

@@ -1,6 +1,6 @@
 # A committed grant or revocation was reported as a definite failure
 
-**Found by** a model acting as tester: `clients/control_write_status`.
+**Found by** a model acting as tester: `writes/control_write_status`.
 
 **How it showed.** With the responses lost, `grant issue` and `grant revoke` exited with 6, "try again", and had committed.
 

@@ -5,4 +5,4 @@
   Since [packs have holes](early-release.md), the same holds for live bodies with runs of zeros. Before, such a follower rejoined and was then full.
 - **Cause:** `IncomingFiles::write_chunk` and `unpack_file` write the zeros of a hole as data.
 - **Open.** No fix was tried. Both must skip blocks of zeros, and a snapshot's room must be judged by its allocated size.
-- **Tests:** `known/redacted_bodies_block_rejoin`, `known/redacted_bodies_fill_restored_station` and `known/zero_bodies_block_rejoin`, expected to fail.
+- **Tests:** `damage/redacted_bodies_block_rejoin`, `recovery_archive/redacted_bodies_fill_restored_station` and `damage/zero_bodies_block_rejoin`, expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** The reference follows a correction back, as far as its first reading or what station time has followed.
 
-**Open.** `known/start_with_wrong_clock_expires_grants`. To a station, a start two years ahead and its correction equal two years of downtime and clocks that are then set back. These options were considered, and none was built:
+**Open.** `persons/start_with_wrong_clock_expires_grants`. To a station, a start two years ahead and its correction equal two years of downtime and clocks that are then set back. These options were considered, and none was built:
 
 | Option | Verdict |
 |---|---|
@@ -18,4 +18,4 @@
 
 **Cost.** None.
 
-**Test.** `core/clock_jump_after_corrected_jump`.
+**Test.** `replication/clock_jump_after_corrected_jump`.

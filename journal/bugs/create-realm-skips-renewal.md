@@ -1,6 +1,6 @@
 # `create_realm` and `explain` did not wait for a renewal
 
-**Found by** a model acting as tester: `client-leads/create_realm_skips_renewal`.
+**Found by** a model acting as tester: `persons/create_realm_skips_renewal`.
 
 **How it showed.** They reported `grant_expired` while other calls waited and succeeded.
 

@@ -10,4 +10,4 @@
 
 **Cost.** The call fails while every node omits a realm that it knows of. See `unrelated-outage-blocks-tail.md`.
 
-**Test.** `client-leads/current_cursors_omit_realm`, and `user::lagging_views` for Rust.
+**Test.** `reads/current_cursors_omit_realm`, and `user::lagging_views` for Rust.

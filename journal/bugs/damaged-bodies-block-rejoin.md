@@ -15,7 +15,7 @@ Also `damaged_body_is_repaired_only_with_its_own_bytes_and_not_during_an_export`
 
 **Cost.** One more scrub on a damaged leader. A new request between siblings; an earlier build drops it, which delays the fallback by 10 s.
 
-**Open.** `known/damaged_records_block_rejoin` is expected to fail. Records, index buckets and states are encoded by location, which differs between replicas, so a sibling's bytes cannot replace them.
+**Open.** `damage/damaged_records_block_rejoin` is expected to fail. Records, index buckets and states are encoded by location, which differs between replicas, so a sibling's bytes cannot replace them.
 A fix needs a snapshot from the recovering node to its leader, followed by log entries that the leader may have purged. That was not attempted.
 
-`known/unopenable_ledger_blocks_rejoin` is expected to fail too: a node whose ledger does not open supplies no body, so it still waits while `preserved/` has an entry.
+`damage/unopenable_ledger_blocks_rejoin` is expected to fail too: a node whose ledger does not open supplies no body, so it still waits while `preserved/` has an entry.

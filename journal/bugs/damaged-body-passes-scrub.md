@@ -12,4 +12,4 @@ A marked body with a zero checksum or such a sector had [a bug of its own](zeroe
 
 **Cost.** None.
 
-**Tests.** `known/damaged_body_passes_scrub`, and `marked_body_with_an_invalid_checksum_is_erased_only_if_a_sector_is_zero`.
+**Tests.** `damage/damaged_body_passes_scrub`, and `marked_body_with_an_invalid_checksum_is_erased_only_if_a_sector_is_zero`.

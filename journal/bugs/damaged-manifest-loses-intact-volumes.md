@@ -11,6 +11,6 @@ A recovery applies the revocations of an intact manifest also after a gap in the
 
 Complete manifests at any size would repeat every partner's unbounded revocation log in each volume. [lost-evidence.md](lost-evidence.md) covers damage in all copies.
 
-**Tests.** `archive/skipped_manifest_loses_intact_volumes`, `archive/evidence_gap_loses_later_revocations`, and `manifests_repeat_evidence` in the archive crate.
+**Tests.** `recovery_archive/skipped_manifest_loses_intact_volumes`, `recovery_evidence/evidence_gap_loses_later_revocations`, and `manifests_repeat_evidence` in the archive crate.
 
 **Cost.** Up to 64 KiB more per volume, or three times the evidence. The format is unchanged.

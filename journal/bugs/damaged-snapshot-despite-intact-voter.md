@@ -9,6 +9,6 @@
 **Fix.** A damaged leader tries every other voter twice, in turn. So does one that must admit a recovering node.
 A voter that was intact and had no checkpoint yet also counted as damaged, and retired. It now keeps its id.
 
-**Tests.** `known/damaged_snapshot_despite_intact_voter`, and `intact_voter_without_a_checkpoint_does_not_retire_for_damaged_leaders`.
+**Tests.** `damage/damaged_snapshot_despite_intact_voter`, and `intact_voter_without_a_checkpoint_does_not_retire_for_damaged_leaders`.
 
 **Cost.** More handovers if all of five nodes are damaged. While all running voters are damaged and another one is down, a new node gets no snapshot.

@@ -16,4 +16,4 @@ In a second recovery, `--skip-unreachable` alone imported the abandoned history 
 
 **Cost.** A second recovery from a backup that precedes the first reopening can again adopt the abandoned history, as in 0.2.0. It is the known issue `abandoned_history`.
 
-**Tests.** `known/deferred_holder_fails_before_skip`, `known/deferral_waits_for_removed_member` and `known/deferral_omits_proven_revocation` for the first recovery. `known/skip_keeps_commits_deferred` and `known/deferred_commit_proves_revocation` for a reopened realm.
+**Tests.** `forks/deferred_holder_fails_before_skip`, `forks/deferral_waits_for_removed_member` and `forks/deferral_omits_proven_revocation` for the first recovery. `forks/skip_keeps_commits_deferred` and `forks/deferred_commit_proves_revocation` for a reopened realm.

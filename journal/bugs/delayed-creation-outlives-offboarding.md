@@ -8,9 +8,9 @@
 
 **Fix.** After a complete list, it waits until the partners' stations have stored the revocation, and lists again. One that does not confirm is among the `unconfirmed_stations`.
 
-**Test.** `clients/delayed_creation_outlives_offboarding`.
+**Test.** `offboarding/delayed_creation_outlives_offboarding`.
 
 **Cost.** Two more rounds of calls to other stations.
 
 **Still open.** A station that shares no realm gets no revocations, because each would then store the whole log. A node counts it as a partner once it has sent it an event's evidence, so a delay alone does not show the bug.
-That list is kept only in memory. A model restarted the sender's node while a proxy held the event, and the realm escaped an offboarding that reported `has_left_all_realms` (`clients/delayed_creation_outlives_restart`). By reading, a change of leader has the same effect. No fix was tried.
+That list is kept only in memory. A model restarted the sender's node while a proxy held the event, and the realm escaped an offboarding that reported `has_left_all_realms` (`persons/delayed_creation_outlives_restart`). By reading, a change of leader has the same effect. No fix was tried.

@@ -1,6 +1,6 @@
 # A delayed request undid a later label or display name
 
-**Found by** a model acting as tester: `clients/delayed_name_reverts`.
+**Found by** a model acting as tester: `persons/delayed_name_reverts`.
 
 **How it showed.** The first copy of a retried request for the name `old` arrived after the name had been set to `new`, and restored `old`.
 

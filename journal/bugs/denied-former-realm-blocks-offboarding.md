@@ -10,4 +10,4 @@
 
 **Cost.** One more call. A station of release 0.2.0 lacks it, so the offboarding stays unfinished until that station is upgraded.
 
-**Test.** `client-leads/denied_former_realm_blocks_offboarding`.
+**Test.** `offboarding/denied_former_realm_blocks_offboarding`.

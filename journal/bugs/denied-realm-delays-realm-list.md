@@ -10,6 +10,6 @@
 
 **Not changed.** The list stays incomplete and an offboarding unfinished, because any person may be in that realm.
 
-**Test.** `operator/denied_realm_delays_realm_list`.
+**Test.** `reads/denied_realm_delays_realm_list`.
 
 **Cost.** None.

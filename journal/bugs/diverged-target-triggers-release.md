@@ -8,4 +8,4 @@
 
 **Fix.** The request names the transfer's hash, and the new station must have that transfer.
 
-**Test.** `known/diverged_target_triggers_release`, which fails without the comparison of the hash.
+**Test.** `recovery_transfer/diverged_target_triggers_release`, which fails without the comparison of the hash.

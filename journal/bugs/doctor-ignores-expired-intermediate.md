@@ -10,4 +10,4 @@
 
 **Cost.** An expired intermediate that no client needs also fails the check, until it is removed from the file.
 
-**Test.** `client-leads/doctor_ignores_expired_intermediate`.
+**Test.** `operations/doctor_ignores_expired_intermediate`.

@@ -8,4 +8,4 @@
 
 **Fix.** `doctor` fails if the own entry is withdrawn, or if no other member answers and one names the withdrawal in its refusal. A refusal is unsigned, so one partner cannot fail the check while another answers.
 
-**Test.** `operator/doctor_ignores_withdrawal`.
+**Test.** `operations/doctor_ignores_withdrawal`.

@@ -8,6 +8,6 @@
 
 **Fix.** It calls `confirm_denials`, as the repair of missing bodies does, which scans the commits in between for a removal or a transfer.
 
-**Test.** `history/dropped_bodies_read_as_gone`.
+**Test.** `reads/dropped_bodies_read_as_gone`.
 
 **Cost.** A read that needs a denial and overlaps such a commit fails with the retryable `storage_unavailable`.

@@ -15,6 +15,6 @@ A denial that is cheap to verify needs an authenticated set of event ids in the 
 
 **Tried and undone.** 20a3cf84 fetched a realm's dropped blocks once after a denial, and kept 4 bytes of each event id in memory. It passed that test, and an independent model found it worse than the bug, because it needs no dishonest party:
 one mistyped id downloaded every body of the realm and still got 503 after 40 s at 1 MB/s, concurrent lookups took all fetch slots from other realms, and above 16 million dropped events no id was ever `not_found`.
-`history/unknown_posts_block_dropped_reads` keeps the second.
+`reads/unknown_posts_block_dropped_reads` keeps the second.
 
-**Also open,** found in that review: while the station is down, an absent event gives 503 and a hidden local one 404 (`history/station_outage_reveals_hidden_event`, expected to fail). No fix was tried.
+**Also open,** found in that review: while the station is down, an absent event gives 503 and a hidden local one 404 (`privacy/station_outage_reveals_hidden_event`, expected to fail). No fix was tried.

@@ -10,4 +10,4 @@
 
 **Cost.** One more request per renewal without a stated lifetime. It scans the control log back to the agent's latest grant. A node of 0.2.0 lacks the route, and the file's lifetime then applies.
 
-**Test.** `clients/earlier_credential_restores_lifetime`, `clients/sdk_renewal_restores_lifetime`.
+**Test.** `persons/earlier_credential_restores_lifetime`, `persons/sdk_renewal_restores_lifetime`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more request for each listed prefix. Where a head is invalid or unknown, as after the restart of an unnamed MCP server, an existing record must be read before it is written.
 
-**Test.** `clients/unnamed_listing_allows_overwrite`, `clients/unnamed_listing_blocks_other_worker`, `operator/recovery_lets_listing_overwrite`.
+**Test.** `records/unnamed_listing_allows_overwrite`, `records/unnamed_listing_blocks_other_worker`, `recovery/recovery_lets_listing_overwrite`.

@@ -1,6 +1,6 @@
 # The file of an earlier offboarding hid a later grant
 
-**Found by** a model acting as tester: `clients/earlier_offboarding_file_hides_grant`.
+**Found by** a model acting as tester: `offboarding/earlier_offboarding_file_hides_grant`.
 
 **How it showed.** A person left with `--keep-memberships`, returned, and their grant expired. A second offboarding reported success for the first grant, and the person could be renewed.
 

@@ -11,7 +11,7 @@ It skips a span that is damaged, or that would shrink by less than an eighth of 
 
 **Cost.** A station in that state reads its commit records once after each start, on the maintenance thread. Below 80% the dropped commits stay.
 
-**Tests.** `known/early_release_keeps_list_incomplete`, `full_station_without_an_archive_frees_dropped_realms_and_keeps_the_others` and `damaged_span_is_kept_and_does_not_fail_the_ledger` failed without the fix.
+**Tests.** `transfer/early_release_keeps_list_incomplete`, `full_station_without_an_archive_frees_dropped_realms_and_keeps_the_others` and `damaged_span_is_kept_and_does_not_fail_the_ledger` failed without the fix.
 One run with three nodes also read the other realm after the compaction, after a kill of all nodes, from a wiped node, and after an archive was added.
 
 ## Spans with expired or redacted bodies
@@ -24,4 +24,4 @@ One run with three nodes also read the other realm after the compaction, after a
 
 **Cost.** A compaction scans the kept bytes for zeros, and punches one hole for each run of at least 4 KiB.
 
-**Tests.** `known/expired_bodies_keep_dropped_commits`, run once with `--redact` too, and `packs_allocate_no_blocks_for_erased_bodies`.
+**Tests.** `retention/expired_bodies_keep_dropped_commits`, run once with `--redact` too, and `packs_allocate_no_blocks_for_erased_bodies`.

@@ -10,4 +10,4 @@
 
 **Cost.** One mark per forked realm. While a node of the station runs 0.2.0 there is none.
 
-**Test.** `known/election_ends_fork_warning`.
+**Test.** `forks/election_ends_fork_warning`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `clients/empty_cursor_file_stops_tail`.
+**Test.** `reads/empty_cursor_file_stops_tail`.

@@ -8,6 +8,6 @@
 
 **Fix.** A body may have 4 blocks, and one more per 512 bytes. Past that it is `malformed`. The SDKs' encoders write blocks of several KiB.
 
-**Tests.** `known/empty_deflate_blocks_stall_node`, and the tests of `decompression.rs` in `realmlog-api`.
+**Tests.** `overload/empty_deflate_blocks_stall_node`, and the tests of `decompression.rs` in `realmlog-api`.
 
 **Cost.** An encoder that flushes every few hundred bytes is refused.

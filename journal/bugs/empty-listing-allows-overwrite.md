@@ -10,4 +10,4 @@
 
 **Cost.** Such a write makes two to four more requests and is conditional, so two concurrent ones can conflict. It also fails for a record beyond the listed page that was written since. `--expect any` overwrites.
 
-**Test.** `clients/empty_listing_allows_overwrite`, `clients/listing_omission_counts_as_read`.
+**Test.** `records/empty_listing_allows_overwrite`, `records/listing_omission_counts_as_read`.

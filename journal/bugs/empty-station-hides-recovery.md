@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `core/empty_station_hides_recovery`.
+**Test.** `replication/empty_station_hides_recovery`.

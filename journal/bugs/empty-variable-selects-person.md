@@ -1,6 +1,6 @@
 # An empty variable gave a worker its person's rights
 
-**Found by** a model acting as tester: `client-leads/empty_variable_selects_person`.
+**Found by** a model acting as tester: `clients/empty_variable_selects_person`.
 
 **How it showed.** With `REALMLOG_CREDENTIAL=""` or `REALMLOG_CONTEXT=""`, Python and TypeScript acted as the current context's person.
 

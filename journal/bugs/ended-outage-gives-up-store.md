@@ -8,6 +8,6 @@
 
 **Fix.** During such an outage the node probes the store every 500 ms, and resets the start time when it answers.
 
-**Test.** `known/ended_outage_gives_up_store`, a slow case.
+**Test.** `recovery_archive/ended_outage_gives_up_store`, a slow case.
 
 **Cost.** Up to two listings per second during the outage.

@@ -10,4 +10,4 @@
 
 **Cost.** The command needs a reachable node.
 
-**Test.** `user/enrolment_remove_keeps_credential`.
+**Test.** `persons/enrolment_remove_keeps_credential`.

@@ -13,7 +13,7 @@ after a key rotation during an upload, and after a recovery over a damaged index
 - The leader applies redactions and retention to unlisted volumes, in place and with their own keys, since a backup may list them. A transfer erases only the bodies there that a listed volume had; any other fails `doctor`.
 - A recovery rebuilds a damaged index and lists the volume.
 
-**Tests.** `archive/archive_move_keeps_redacted_body`, `user/wrong_prefix_keeps_expired_messages`, `archive/key_rotation_leaves_unerasable_volume`, `known/redaction_misses_unlisted_volume`,
+**Tests.** `archive/archive_move_keeps_redacted_body`, `retention/wrong_prefix_keeps_expired_messages`, `archive/key_rotation_leaves_unerasable_volume`, `recovery_archive/redaction_misses_unlisted_volume`,
 and `tests/damaged_volumes.rs` in the archive crate.
 
 **Cost.** The leader lists the whole archive once per start, and reads all unlisted volumes once per `interval`. Listed volumes are compared only by `archive verify`, which a move and a repair already required.

@@ -10,4 +10,4 @@
 
 **Cost.** About 5 ms for such a read.
 
-**Test.** `clients/erasure_empties_current_record`, which depends on a race.
+**Test.** `deletion/erasure_empties_current_record`, which depends on a race.

@@ -1,6 +1,6 @@
 # An erasure ended a record listing
 
-**Found by** a model acting as tester: `clients/closed_realm_listing`, `client-leads/erasure_ends_record_listing`.
+**Found by** a model acting as tester: `reads/closed_realm_listing`, `records/erasure_ends_record_listing`.
 
 **How it showed.** Once the last record of a page was erased, the next page was empty in a closed realm, and `invalid_cursor` in an open one.
 

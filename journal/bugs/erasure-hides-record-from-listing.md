@@ -10,4 +10,4 @@
 
 **Cost.** One more read per correction, and one state lookup per erased record.
 
-**Test.** `clients/erasure_hides_record_from_listing`, which depends on a race.
+**Test.** `records/erasure_hides_record_from_listing`, which depends on a race.

@@ -4,10 +4,10 @@
 
 | Case | How it showed | Cause | Fix |
 |---|---|---|---|
-| `authority/refusal_shows_record_to_write_only_agent` | A failed precondition named the record's version, holder and hold | The reducer's messages reached the submitter unfiltered | `restrict_refusal` limits every verdict of the station and of `explain` |
-| `authority/removed_member_learns_head`, `client-leads/removed_member_learns_mirror_head` | A removed member found the head's number by varying `min_commit`, a cursor or a basis | The wait's failure and rule V6 were reported before membership was checked | The same for writes. Reads and subscriptions refuse an outsider before they wait, on a mirror at the station's head |
-| `client-leads/agent_learns_memberships` | An agent learned its person's role in circles outside its scope | Membership and role were checked before scope | The same for writes. `check_read` checks the scope first |
-| `server-leads/head_shows_time_of_hidden_event` | A page's `head.timestamp` was the time of a hidden event | A page returned the realm's head | It is then the time of the page's newest event, or 0 |
+| `privacy/refusal_shows_record_to_write_only_agent` | A failed precondition named the record's version, holder and hold | The reducer's messages reached the submitter unfiltered | `restrict_refusal` limits every verdict of the station and of `explain` |
+| `privacy/removed_member_learns_head`, `privacy/removed_member_learns_mirror_head` | A removed member found the head's number by varying `min_commit`, a cursor or a basis | The wait's failure and rule V6 were reported before membership was checked | The same for writes. Reads and subscriptions refuse an outsider before they wait, on a mirror at the station's head |
+| `privacy/agent_learns_memberships` | An agent learned its person's role in circles outside its scope | Membership and role were checked before scope | The same for writes. `check_read` checks the scope first |
+| `privacy/head_shows_time_of_hidden_event` | A page's `head.timestamp` was the time of a hidden event | A page returned the realm's head | It is then the time of the page's newest event, or 0 |
 
 Which entries are valid, and the verdict on a certified commit, have not changed.
 
@@ -20,5 +20,5 @@ Which entries are valid, and the verdict on a certified commit, have not changed
 | A node that can never confirm its copy of a realm can show its last commit to an outsider | See [isolated-mirror-shows-head.md](isolated-mirror-shows-head.md) |
 | `head.timestamp` of other routes is the last commit's time | Every member may see the head, and can time it by polling |
 | A write-only agent can test a version by the code | That is what a conditional write reports |
-| The duration of a first filtered search grows with all events, hidden ones too | The index is shared by all readers. No fix was tried. `authority/search_duration_shows_hidden_events` is expected to fail: about 50 ms with 200,000 hidden events, and 3 ms without. It varies only their number, which a page also reports |
+| The duration of a first filtered search grows with all events, hidden ones too | The index is shared by all readers. No fix was tried. `privacy/search_duration_shows_hidden_events` is expected to fail: about 50 ms with 200,000 hidden events, and 3 ms without. It varies only their number, which a page also reports |
 | A 0.1 client's `invite` opens the circles above a nested one | Its requests equal deliberate additions; see [client-defaults.md](../client-defaults.md) |

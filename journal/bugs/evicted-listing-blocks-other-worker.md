@@ -5,4 +5,4 @@
 - **Cause:** An evicted entry enters `unattributed_records` in `version_files.rs`, which has no worker id and yielded `Unknown` for every name.
 - **Fix:** An evicted listing is also noted, as a hash of its prefix and worker, in one of 256 eviction files. It then counts only for that worker. A bounded summary was rejected: it must eventually forget a worker or block all.
 - **Cost:** 8 bytes for each evicted listing, for good. A version file's entry has one more byte; no release has written that format.
-- **Test:** `tests/cases/clients/evicted_listing_blocks_other_worker.py`.
+- **Test:** `tests/cases/records/evicted_listing_blocks_other_worker.py`.

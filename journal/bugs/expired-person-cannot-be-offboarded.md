@@ -10,4 +10,4 @@
 
 **Cost.** One backward scan of the control log, whose duration on a long log was not measured.
 
-**Test.** `authority/expired_person_cannot_be_offboarded`.
+**Test.** `offboarding/expired_person_cannot_be_offboarded`.

@@ -10,4 +10,4 @@
 
 **Cost.** After such a takeover, a recovery can restore a message that had expired.
 
-**Test.** `known/expiry_mark_drops_unexpired_message`.
+**Test.** `recovery_bodies/expiry_mark_drops_unexpired_message`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `client-leads/explain_denies_allowed_delete`.
+**Test.** `clients/explain_denies_allowed_delete`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `clients/explain_denies_closed_redaction`.
+**Test.** `deletion/explain_denies_closed_redaction`.

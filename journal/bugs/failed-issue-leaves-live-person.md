@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `clients/failed_issue_leaves_live_person`, `clients/unwritten_credential_leaves_live_person`.
+**Test.** `persons/failed_issue_leaves_live_person`, `persons/unwritten_credential_leaves_live_person`.

@@ -1,6 +1,6 @@
 # A station refused valid and committed events for a failure that was not theirs
 
-**Found by** models acting as testers: `stress/oversized_cycle_refuses_valid_events`, `authority/padded_transfer_refuses_other_writes` and `authority/evicted_bundle_refuses_valid_events`.
+**Found by** models acting as testers: `overload/oversized_cycle_refuses_valid_events`, `transfer/padded_transfer_refuses_other_writes` and `writes/evicted_bundle_refuses_valid_events`.
 
 **How it showed.** After a pause of 0.4 s under load, 5% of the posts were refused with `request_too_large`, some of them after their receipt. One padded transfer did the same.
 A request with many large bundles got `unknown_evidence`.

@@ -10,4 +10,4 @@
 
 **Cost.** One call per such transfer. Without the announcement, as from a former station of version 0.2.0, the realm gets a generation, and the takeover waits until every member has stored it.
 
-**Tests.** `known/fast_clock_hides_lost_tenure`, `operator/takeover_waits_for_stopped_member` and `station_announces_only_a_transfer_that_has_not_committed`.
+**Tests.** `generations/fast_clock_hides_lost_tenure`, `generations/takeover_waits_for_stopped_member` and `station_announces_only_a_transfer_that_has_not_committed`.

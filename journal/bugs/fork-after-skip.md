@@ -1,6 +1,6 @@
 # `--skip-unreachable` forked a realm, and nobody reported it
 
-**Found by** a model's review, and reproduced by a model acting as tester: `known/skipped_joiner_forks_realm`, `known/fork_after_skip_is_unreported`.
+**Found by** a model's review, and reproduced by a model acting as tester: `forks/skipped_joiner_forks_realm`, `forks/fork_after_skip_is_unreported`.
 
 **How it showed.** An organization joined a realm after the backup and was down during the recovery. The station used its positions again. Afterwards both served their own history, and both `doctor` commands passed.
 

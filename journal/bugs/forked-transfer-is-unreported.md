@@ -8,6 +8,6 @@
 
 **Fix.** The recovered station searches for a conflicting commit of its own. The present station's current key stops a member in any of its tenures. A conflict between a former station's retired and current keys is stored, and `doctor` warns. That proof is not forwarded, because it would stop a member or sibling that is replaying the tenure.
 
-**Tests.** `known/forked_transfer_is_unreported`, `known/forked_return_is_unreported`.
+**Tests.** `forks/forked_transfer_is_unreported`, `forks/forked_return_is_unreported`.
 
 A [second fix](forked-transfer-has-two-stations.md) stops the recovered station's history.

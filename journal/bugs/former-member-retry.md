@@ -1,6 +1,6 @@
 # After a transfer, a former member's retry stayed unknown for ever
 
-**Found by** a model acting as tester: `history/former_member_retry_never_ends`.
+**Found by** a model acting as tester: `writes/former_member_retry_never_ends`.
 
 **Cause.** A removed organization's copy of the log ends before the transfer, so it asks the former station, which has released the realm.
 

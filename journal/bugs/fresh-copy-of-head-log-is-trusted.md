@@ -10,4 +10,4 @@
 
 **Cost.** The first start after the upgrade discards the file, which is complete again once the node is current.
 
-**Tests.** `copy_that_was_made_right_after_a_write_is_incomplete` and `known/unknown_successor_is_unreported`.
+**Tests.** `copy_that_was_made_right_after_a_write_is_incomplete` and `forks/unknown_successor_is_unreported`.

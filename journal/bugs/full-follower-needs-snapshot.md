@@ -1,6 +1,6 @@
 # A follower at the end of its budget lost its state without any fault
 
-**Found by** a model that reran `archive/former_station_cannot_refill_mirror`. In 5 of 13 runs its setup failed: the station had no quorum, or stayed full, after one node was stopped.
+**Found by** a model that reran `transfer/former_station_cannot_refill_mirror`. In 5 of 13 runs its setup failed: the station had no quorum, or stayed full, after one node was stopped.
 
 **Cause.** The case writes about 8 MiB/s into 32 MiB. A leader above 80% kept only 2 MiB of log, and so did its successor. A follower at 90% got no entries, and so not the archive's updates that let it release history.
 It then needed a snapshot that did not fit, and discarded its state. No data was lost.
@@ -15,8 +15,8 @@ An earlier attempt had the last two, with a delay of 2 s, and kept a fixed quart
 
 **Cost.** The kept entries count against the leader's budget. If they fill it, content is refused retryably for the rest of the 8 s.
 
-**Tests.** `archive/full_follower_discards_state` failed in 6 of 6 runs before and in none of 15 after. `follower_that_has_just_filled_its_budget_still_gets_entries` checks the third measure quickly.
+**Tests.** `disk/full_follower_discards_state` failed in 6 of 6 runs before and in none of 15 after. `follower_that_has_just_filled_its_budget_still_gets_entries` checks the third measure quickly.
 
-**Open.** A follower that was stopped, or lags for longer, still needs a snapshot. Without room for it, and with the third node down, the station waits: `archive/snapshot_without_room_blocks_majority`.
+**Open.** A follower that was stopped, or lags for longer, still needs a snapshot. Without room for it, and with the third node down, the station waits: `disk/snapshot_without_room_blocks_majority`.
 The follower would have to discard its state and keep its vote and log position. That was not built: it deletes one of the two reachable copies before the other has been transferred.
 Keeping the log instead does not fit this case either, since the missed 7 MiB would take the leader past its limit of content.

@@ -1,6 +1,6 @@
 # A full former station neither released nor followed a transferred realm
 
-**Found by** a tester (a model) as a lead. `known/full_former_station_keeps_realm` reproduced it: the node stayed at 92% of its budget, refused writes and did not serve a new post.
+**Found by** a tester (a model) as a lead. `transfer/full_former_station_keeps_realm` reproduced it: the node stayed at 92% of its budget, refused writes and did not serve a new post.
 
 **Cause.** The release waited for the mirror's copy of the realm, and that copy waited for the room that the release frees. Only commits older than `min_local_history` can be dropped to make room.
 

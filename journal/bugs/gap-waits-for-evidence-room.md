@@ -8,6 +8,6 @@
 
 **Fix.** A station whose history has waited 10 s above 80% is treated like one that was paused: its pages and their evidence use its share, if they fit below 90%. Giving evidence the limit of its page would have left larger commits and longer gaps stalled.
 
-**Test.** `archive/small_gap_waits_for_evidence_room` and `missed_commits_use_the_share_if_the_mirror_can_drop_nothing`.
+**Test.** `disk/small_gap_waits_for_evidence_room` and `missed_commits_use_the_share_if_the_mirror_can_drop_nothing`.
 
 **Cost.** Such a gap closes after 10 s, where 0.2.0 closed the small one at once. A join or refill that can drop nothing stops at about 85% instead of 80%.

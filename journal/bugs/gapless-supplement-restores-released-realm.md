@@ -10,10 +10,10 @@
 
 **Cost.** It reads those manifests again, usually 15, if the volume has one realm and begins at commit 0.
 
-**Test.** `known/gapless_supplement_restores_released_realm`.
+**Test.** `recovery_archive/gapless_supplement_restores_released_realm`.
 
 **A second fix.** The volume still counted as a return if its index or both copies of one of those manifests were damaged. So did an ordinary volume in which the first recovery archived the start of such a realm.
 No volume can show that a realm has not returned, so the station now decides after the recovery. It deletes the partial import once every node of the realm's present station has answered again, and the mirror shows no own tenure after the released one.
 Until the recovery has ended and that station answers, the copy stays.
 
-The tests are `known/ordinary_volume_restores_released_realm` and `known/damaged_index_restores_released_realm`.
+The tests are `recovery_archive/ordinary_volume_restores_released_realm` and `recovery_archive/damaged_index_restores_released_realm`.

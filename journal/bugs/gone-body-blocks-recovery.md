@@ -9,6 +9,6 @@
 **Fix.** A mirror answers the realm's own station from its local files only. The station asks every node of every member itself, so a fetch could add nothing.
 A member that runs 0.2.0 still answers with an empty list. The station then requests that commit, and goes on to the next body if the member answers `Dropped`.
 
-**Tests.** `archive/gone_body_blocks_recovery`, `archive/transferred_expiry_blocks_recovery`, `known/released_member_blocks_recovery`.
+**Tests.** `recovery_bodies/gone_body_blocks_recovery`, `recovery_bodies/transferred_expiry_blocks_recovery`, `upgrade/released_member_blocks_recovery`.
 
 **Cost.** Two requests for each such body, to each node that runs 0.2.0.

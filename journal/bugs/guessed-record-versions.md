@@ -1,7 +1,7 @@
 # Remembered record versions lost updates
 
-**Found by** models acting as testers: `known/shared_client_loses_update`, `known/background_put_overwrites`, `known/evicted_version_overwrites`,
-`known/polling_locks_out_worker`, `clients/full_home_overwrite` and `clients/mcp_extends_other_servers_claim`.
+**Found by** models acting as testers: `records/shared_client_loses_update`, `records/background_put_overwrites`, `records/evicted_version_overwrites`,
+`records/polling_locks_out_worker`, `clients/full_home_overwrite` and `mcp/mcp_extends_other_servers_claim`.
 
 **How it showed.** Twenty confirmed increments through one Python client left a counter at 4. A background job overwrote its shell's newer result.
 A `put` overwrote after its read had been evicted, or had not fitted on the disk. A polling worker was locked out, and an MCP server extended another's claim.

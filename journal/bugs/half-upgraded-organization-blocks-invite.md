@@ -10,4 +10,4 @@
 
 **Cost.** One more request for each node that is not upgraded.
 
-**Test.** `client-leads/half_upgraded_organization_blocks_invite`.
+**Test.** `upgrade/half_upgraded_organization_blocks_invite`.

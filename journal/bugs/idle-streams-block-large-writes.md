@@ -1,6 +1,6 @@
 # Idle streams made a node close other clients' large writes
 
-**Found by** a model acting as tester, in a review of b2050da: `stress/idle_streams_block_large_writes`.
+**Found by** a model acting as tester, in a review of b2050da: `overload/idle_streams_block_large_writes`.
 
 **How it showed.** One agent opened 1,400 streams with bodies of 256 KiB. Another person's post of 900 KiB then lost its connection at each retry.
 

@@ -1,6 +1,6 @@
 # An import deadlocked the state machine
 
-**Found by** a model that reviewed the code: `review/import_deadlocks_state_machine`.
+**Found by** a model that reviewed the code: `overload/import_deadlocks_state_machine`.
 
 **How it showed.** During a transfer to a station with a short `min_local_history`, no realm of that station committed any more, also after a restart.
 

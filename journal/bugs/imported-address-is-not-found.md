@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `clients/imported_address_is_not_found`.
+**Test.** `persons/imported_address_is_not_found`.

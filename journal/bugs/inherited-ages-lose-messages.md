@@ -8,6 +8,6 @@
 
 **Fix.** That change is reverted, since a late expiry is less harmful than a loss.
 
-**Tests.** `known/former_station_loses_inherited_expiries` and `known/transfer_expires_messages_of_siblings`. Both are slow cases.
+**Tests.** `transfer/former_station_loses_inherited_expiries` and `transfer/transfer_expires_messages_of_siblings`. Both are slow cases.
 
 **Cost.** A transfer restarts the age of messages again.

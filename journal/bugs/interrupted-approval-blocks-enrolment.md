@@ -1,6 +1,6 @@
 # An interrupted approval blocked or duplicated enrolments
 
-**Found by** a model acting as tester: `clients/interrupted_approval_blocks_enrolment`.
+**Found by** a model acting as tester: `persons/interrupted_approval_blocks_enrolment`.
 
 **How it showed.** `enrolment approve` ended between a grant and its publication, and the person was offboarded. Every later approval failed. One by another administrator enrolled the revoked key again, and gave others a second id.
 
@@ -11,4 +11,4 @@
 **Cost.** An optional field in the roster, whose lock the command now holds. While a revoked entry remains, its administrator's approvals submit each grant twice. Another administrator's approval
 cannot see a revoked grant if release 0.2.0 made the interrupted approval or runs on the node.
 
-**Tests.** The case, and `clients/second_administrator_repeats_approval`.
+**Tests.** The case, and `persons/second_administrator_repeats_approval`.

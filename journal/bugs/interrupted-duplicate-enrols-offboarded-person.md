@@ -5,4 +5,4 @@
 - **Cause:** `Roster::record_persons` replaced the offboarded person's id with the duplicate's.
 - **Fix:** The person of an entry's own approval attempt never replaces a recorded person. The repetition [revokes the duplicate](interrupted-duplicate-keeps-live-grant.md).
 - **Cost:** An interrupted approval that has seen another person with its address cannot be completed: the address needs `enrolment remove` and a new code.
-- **Test:** `tests/cases/clients/interrupted_duplicate_enrols_offboarded_person.py`.
+- **Test:** `tests/cases/offboarding/interrupted_duplicate_enrols_offboarded_person.py`.

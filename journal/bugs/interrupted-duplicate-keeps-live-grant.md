@@ -5,4 +5,4 @@
 - **Cause:** An approval revoked only a duplicate that it had issued in the same run, since an earlier one might be in use.
 - **Fix:** The roster marks a grant as confirmed before its publication, so an unmarked one was never published. A repetition revokes that duplicate. A grant that version 0.2.0 issued counts as confirmed.
 - **Cost:** None. The duplicate stays listed until the command is repeated, and nobody has its bundle.
-- **Test:** `tests/cases/clients/interrupted_duplicate_keeps_live_grant.py`.
+- **Test:** `tests/cases/persons/interrupted_duplicate_keeps_live_grant.py`.

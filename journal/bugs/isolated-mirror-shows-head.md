@@ -8,11 +8,11 @@
 
 **Fix.** Such a read gets `replica_behind` for every commit number.
 
-**Test.** `client-leads/isolated_mirror_shows_head`.
+**Test.** `privacy/isolated_mirror_shows_head`.
 
 **Cost.** While the station is unreachable, a removed member's client that names a commit retries, where it used to stop with `not_realm_member`.
 
-**A left realm** gets the same answer while its station is silent, because that station confirms the copy when it returns (`client-leads/left_realm_shows_last_commit`).
+**A left realm** gets the same answer while its station is silent, because that station confirms the copy when it returns (`transfer/left_realm_shows_last_commit`).
 
 **Open.** A stopped realm keeps the old answers, and so does a left one whose station has changed or is withdrawn. No retry could confirm its head, so `replica_behind` would make a removed member retry for ever,
-and `not_realm_member` would be wrong for a person whom a missing commit has added. `client-leads/transferred_left_realm_shows_last_commit` is expected to fail.
+and `not_realm_member` would be wrong for a person whom a missing commit has added. `transfer/transferred_left_realm_shows_last_commit` is expected to fail.

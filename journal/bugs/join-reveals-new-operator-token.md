@@ -8,6 +8,6 @@
 
 **Fix.** `/join` refuses, before it adds a node, if the file's token is not the one that the node accepts. Returning the old token would give the new node a retired one.
 
-**Test.** `operator/join_reveals_new_operator_token`.
+**Test.** `operations/join_reveals_new_operator_token`.
 
 **Cost.** No node joins through that node until its restart.

@@ -10,4 +10,4 @@
 
 **Cost.** `node remove` before a recovery takes 3 s.
 
-**Test.** `operator/joining_node_removes_no_voter` and `operator/isolated_removal_hides_voter`.
+**Test.** `replication/joining_node_removes_no_voter` and `replication/isolated_removal_hides_voter`.

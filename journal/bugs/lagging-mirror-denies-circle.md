@@ -10,4 +10,4 @@
 
 **Cost.** While the station is unreachable, a mistyped circle fails with status 6 after the retry timeout.
 
-**Test.** `clients/lagging_mirror_denies_circle_and_proof`, `clients/lagging_mirror_denies_sdk_circle`.
+**Test.** `reads/lagging_mirror_denies_circle_and_proof`, `reads/lagging_mirror_denies_sdk_circle`.

@@ -1,6 +1,6 @@
 # A lagging mirror said that a confirmed event did not exist
 
-**Found by** a model acting as tester: `clients/lagging_mirror_denies_own_post`.
+**Found by** a model acting as tester: `reads/lagging_mirror_denies_own_post`.
 
 **How it showed.** After a confirmed `post`, `events --id` and `message redact` exited with status 4.
 
@@ -10,4 +10,4 @@
 
 **Cost.** The lookup of a missing event in another station's realm takes three more requests, and fails with `station_unavailable` after the retry timeout while that station is down.
 
-**Tests.** The case, and `clients/lagging_mirror_denies_event_to_sdks`.
+**Tests.** The case, and `reads/lagging_mirror_denies_event_to_sdks`.

@@ -1,6 +1,6 @@
 # A lagging mirror called a valid cursor lost
 
-**Found by** a model acting as tester: `client-leads/lagging_mirror_refuses_valid_cursor`.
+**Found by** a model acting as tester: `reads/lagging_mirror_refuses_valid_cursor`.
 
 **How it showed.** In a realm with a generation, a node that was 502,000 commits behind answered a valid cursor with the permanent `invalid_cursor`.
 

@@ -10,4 +10,4 @@
 
 **Cost.** One call to the station in that case. A node of release 0.2.0 then gives `upgrade_required` in another station's realm.
 
-**Test.** `client-leads/lagging_mirror_voids_claim`.
+**Test.** `records/lagging_mirror_voids_claim`.

@@ -11,8 +11,8 @@ If only the return was lost, the realm stayed unreadable until the operator acce
 **Fix.** Before any report counts, the station closes a restored log that ends in an earlier own tenure, and records the acceptance again.
 A realm that awaited dropped commits could likewise open without those that a late member had returned beyond the awaited one. They are now imported first; that change has no test.
 
-The first version also closed a realm that the operator had reopened, for good if it took a commit during the report. A model that reviewed it showed that with `known/late_return_closes_reopened_realm`. Such a realm now closes only when its import begins.
+The first version also closed a realm that the operator had reopened, for good if it took a commit during the report. A model that reviewed it showed that with `recovery/late_return_closes_reopened_realm`. Such a realm now closes only when its import begins.
 
 **Cost.** A late report by the former station can make the station honour an acceptance under a key that was retired after the backup, as a timely report could.
 
-**Test.** `operator/late_report_forks_returned_realm`, also with `--left-before-backup`.
+**Test.** `forks/late_report_forks_returned_realm`, also with `--left-before-backup`.

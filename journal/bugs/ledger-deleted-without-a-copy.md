@@ -1,6 +1,6 @@
 # A node deleted its whole ledger, also the only copy
 
-**Found by** a model acting as tester, on real processes (`core/failed_fsync_discards_ledger`, `core/startup_deletes_ledger`). The case of damage that replicas share was known from reading.
+**Found by** a model acting as tester, on real processes (`damage/failed_fsync_discards_ledger`, `damage/startup_deletes_ledger`). The case of damage that replicas share was known from reading.
 
 **How it showed.** After one failed `fdatasync` in the ledger's maintenance, the node asked for a forced recovery. `station recover` exited 0 and left no realm. With one file of `governed/` missing at a start, the directory was emptied within a second.
 

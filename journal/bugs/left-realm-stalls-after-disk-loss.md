@@ -1,6 +1,6 @@
 # A realm that was left and then transferred stalled a node after a disk loss
 
-**Found by** a model acting as tester: `operator/left_realm_stalls_after_disk_loss`.
+**Found by** a model acting as tester: `transfer/left_realm_stalls_after_disk_loss`.
 
 **How it showed.** `doctor` failed for good, and the node refused the realm list for 30 s after each start.
 

@@ -10,7 +10,7 @@
 
 **Cost.** In such an organization, a list reads up to about 1,024 entries of each realm that is not otherwise accepted.
 
-**Tests.** `membership_of_format_2_stays_accepted_if_its_station_returns_late`. `operator/restored_reader_becomes_pending` asserts that a later invitation stays pending.
+**Tests.** `membership_of_format_2_stays_accepted_if_its_station_returns_late`. `recovery_evidence/restored_reader_becomes_pending` asserts that a later invitation stays pending.
 
 **Open.** A realm stays pending if no such event is among the 1,024 entries after the membership, or the node has dropped them. That case is therefore expected to fail.
 Trusting a late station's heads or commit times would let it add a person to a new realm, and so capture a name that the person uses.

@@ -8,7 +8,7 @@
 
 **Fix.** Each node lists the bodies that it redacts in this way, in its checkpoints. As leader it erases them in the archive at the end of a round. An entry stays until its commit is archived, because another leader may write that commit before its own repetition.
 
-**Test.** `known/legacy_erasure_stays_in_archive`, also with `--via-release`.
+**Test.** `upgrade/legacy_erasure_stays_in_archive`, also with `--via-release`.
 
 **Cost.** About 200 bytes of checkpoint for each such body, until the node has led a round.
 

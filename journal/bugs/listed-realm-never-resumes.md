@@ -1,6 +1,6 @@
 # A listed realm did not resume after a return
 
-**Found by** a model acting as tester: `client-leads/listed_realm_never_resumes`.
+**Found by** a model acting as tester: `reads/listed_realm_never_resumes`.
 
 **How it showed.** After a removal and a new invitation, the stream of all realms stayed at `access_ended`.
 

@@ -5,4 +5,4 @@
 - **Cause:** Such a put expects the exact version of the caller's last write, so that it cannot overwrite another actor's. A parallel put of the same actor changed that version.
 - **Fix:** After a conflict, `write_record` resolves the expected version again and repeats the write. It stops if another actor wrote last, if the version is unchanged, or after 1,000 repetitions.
 - **Cost:** Each conflict costs another resolution and write.
-- **Test:** `tests/cases/clients/listing_fails_parallel_own_puts.py`.
+- **Test:** `tests/cases/records/listing_fails_parallel_own_puts.py`.

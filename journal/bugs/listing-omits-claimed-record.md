@@ -1,6 +1,6 @@
 # A worker's listing omitted the record that it had claimed
 
-**Found by** a model reviewing 5e2fff9: `clients/listing_omits_claimed_record`.
+**Found by** a model reviewing 5e2fff9: `records/listing_omits_claimed_record`.
 
 **How it showed.** A mirror lacked a new record and its claim. `record list` showed no record, and the worker's `put` erased the value.
 

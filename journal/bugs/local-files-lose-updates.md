@@ -1,6 +1,6 @@
 # Overlapping commands lost updates of local files
 
-**Found by** models acting as testers: `client-leads/concurrent_withdrawal_lost`, `user/concurrent_context_add`, `operator/overlapping_imports_lose_codes` and `client-leads/renewal_replaces_link_and_owner`.
+**Found by** models acting as testers: `operations/concurrent_withdrawal_lost`, `clients/concurrent_context_add`, `persons/overlapping_imports_lose_codes` and `persons/renewal_replaces_link_and_owner`.
 
 **How it showed.** Overlapping commands all exited with status 0, and only one's change remained in the consortium's directory file, `contexts.toml` or the enrolment roster. A renewal replaced a symbolic link instead of its target, and root's renewal took the file from the agent's user.
 

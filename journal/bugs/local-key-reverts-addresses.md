@@ -1,6 +1,6 @@
 # A key rotation reverted an organization's addresses
 
-**Found by** a model acting as tester: `operator/local_key_reverts_addresses`.
+**Found by** a model acting as tester: `operations/local_key_reverts_addresses`.
 
 **How it showed.** A node that had missed a `set-address` got the new key first. The whole consortium went back to the old address.
 

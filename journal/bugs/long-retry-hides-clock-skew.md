@@ -10,4 +10,4 @@
 
 **Cost.** Up to two more requests on a link that delays responses by over 1 s. A skew below the duration of all three still passes.
 
-**Test.** `clients/long_retry_hides_clock_skew`.
+**Test.** `writes/long_retry_hides_clock_skew`.

@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. It needs a durable index, or a load that the state machine does not wait for.
 
-**Test.** `authority/long_revocation_log_stalls_station` is expected to fail.
+**Test.** `overload/long_revocation_log_stalls_station` is expected to fail.

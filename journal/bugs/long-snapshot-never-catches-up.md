@@ -1,6 +1,6 @@
 # Under load, a snapshot transfer of over 5 minutes repeated for ever
 
-**Found by** a model acting as tester, which slowed an empty node's writes while clients posted (`core/long_snapshot_never_catches_up`).
+**Found by** a model acting as tester, which slowed an empty node's writes while clients posted (`replication/long_snapshot_never_catches_up`).
 
 **How it showed.** The node installed one snapshot after another and stayed a learner.
 

@@ -15,9 +15,9 @@
 
 **Cost.** Only after `--skip-archive`, and only if evidence is missing: the later manifests are read once more, with 50 bytes of memory per object, and a missing revocation entry can wait 10 s for the peers.
 
-**Still open, without a possible fix.** `archive/missing_manifest_loses_new_signer` deletes the manifests in which version 0.2.0 stored a bundle, after the loss of the station's disks.
+**Still open, without a possible fix.** `recovery_evidence/missing_manifest_loses_new_signer` deletes the manifests in which version 0.2.0 stored a bundle, after the loss of the station's disks.
 The backup is older than the grant, and the realm has no other member, so no server holds the bundle. A commit names it only by its hash. It cannot be rebuilt, since it contains its issuer's signature.
 Without it the reducer does not know the event's author, and no member or auditor could verify the commit. Only the signer's own credential file may still hold it.
 
-The failure is visible. `station recover` stops at the missing manifest. With `--skip-archive` it prints each realm and its first lost commit (`archive/lost_evidence_is_reported`), and the objects stay in the store.
+The failure is visible. `station recover` stops at the missing manifest. With `--skip-archive` it prints each realm and its first lost commit (`recovery_evidence/lost_evidence_is_reported`), and the objects stay in the store.
 New manifests [have a copy](manifest-has-no-copy.md), and `archive verify` writes one for the old ones.

@@ -1,6 +1,6 @@
 # A lost extension blocked a record for its client
 
-**Found by** a model acting as tester: `client-leads/lost_extension_blocks_record`.
+**Found by** a model acting as tester: `recovery/lost_extension_blocks_record`.
 
 **How it showed.** After a recovery had lost an `extend_hold`, every `update_record` of that Python or TypeScript client failed with `invalid_cursor`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That lookup gives `replica_behind` while a station whose realms the organization has mirrored has not reported since the loss. That record is replicated, so a member that never shared a realm blocks nothing.
 
-**Cost.** Such a node creates no realm from the CLI until that station answers, is in `denied_stations` or is withdrawn. It cannot tell a new name from a lost one, so `clients/lost_floors_deny_realm_name` now creates its second realm before the loss.
+**Cost.** Such a node creates no realm from the CLI until that station answers, is in `denied_stations` or is withdrawn. It cannot tell a new name from a lost one, so `reads/lost_floors_deny_realm_name` now creates its second realm before the loss.
 
-**Test.** `clients/lost_floors_repeat_realm_name`.
+**Test.** `reads/lost_floors_repeat_realm_name`.

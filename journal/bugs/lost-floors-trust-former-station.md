@@ -1,6 +1,6 @@
 # A node without floors trusted a former station
 
-**Found by** reading the documented limit. A model acting as tester showed it with `known/lost_floors_trust_former_station`.
+**Found by** reading the documented limit. A model acting as tester showed it with `recovery_transfer/lost_floors_trust_former_station`.
 
 **Symptom.** A restored member served a redacted text, also to a removed person. The former station had been rolled back to before a transfer, and the current one was down.
 

@@ -10,4 +10,4 @@
 
 **Cost.** In that state `realm create` and mistyped names fail with `replica_behind`. Without floors, mistyped names fail that way until every station has answered, as unknown ids do. `realm create` then [waits only for stations whose realms the organization has mirrored](lost-floors-repeat-realm-name.md).
 
-**Test.** `clients/lost_mirror_denies_realm_name`, `clients/lost_floors_deny_realm_name`, `clients/denied_lost_realm_allows_creation`.
+**Test.** `reads/lost_mirror_denies_realm_name`, `reads/lost_floors_deny_realm_name`, `reads/denied_lost_realm_allows_creation`.

@@ -1,6 +1,6 @@
 # A redaction that a recovery had lost still read as done, and could not be repeated
 
-**Found by** a model acting as tester: `operator/lost_redaction_reads_as_redacted`.
+**Found by** a model acting as tester: `recovery_bodies/lost_redaction_reads_as_redacted`.
 
 **How it showed.** The recovered station read `redacted` while a member served the value. `record erase` then reported 0 values.
 

@@ -1,6 +1,6 @@
 # A write with a lost version overwrote a confirmed value
 
-**Found by** a model acting as tester: `client-leads/lost_version_overwrites_after_recovery`.
+**Found by** a model acting as tester: `generations/lost_version_overwrites_after_recovery`.
 
 **How it showed.** A member's client retried a put through the station's recovery. It committed, because a new put had taken the lost version's position.
 

@@ -9,6 +9,6 @@
 **Fix.** Each manifest is stored twice. Reads fall back to the copy, the verification of a volume restores the manifest from it, and `archive verify` writes missing copies.
 If both are lost, `station recover` stops, and with `--skip-archive` says that such redactions must be repeated.
 
-**Tests.** `known/salvage_forgets_closed_redaction`, and `manifest_and_its_copy_replace_each_other`.
+**Tests.** `recovery_archive/salvage_forgets_closed_redaction`, and `manifest_and_its_copy_replace_each_other`.
 
 **Cost.** One more object, write and read per volume. Version 0.2.0 ignores it.

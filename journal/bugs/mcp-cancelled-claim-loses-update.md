@@ -10,4 +10,4 @@
 
 **Cost.** The hold stays until it ends, or until the agent reads and writes the record.
 
-**Test.** `clients/mcp_cancelled_claim_loses_update`.
+**Test.** `mcp/mcp_cancelled_claim_loses_update`.

@@ -1,6 +1,6 @@
 # MCP rounded numbers and dropped calls
 
-**Found by** models acting as testers: `known/mcp_rounds_numbers` and `client-leads/mcp_drops_unparsable_call`.
+**Found by** models acting as testers: `mcp/mcp_rounds_numbers` and `mcp/mcp_drops_unparsable_call`.
 
 **How it showed.** `put` stored `123456789012345678901234` as `1.2345678901234567e+23`. A call with an unpaired surrogate, or JSON nested 130 deep, got no response.
 

@@ -10,4 +10,4 @@
 
 **Cost.** After reading an older version by its id, a `put` conflicts until the record is read again.
 
-**Test.** `clients/mcp_event_read_loses_update`.
+**Test.** `mcp/mcp_event_read_loses_update`.

@@ -8,4 +8,4 @@
 
 **Fix.** It renders the event first. The other tools render at offset 0, which cannot fail.
 
-**Test.** `clients/mcp_failed_event_read_loses_update`.
+**Test.** `mcp/mcp_failed_event_read_loses_update`.

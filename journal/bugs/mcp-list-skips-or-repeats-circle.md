@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `clients/mcp_list_skips_or_repeats_circle`.
+**Test.** `mcp/mcp_list_skips_or_repeats_circle`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `clients/mcp_list_stopped_realm`.
+**Test.** `mcp/mcp_list_stopped_realm`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more request per full result.
 
-**Test.** `clients/mcp_listing_stops_at_erased_record`.
+**Test.** `mcp/mcp_listing_stops_at_erased_record`.

@@ -1,6 +1,6 @@
 # The conflict of a parallel MCP call cleared a confirmed claim
 
-**Found by** a model reviewing 5e2fff9, which caused it: `clients/mcp_parallel_conflict_forgets_claim`.
+**Found by** a model reviewing 5e2fff9, which caused it: `mcp/mcp_parallel_conflict_forgets_claim`.
 
 **How it showed.** One of two parallel extensions succeeded, and the next extension found no claim.
 

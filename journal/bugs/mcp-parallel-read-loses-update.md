@@ -1,6 +1,6 @@
 # An MCP `put` followed a read that arrived after it
 
-**Found by** a model acting as tester: `clients/mcp_parallel_read_loses_update`.
+**Found by** a model acting as tester: `mcp/mcp_parallel_read_loses_update`.
 
 **How it showed.** A host sent `put` and then `read` without waiting. The `put` expected the version that the `read` found, and overwrote a value that the agent had not seen.
 

@@ -1,6 +1,6 @@
 # The MCP tool `wait` hid an outage
 
-**Found by** a model acting as tester: `clients/mcp_wait_outage`.
+**Found by** a model acting as tester: `mcp/mcp_wait_outage`.
 
 **How it showed.** With its node down, `wait` returned no events and no `stale_reason`.
 

@@ -1,6 +1,6 @@
 # A member organization's wrong clock let two claims succeed
 
-**Found by** a model acting as tester: `client-leads/member_clock_defeats_hold`. A regression of b359c6d.
+**Found by** a model acting as tester: `records/member_clock_defeats_hold`. A regression of b359c6d.
 
 **How it showed.** A member's only node was 2 minutes behind. A client with a right clock got a hold that had already ended.
 

@@ -1,6 +1,6 @@
 # Mirrors dropped the last copy of history
 
-**Found by** models acting as testers: `server-leads/gateway_restart_drops_last_copy`, `server-leads/replaced_node_drops_realm_of_removal` and `known/dropped_commits_lost_in_restore`.
+**Found by** models acting as testers: `reads/gateway_restart_drops_last_copy`, `replication/replaced_node_drops_realm_of_removal` and `recovery_archive/dropped_commits_lost_in_restore`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A station's mirror policy blocked the recovery of its own realm
 
-**Found by** a model acting as tester: `operator/recovery_blocked_by_mirror_policy`.
+**Found by** a model acting as tester: `recovery/recovery_blocked_by_mirror_policy`.
 
 **How it showed.** A station took a realm over and later denied its former station. After a restore, no member's report ended, so the organization stayed down.
 

@@ -11,4 +11,4 @@ Covering a post by its id alone was rejected: it would bypass the circle's roles
 
 **Cost.** The leader keeps 160 bytes for each post or record write in flight, and takes its realm's read lock once. The checker accepts `invalid_request` for a post that such a redaction names.
 
-**Test.** `known/wrong_circle_redaction_confirmed`.
+**Test.** `deletion/wrong_circle_redaction_confirmed`.

@@ -10,4 +10,4 @@
 
 **Cost.** One directory lookup per TLS connection.
 
-**Test.** `operator/moved_node_certifies_old_host`.
+**Test.** `operations/moved_node_certifies_old_host`.

@@ -8,4 +8,4 @@
 
 **Open.** No fix was implemented: the nodes would have to learn the addresses from another party. Running `set-address` for every node on one of them repairs it.
 
-**Test.** `operator/moved_nodes_do_not_find_each_other` is expected to fail.
+**Test.** `operations/moved_nodes_do_not_find_each_other` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** `consortium join` waits up to 6 s for members that do not answer.
 
-**Test.** `operator/isolated_newcomer_is_not_told` passes. `operator/newcomer_needs_first_node` is expected to fail.
+**Test.** `operations/isolated_newcomer_is_not_told` passes. `operations/newcomer_needs_first_node` is expected to fail.

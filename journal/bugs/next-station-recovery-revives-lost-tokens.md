@@ -1,6 +1,6 @@
 # A station's recovery erased the generation from a former station
 
-**Found by** a model acting as tester: `operator/next_station_recovery_revives_lost_tokens`, which is also the test.
+**Found by** a model acting as tester: `generations/next_station_recovery_revives_lost_tokens`, which is also the test.
 
 **How it showed.** A realm got a generation, and was transferred. Its new station recovered from a backup that preceded the generation. The lost cursor was then accepted in every organization, and `record put --expect` with the lost version overwrote a confirmed value.
 

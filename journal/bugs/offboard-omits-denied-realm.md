@@ -10,4 +10,4 @@
 
 **Cost.** Every offboarding through that node stays unfinished while this lasts, because any person may be a member.
 
-**Test.** `client-leads/offboard_omits_denied_realm`.
+**Test.** `offboarding/offboard_omits_denied_realm`.

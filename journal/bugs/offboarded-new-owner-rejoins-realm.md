@@ -8,9 +8,9 @@
 
 **Fix.** `appoint_owner` checks it before and after its commit. Without a key, O stays in the realm and the command reports `last_owner`.
 
-**Test.** `clients/offboarded_new_owner_rejoins_realm`.
+**Test.** `offboarding/offboarded_new_owner_rejoins_realm`.
 
 **Cost.** Two more reads per realm that gets a new owner.
 
-**If S left between the first check and the commit,** S was a member again, without a key. The command now removes a member whom it has just added, and its temporary key has `member.remove` for that (`clients/new_owner_undoes_offboarding`).
+**If S left between the first check and the commit,** S was a member again, without a key. The command now removes a member whom it has just added, and its temporary key has `member.remove` for that (`offboarding/new_owner_undoes_offboarding`).
 A command that is killed between the two commits leaves S in the realm, like any later invitation.

@@ -1,6 +1,6 @@
 # `person offboard` took errors for answers
 
-**Found by** a model acting as tester: `client-leads/stale_offboarding_file_keeps_key`, and a lead from reading. A model acting as developer found the third case by reading.
+**Found by** a model acting as tester: `offboarding/stale_offboarding_file_keeps_key`, and a lead from reading. A model acting as developer found the third case by reading.
 
 **Symptom and cause.**
 

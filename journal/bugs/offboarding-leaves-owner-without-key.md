@@ -8,6 +8,6 @@
 
 **Fix.** They are always checked. Without the option, the person stays and the command reports `last_owner`.
 
-**Test.** `clients/offboarding_leaves_owner_without_key`.
+**Test.** `offboarding/offboarding_leaves_owner_without_key`.
 
 **Cost.** One more read of the members per owned realm. `--new-owner` is needed also if the other owner's grant has only expired.

@@ -8,4 +8,4 @@
 
 **Fix.** The root circle is handed over in that case too. The person stays a member until a repetition names a member of the circle. It costs one more read.
 
-**Test.** `operator/offboard_leaves_realm_without_owner`.
+**Test.** `offboarding/offboard_leaves_realm_without_owner`.

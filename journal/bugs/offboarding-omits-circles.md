@@ -1,6 +1,6 @@
 # `person offboard` omitted holds and left circles without an admin
 
-**Found by** models acting as testers: `client-leads/offboard_omits_hold_in_left_circle` and `client-leads/offboard_leaves_circle_without_admin`.
+**Found by** models acting as testers: `offboarding/offboard_omits_hold_in_left_circle` and `offboarding/offboard_leaves_circle_without_admin`.
 
 **Symptom.** A hold in a circle that the person had left was neither released nor listed. A child circle whose only admin left kept its members, and nobody could manage it again.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The replay looks up no dropped basis. The commit passed both rules before it was stored, and its hash chain and state digest are still checked.
 
-**Tests.** `history/old_basis_discards_mirror_tail`, and `tail_with_a_dropped_basis_is_replayed_without_the_source` in `realmlog-ledger`.
+**Tests.** `reads/old_basis_discards_mirror_tail`, and `tail_with_a_dropped_basis_is_replayed_without_the_source` in `realmlog-ledger`.
 
 **Cost.** None.

@@ -13,4 +13,4 @@
 
 **Cost.** [Holds do not end](clock-jump-freezes-holds.md) while station time is ahead. In that time, the older client's short claims fail until it has seen a new commit of the realm.
 
-**Tests.** `known/slewed_time_defeats_older_hold` and `known/idle_realm_defeats_older_hold`.
+**Tests.** `records/slewed_time_defeats_older_hold` and `records/idle_realm_defeats_older_hold`.

@@ -14,7 +14,7 @@
 | A leader without the store stayed the leader | It hands over to a sibling whose test write succeeds. `node join` copies `[archive]` and its key |
 | One unverifiable volume stopped all releases | The node keeps that volume's commits, and releases the others |
 
-**Tests.** `archive/damaged_index_stops_archiving`, `review/damaged_index_fills_archive`, `review/truncated_object_stops_archiving`, `archive/paused_node_blocks_archiving`,
-`archive/leader_without_store_stops_station`, `archive/full_store_blocks_expiry`, `server-leads/stray_volume_stops_station`, and `tests/damaged_volumes.rs` and `objects.rs` in the archive crate.
+**Tests.** `archive/damaged_index_stops_archiving`, `archive/damaged_index_fills_archive`, `archive/truncated_object_stops_archiving`, `archive/paused_node_blocks_archiving`,
+`archive/leader_without_store_stops_station`, `retention/full_store_blocks_expiry`, `archive/stray_volume_stops_station`, and `tests/damaged_volumes.rs` and `objects.rs` in the archive crate.
 
 **Cost.** One more cached page per merged index in a lookup, one more request per step of a round, and sibling channel 31. A wholly lost archive needs `archive verify --accept-empty-location`.

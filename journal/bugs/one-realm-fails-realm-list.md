@@ -1,6 +1,6 @@
 # One unavailable realm failed a client's whole realm list
 
-**Found by** a model acting as tester: `client-leads/known_realm_fails_realm_list` and `client-leads/lost_realm_fails_realm_list`. Regressions of b0c58b2.
+**Found by** a model acting as tester: `reads/known_realm_fails_realm_list` and `reads/lost_realm_fails_realm_list`. Regressions of b0c58b2.
 
 **How it showed.** Every `list_realms` failed with `replica_behind` after 30 s in a client that knew a realm which the node could not serve, or which a recovery had lost.
 

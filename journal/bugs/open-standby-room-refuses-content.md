@@ -12,4 +12,4 @@ Letting the room overlap the budget's last tenth would gain about 1.5%, because 
 **Not undone.** The earlier bug is worse where the budget stands for a real limit, such as a quota. The checkpoint then fails, so the Raft log is never purged, redacted bodies stay in it, and deleted records free nothing.
 The present refusal is retryable, `doctor` names its cause, and erasures and revocations still commit.
 
-**Test.** `known/upgrade_refuses_posts_beside_large_state`, which is expected to fail.
+**Test.** `upgrade/upgrade_refuses_posts_beside_large_state`, which is expected to fail.

@@ -11,4 +11,4 @@ After a revocation between the starts of two rounds, each found the other's volu
 
 **Cost.** `grant revoke --wait` also waits for the round in progress.
 
-**Test.** `known/overlapping_rounds_flood_archive`: 24 revocations left 1,496 objects without the fix.
+**Test.** `archive/overlapping_rounds_flood_archive`: 24 revocations left 1,496 objects without the fix.

@@ -1,6 +1,6 @@
 # History that was pulled without its bodies later exceeded a frame or a proposal
 
-**Found by** a model acting as tester (`stress/oversized_run_blocks_transfer`, `stress/oversized_run_blocks_recovery`, `stress/oversized_run_blocks_new_node`).
+**Found by** a model acting as tester (`transfer/oversized_run_blocks_transfer`, `recovery/oversized_run_blocks_recovery`, `overload/oversized_run_blocks_new_node`).
 
 **How it showed.** A member pulled 12 to 20 posts of 1 MiB from a member outside their circle. A later transfer to it, or a recovery from it, never ended, and a new sibling never got the realm.
 

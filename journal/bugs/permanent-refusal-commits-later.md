@@ -11,4 +11,4 @@ with `role_newer_than_basis` if its basis precedes the transfer; clients then si
 
 **Cost.** One control record of about 100 bytes on disk for each such refusal, for good. A restore from a backup loses later records, which [another rule](restore-loses-role-refusal.md) covers.
 
-**Test.** `history/permanent_refusal_commits_later`.
+**Test.** `writes/permanent_refusal_commits_later`.

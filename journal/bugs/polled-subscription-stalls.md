@@ -1,6 +1,6 @@
 # A polled Rust subscription never left a silent node
 
-**Found by** a model acting as tester: `clients/polled_subscription_stalls`.
+**Found by** a model acting as tester: `reads/polled_subscription_stalls`.
 
 **How it showed.** Read with a timeout of 5 s, it gave no event and no error while its node was paused.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The writer keeps the directory open. It costs one descriptor. A node that needs a new segment at such a moment still stops, with all its data.
 
-**Test.** `clients/post_without_descriptors_stops_node`: 0 of 5 posts committed before the fix.
+**Test.** `overload/post_without_descriptors_stops_node`: 0 of 5 posts committed before the fix.

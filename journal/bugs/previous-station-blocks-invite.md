@@ -1,6 +1,6 @@
 # A station on 747dab0 blocked invitations at upgraded members
 
-**Found by** a model acting as tester: `client-leads/previous_station_blocks_invite`. A regression of b0c58b2.
+**Found by** a model acting as tester: `upgrade/previous_station_blocks_invite`. A regression of b0c58b2.
 
 **How it showed.** `invite`, `circle create` and `record erase` always failed with `station_unavailable`.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Two more control commits in that case. It needs the enrolling administrator or the root key.
 
-**Test.** `clients/pruned_grant_blocks_offboarding`.
+**Test.** `offboarding/pruned_grant_blocks_offboarding`.

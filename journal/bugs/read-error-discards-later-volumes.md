@@ -9,6 +9,6 @@
 **Fix.** Each read of an adoption goes through `retry_read`: an object that fails three times while the store answers is damaged, and nothing is damaged while the store does not answer.
 A group whose listing fails is listed by directory. An attempt that reaches the store clears the record of an earlier outage.
 
-**Test.** `archive/skip_archive_discards_volumes_after_read_error`.
+**Test.** `recovery_archive/skip_archive_discards_volumes_after_read_error`.
 
 **Cost.** One second per failed read, in a recovery only.

@@ -6,6 +6,6 @@
 
 **Fix.** Such a page ends with its first fetched block, if it can end there.
 
-**Tests.** `review/subscription_refetches_forever`, `page_that_must_not_wait_needs_only_one_fetched_block`.
+**Tests.** `reads/subscription_refetches_forever`, `page_that_must_not_wait_needs_only_one_fetched_block`.
 
 **Cost.** Exports of released history take more and shorter pages.

@@ -10,7 +10,7 @@ Sealing that span would not suffice: the 1,024 bundles of one block count 1.2 MB
 
 **Fix.** Without room for history, a read keeps the bundles in memory. Readers find them like stored ones, but they never count as stored, so a new commit that names one still stores it.
 
-**Test.** `archive/read_waits_for_open_span` and `bundle_is_released_with_its_commits_and_returns_with_them`, which used to expect the read's failure.
+**Test.** `reads/read_waits_for_open_span` and `bundle_is_released_with_its_commits_and_returns_with_them`, which used to expect the read's failure.
 
 **Cost.** Two generations of 16 MiB of encoded bundles, each of which one block can exceed, stay in memory until a restart. Above 80%, each block downloads its bundles again.
 A block with over 16 MiB of bundles still needs room on disk, because the memory of one fetch must have a bound.

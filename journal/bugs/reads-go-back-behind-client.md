@@ -1,6 +1,6 @@
 # A client's read went back behind its own subscription or write
 
-**Found by** a model acting as tester: `clients/read_after_subscription` and `clients/realm_list_after_write`.
+**Found by** a model acting as tester: `reads/read_after_subscription` and `reads/realm_list_after_write`.
 
 **Symptom.** After a failover, `get_record` gave a value older than one that the client's watch had delivered, and the Rust `claim_record` took a held record. `list_realms` showed a realm that the same client had left.
 

@@ -1,6 +1,6 @@
 # A realm reused the tokens of its lost history
 
-**Found by** models acting as testers: `operator/late_former_member_no_generation`, `known/repeated_genesis_reuses_tokens`, `known/absent_member_node_misses_generation`.
+**Found by** models acting as testers: `generations/late_former_member_no_generation`, `generations/repeated_genesis_reuses_tokens`, `generations/absent_member_node_misses_generation`.
 
 **How it showed.** A lost cursor skipped new messages, and a put that expected a lost version overwrote a confirmed value.
 

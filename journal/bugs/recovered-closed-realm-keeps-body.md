@@ -8,4 +8,4 @@
 
 **Fix.** The mirror also drops its copy once the governed ledger has the whole closed realm. It costs nothing.
 
-**Test.** `operator/recovered_closed_realm_keeps_body`.
+**Test.** `recovery_bodies/recovered_closed_realm_keeps_body`.

@@ -1,6 +1,6 @@
 # A recovered former station never fetched a realm that it had transferred
 
-**Found by** a model acting as tester, with random operator actions. The test is `operator/recovered_former_station_stalls`. Release 3790743 has the bug.
+**Found by** a model acting as tester, with random operator actions. The test is `recovery_transfer/recovered_former_station_stalls`. Release 3790743 has the bug.
 
 **How it showed.** After a recovery with an archive, the former station answered `replica_behind` for the realm until its nodes restarted.
 

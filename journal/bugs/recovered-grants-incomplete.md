@@ -4,8 +4,8 @@
 
 | Case | How it showed | Cause |
 |---|---|---|
-| `operator/recovered_grants_lose_names` | A repeated enrolment created a second identity. `person offboard EMAIL` then succeeded while the first key still posted | No manifest held names. The import also took a code that the station had lost for an unused one |
-| `operator/recovered_agent_cannot_authenticate` | An agent without an archived event was listed as live, and got `unauthenticated` | The archive omitted the bundle that the agent's token names |
+| `recovery_evidence/recovered_grants_lose_names` | A repeated enrolment created a second identity. `person offboard EMAIL` then succeeded while the first key still posted | No manifest held names. The import also took a code that the station had lost for an unused one |
+| `recovery_evidence/recovered_agent_cannot_authenticate` | An agent without an archived event was listed as live, and got `unauthenticated` | The archive omitted the bundle that the agent's token names |
 
 **Fix.** An archived grant has its bundle, its name and its person's name. These are stored after the grant's commit, and a first version that ignored this failed in one of three runs. So the leader
 remembers each grant that it has archived without them, and archives it again when one appears. A recovery also adds them to a grant that is already live.

@@ -10,4 +10,4 @@
 
 **Cost.** The repair of that copy still retries every 20 s.
 
-**Test.** `operator/recovered_realm_reported_stalled`.
+**Test.** `recovery/recovered_realm_reported_stalled`.

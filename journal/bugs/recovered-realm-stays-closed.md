@@ -1,6 +1,6 @@
 # A realm stayed closed although peers held its commits
 
-**Found by** a model's review, and by a model acting as tester: `known/split_history_keeps_realm_closed`, `known/second_recovery_refuses_returned_commits`.
+**Found by** a model's review, and by a model acting as tester: `forks/split_history_keeps_realm_closed`, `recovery_transfer/second_recovery_refuses_returned_commits`.
 
 **How it showed.** One member held the start of the lost commits and another the rest, and the result depended on their order. A holder that returned later was never asked, and the documented second recovery refused its commits.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An entry with an approval, no redemption and no live grant has the status `lost`. The import names it and gives it no code until `enrolment remove`. That also holds if the revocation was lost.
 
-**Cost.** A lost person who was not offboarded needs `person rotate-key`, or `enrolment remove`. Version 0.2.0 recorded no approvals, so its entries still count as expired (`operator/released_offboarding_allows_new_code`, expected to fail). Their roster entry and enrolment equal those of a person who never redeemed. The returned revocation has only a grant id, which depends on the lost key, so only refusing every code that a recovery expired could exclude them.
+**Cost.** A lost person who was not offboarded needs `person rotate-key`, or `enrolment remove`. Version 0.2.0 recorded no approvals, so its entries still count as expired (`upgrade/released_offboarding_allows_new_code`, expected to fail). Their roster entry and enrolment equal those of a person who never redeemed. The returned revocation has only a grant id, which depends on the lost key, so only refusing every code that a recovery expired could exclude them.
 
-**Test.** `operator/recovery_enrols_offboarded_person`.
+**Test.** `offboarding/recovery_enrols_offboarded_person`.

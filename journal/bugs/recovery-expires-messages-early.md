@@ -8,7 +8,7 @@
 
 **Fix.** The earlier fix is undone for stations without an archive: the import of commits keeps every body.
 
-**Test.** `known/recovery_expires_messages_early`, also with `--late-retention`. It is a slow case; `archive/recovery_imports_expired_messages` would pass unexpectedly without this change.
+**Test.** `recovery_bodies/recovery_expires_messages_early`, also with `--late-retention`. It is a slow case; `recovery_bodies/recovery_imports_expired_messages` would pass unexpectedly without this change.
 
 **Cost.** Without an archive, a recovery again restores expired messages that a member has kept.
 

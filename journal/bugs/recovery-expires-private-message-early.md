@@ -8,6 +8,6 @@
 
 **Fix.** The cutoff that both imports use exists only with an archive. A body that the restored ledger has itself expired is not missing, so it is still not fetched again.
 
-**Test.** `known/recovery_expires_private_message_early`.
+**Test.** `recovery_bodies/recovery_expires_private_message_early`.
 
 **Cost.** Without an archive, such a body returns for another period if it had expired after the backup, like [the other messages](recovery-imports-expired-messages.md).

@@ -10,4 +10,4 @@
 
 **Cost.** Unused codes must be sent out again after a recovery.
 
-**Test.** `known/recovery_forgets_redemption`.
+**Test.** `recovery_evidence/recovery_forgets_redemption`.

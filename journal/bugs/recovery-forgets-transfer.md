@@ -1,6 +1,6 @@
 # A recovery forgot a transfer, or waited for ever for its commit
 
-**Found by** a model acting as tester: `operator/recovery_forgets_transfer`, `operator/recovery_waits_for_running_peer`, which are also the tests.
+**Found by** a model acting as tester: `recovery_transfer/recovery_forgets_transfer`, `recovery/recovery_waits_for_running_peer`, which are also the tests.
 
 **How it showed.** A realm had moved twice since the backup. `recover` exited 0 and the restored station ordered the realm again, beside its real station. In another form a running peer never counted as reported.
 

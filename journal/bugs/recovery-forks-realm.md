@@ -1,6 +1,6 @@
 # A plain `station recover` forked a realm
 
-**Found by** models acting as testers: `operator/recovery_misses_stopped_member_node`, `operator/recovery_ignores_unlisted_member`.
+**Found by** models acting as testers: `recovery/recovery_misses_stopped_member_node`, `recovery/recovery_ignores_unlisted_member`.
 
 **How it showed.** `recover` exited 0 without any option, a confirmed post was lost, and the member ended `diverged`.
 

@@ -1,6 +1,6 @@
 # A recovery hid a returned realm that awaited dropped commits
 
-**Found by** a model acting as tester: `archive/returned_realm_awaits_commits_unreported`, which is also the test. Release 3790743 has the bug.
+**Found by** a model acting as tester: `recovery_transfer/returned_realm_awaits_commits_unreported`, which is also the test. Release 3790743 has the bug.
 
 **How it showed.** A realm returned after the backup, and its members dropped commits. After the recovery it was closed, but neither `station recover` nor `doctor` named it.
 

@@ -8,10 +8,10 @@
 
 **Fix.** With an archive, both imports omit the messages whose commit is past retention. Without one, that [lost messages](recovery-expires-messages-early.md) and was undone, so the bug is open there.
 
-**Test.** `archive/recovery_imports_expired_messages` has no archive, and is expected to fail. The fix with an archive has no test of its own.
+**Test.** `recovery_bodies/recovery_imports_expired_messages` has no archive, and is expected to fail. The fix with an archive has no test of its own.
 
 **Cost.** None.
 
-**Still open.** `known/recovery_restarts_retention`: a message that has not yet expired at the recovery gets a whole new period in the local files, as does one of the last 10 s before the backup.
+**Still open.** `recovery_bodies/recovery_restarts_retention`: a message that has not yet expired at the recovery gets a whole new period in the local files, as does one of the last 10 s before the backup.
 [Single erasures](transfer-restarts-retention.md) could remove them, but the age marks were lost with the disk. Commit time is no proof without an archive, since retention may have been turned on later,
 and a member's record of the station's setting is unsigned.

@@ -1,6 +1,6 @@
 # A recovery lost every grant after the backup
 
-**Found by** a model that read the documents, and reproduced by a model acting as tester: `known/restore_loses_later_grants`.
+**Found by** a model that read the documents, and reproduced by a model acting as tester: `recovery_evidence/restore_loses_later_grants`.
 
 **How it showed.** A person who was enrolled after the backup got `unknown_grant` after a recovery, although their posts returned from the archive.
 

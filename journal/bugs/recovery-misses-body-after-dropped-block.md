@@ -8,7 +8,7 @@
 
 **Fix.** An import that leaves a body absent [makes the members report again](recovery-omits-former-station-bodies.md). A first fix repeated only the body requests, and only for awaited commits.
 
-**Test.** `archive/recovery_misses_body_after_dropped_block`.
+**Test.** `recovery_bodies/recovery_misses_body_after_dropped_block`.
 
 **Cost.** That of the linked fix.
 

@@ -11,4 +11,4 @@ The gateway can copy the body from its sibling first, and did so in a first vers
 
 **Cost.** A body that nobody holds is requested once per node instead of once per organization. No format or protocol changes.
 
-**Test.** `known/recovery_misses_body_of_one_node`.
+**Test.** `recovery_bodies/recovery_misses_body_of_one_node`.

@@ -8,4 +8,4 @@
 
 **Fix.** An import into a closed realm [makes its members report again](recovery-omits-former-station-bodies.md), which also has the cost.
 
-**Test.** `known/recovery_misses_redaction_after_dropped_block`, also with `--skip`, and `only_members_report_again_after_the_import_of_a_closed_realm` in `realmlog-station`.
+**Test.** `recovery_bodies/recovery_misses_redaction_after_dropped_block`, also with `--skip`, and `only_members_report_again_after_the_import_of_a_closed_realm` in `realmlog-station`.

@@ -1,6 +1,6 @@
 # A recovery left archived history out without saying so
 
-**Found by** models acting as testers: `user/restore_test_hides_archived_history`, `server-leads/recovery_ignores_unmounted_archive` and `known/skip_archive_discards_intact_realm`.
+**Found by** models acting as testers: `archive/restore_test_hides_archived_history`, `recovery_archive/recovery_ignores_unmounted_archive` and `recovery_archive/skip_archive_discards_intact_realm`.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -13,7 +13,7 @@ And after a skip, a report that was still running when another one had imported 
 **Fix.** One rule replaces those requests. Before a recovery replicates a page of one of its realms that lacks a body or is closed, it reverts the report of each organization that may have received
 that body, or is a member of the closed realm. The reversal is replicated, so a new leader waits for them too, and 0.2.0 can apply it. A report that is in progress at that moment fails and is repeated.
 
-**Tests.** `known/recovery_omits_former_station_bodies`, and `repeated_reports.rs` in `realmlog-station`.
+**Tests.** `recovery_bodies/recovery_omits_former_station_bodies`, and `repeated_reports.rs` in `realmlog-station`.
 
 **Cost.** Further reports. If such an organization stops after its first report, the recovery waits for it or for `--skip-unreachable`. No format or protocol changes.
 

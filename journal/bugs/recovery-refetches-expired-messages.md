@@ -1,6 +1,6 @@
 # A recovery fetched expired messages back into an idle archive
 
-**Found by** models, through intermittent failures of `archive/recovery_restores_expired_messages`. The fix in 4164e3a was incomplete.
+**Found by** models, through intermittent failures of `recovery_archive/recovery_restores_expired_messages`. The fix in 4164e3a was incomplete.
 
 **How it showed.** After a recovery, the station served an expired message and passed it to a new member.
 

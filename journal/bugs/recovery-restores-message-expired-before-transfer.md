@@ -10,6 +10,6 @@
 
 **Cost.** One realm mark, and one proposal for each imported page with such a message.
 
-**Test.** `known/recovery_restores_message_expired_before_transfer`.
+**Test.** `recovery_archive/recovery_restores_message_expired_before_transfer`.
 
 **What remains**, from reading. A takeover under version 0.2.0 or during a recovery leaves no mark: in a recovery, the former station may lack a body because it has deleted its copy. Supplements of the archive ignore the mark, and apply only the station's own retention.

@@ -8,14 +8,14 @@
 
 **Fix.** After one timeout, the rest of the copy has the limit of live commits, 95%. Beyond that the mirror would not take the members' commits either.
 
-**Test.** `archive/recovery_waits_for_room`. `archive/recovery_exceeds_budget` checks that the budget still holds.
+**Test.** `recovery/recovery_waits_for_room`. `recovery/recovery_exceeds_budget` checks that the budget still holds.
 
 **Cost.** Such a realm's recovery waits 10 s, and the node logs once that its budget is used up.
 
-**Values that do not fit twice.** `archive/recovery_needs_records_twice` still stalled at 95%. A tester (a model) then showed the same stall in a replay from a member (`archive/recovery_replay_waits_for_room`),
-and that an idle realm's copy filled the budget after the recovery (`archive/recovery_copy_fills_budget`). A mirror that is short of room now drops the current values of its own station's realm too,
+**Values that do not fit twice.** `recovery/recovery_needs_records_twice` still stalled at 95%. A tester (a model) then showed the same stall in a replay from a member (`recovery/recovery_replay_waits_for_room`),
+and that an idle realm's copy filled the budget after the recovery (`recovery/recovery_copy_fills_budget`). A mirror that is short of room now drops the current values of its own station's realm too,
 in the commits that the governed ledger holds. The mirror marks such a copy like an abandoned one. So if the lost commits have transferred the realm away, it is replayed from the new station after the release.
 
-**Young commits.** A copy of commits younger than `min_local_history` waited for that age, at 95% of the budget (`archive/recovery_copy_waits_for_history_age`).
+**Young commits.** A copy of commits younger than `min_local_history` waited for that age, at 95% of the budget (`recovery/recovery_copy_waits_for_history_age`).
 The governed ledger holds those commits, so the mirror now drops them at any age (`mirror_drops_young_commits_that_the_governed_ledger_holds` in `realmlog-ledger`).
-`station recover` had suggested `--skip-unreachable` for the running member. While the leader's disk is full, it now says so instead (`known/full_station_advises_skip`).
+`station recover` had suggested `--skip-unreachable` for the running member. While the leader's disk is full, it now says so instead (`recovery/full_station_advises_skip`).

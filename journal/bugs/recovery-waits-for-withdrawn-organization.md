@@ -1,6 +1,6 @@
 # A recovery waited for a withdrawn organization
 
-**Found by** models acting as testers: `operator/recovery_waits_for_withdrawn_organization`, `operator/withdrawn_member_closes_recovered_realm`, which are also the tests.
+**Found by** models acting as testers: `recovery/recovery_waits_for_withdrawn_organization`, `recovery/withdrawn_member_closes_recovered_realm`, which are also the tests.
 
 **How it showed.** The recovery never ended, and a realm whose backup named the organization stayed unreadable for good.
 

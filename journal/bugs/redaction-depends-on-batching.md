@@ -1,6 +1,6 @@
 # A redaction's effect depended on batching, restarts and releases
 
-**Found by** models acting as testers: `authority/confirmed_redaction_of_put_has_no_effect`, `authority/redacted_put_blocks_reads_after_restart` and `review/early_redaction_hides_current_record`.
+**Found by** models acting as testers: `deletion/confirmed_redaction_of_put_has_no_effect`, `deletion/redacted_put_blocks_reads_after_restart` and `deletion/early_redaction_hides_current_record`.
 
 **How it showed.** A redaction that committed with or before its `record.put` had a receipt and no effect at the station. A member that joined later erased the value, and after a restart could not read past it.
 A node that released the put reported the current value as gone.
@@ -9,7 +9,7 @@ A node that released the put reported the current value as gone.
 The leader's check did not see a put in the same proposal.
 
 **Fix.** A body is redacted once the log has a matching redaction and the body is not a current value. The ledger keeps a redaction of a current value in its metadata and carries it out with the record's next write,
-so any batching ends in the same state. The archive erases the value when it takes that write (`review/deferred_redaction_stays_in_archive`). Early redactions cover record writes too. The leader judges a redaction after the put of its proposal is applied. A value that an earlier build erased without an index key reads as `redacted`.
+so any batching ends in the same state. The archive erases the value when it takes that write (`archive/deferred_redaction_stays_in_archive`). Early redactions cover record writes too. The leader judges a redaction after the put of its proposal is applied. A value that an earlier build erased without an index key reads as `redacted`.
 
 **Rejected.** Erasing current values would lose data in existing logs. Ignoring such a redaction for good would leave a receipt without an effect.
 

@@ -1,6 +1,6 @@
 # A redaction during a backup made the restored realm unreadable
 
-**Found by** a model acting as tester: `operator/redaction_during_backup_blocks_reads`.
+**Found by** a model acting as tester: `recovery_bodies/redaction_during_backup_blocks_reads`.
 
 **How it showed.** After the restore, `events`, `record list` and `record get` failed with `replica_behind` for good, and a record's current value was lost.
 

@@ -1,6 +1,6 @@
 # A reference selected another person, or nobody
 
-**Found by** models acting as testers: `clients/email_resolves_to_other_person` and `client-leads/new_owner_does_not_exist`.
+**Found by** models acting as testers: `persons/email_resolves_to_other_person` and `persons/new_owner_does_not_exist`.
 
 **How it showed.** In an organization named `acme.com`, `person offboard bob@acme.com` revoked `bob` instead of the person enrolled under that address. `--new-owner` with a partner's id but no `@ORGANIZATION` gave a realm's only ownership to a person who does not exist, and `invite` added one.
 

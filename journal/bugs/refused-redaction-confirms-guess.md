@@ -10,4 +10,4 @@
 
 **What remains.** A writer who knows an id can learn that the realm has such an event, by naming a circle of their own. Accepting that redaction instead would confirm an erasure that has no effect.
 
-**Test.** `authority/refused_redaction_confirms_guess`, which failed before the fix.
+**Test.** `privacy/refused_redaction_confirms_guess`, which failed before the fix.

@@ -8,6 +8,6 @@
 
 **Fix.** Each round also removes the own station's realms from the reports.
 
-**Test.** `history/rejoin_during_transfer_keeps_list_incomplete`.
+**Test.** `transfer/rejoin_during_transfer_keeps_list_incomplete`.
 
 **Cost.** One head lookup per reported realm and round, while floors are incomplete.

@@ -10,4 +10,4 @@
 
 **Cost.** Posts can be refused for the roughly 25 s until then. The station has only a part of the log until it has fetched the rest. A realm in `kept_realms` still waits for room.
 
-**Test.** `known/release_copy_fills_former_station`.
+**Test.** `transfer/release_copy_fills_former_station`.

@@ -1,6 +1,6 @@
 # Nodes released history whose archived copy was lost
 
-**Found by** a model acting as tester: `archive/release_after_store_lost_object`.
+**Found by** a model acting as tester: `transfer/release_after_store_lost_object`.
 
 **How it showed.** The store lost one object while all three nodes still held its commits. `archive verify` named it, `doctor` passed, and later writes made each node release its intact copy.
 

@@ -1,4 +1,4 @@
-# `review/subscription_refetches_forever` waited for a release that was not due
+# `reads/subscription_refetches_forever` waited for a release that was not due
 
 **Found by** a model, when its set-up timed out once under load.
 

@@ -1,6 +1,6 @@
 # A large realm that had been transferred away blocked a recovery
 
-**Found by** a model acting as tester. The test is `archive/released_realm_blocks_recovery`.
+**Found by** a model acting as tester. The test is `recovery_transfer/released_realm_blocks_recovery`.
 
 **How it showed.** A station with a budget of 24 MiB transferred a realm of 20 MiB away, and was restored from a later backup. `station recover` waited for the running new station, so the organization stayed down.
 

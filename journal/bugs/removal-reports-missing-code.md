@@ -4,4 +4,4 @@
 - **How it showed:** It printed "removed the code" for a person whom `grant issue` had enrolled.
 - **Cause:** The roster has entries that only record an enrolment, and one message served both kinds.
 - **Fix:** The message names the record for those.
-- **Test:** `tests/cases/clients/removal_reports_missing_code.py`.
+- **Test:** `tests/cases/persons/removal_reports_missing_code.py`.

@@ -1,6 +1,6 @@
 # A removed node or a copy became a voter
 
-**Found by** a model acting as tester (`operator/removed_node_votes_again`). That a copy can replace a stopped original was a known issue.
+**Found by** a model acting as tester (`replication/removed_node_votes_again`). That a copy can replace a stopped original was a known issue.
 
 **How it showed.** After `node remove 2`, the next join got index 2. The removed machine, if it ran before the new one, became that voter, copied the station's data and served later posts.
 
@@ -11,7 +11,7 @@
 
 Never reusing an index was rejected: it covers neither a copy, nor a replaced server, nor a node that an earlier release has removed.
 
-**Tests.** That case, `operator/running_removed_node_votes_again` and `operator/copy_replaces_stopped_node`, which all fail without the fix.
+**Tests.** That case, `replication/running_removed_node_votes_again` and `replication/copy_replaces_stopped_node`, which all fail without the fix.
 `operator_routes::siblings_refuse_and_report_a_running_copy_of_a_node_but_not_its_restart` checks the original's report.
 
 **Cost.** A node whose siblings cannot reach its published address does not join or rejoin until `node set-address` corrects it. Transport channel 3 is new; earlier releases drop its frames.

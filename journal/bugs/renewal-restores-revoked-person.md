@@ -1,6 +1,6 @@
 # `grant renew` restored a revoked person
 
-**Found by** a model's review, and reproduced by a model acting as tester: `known/renewal_restores_revoked_person`.
+**Found by** a model's review, and reproduced by a model acting as tester: `persons/renewal_restores_revoked_person`.
 
 **How it showed.** A person was offboarded. Renewing an earlier, expired file of theirs exited 0, and the person posted.
 

@@ -1,6 +1,6 @@
 # A renewal signed what an edited credential file said
 
-**Found by** models acting as testers: `user/renewal_trusts_edited_scope`, `client-leads/typescript_renewal_trusts_edited_scope` and `client-leads/previous_bundle_changes_identity`.
+**Found by** models acting as testers: `persons/renewal_trusts_edited_scope`, `persons/typescript_renewal_trusts_edited_scope` and `writes/previous_bundle_changes_identity`.
 
 **How it showed.** An agent edited the scope in its own file. Its issuer's `grant renew`, or an SDK's renewal, signed that scope. With `person rotate-key --previous-bundle --root-key`, an edited `identity_nonce` gave a key with a colleague's identity. Reading the code showed a third way: `lifetime_ms` in the file chose the new grant's lifetime.
 
@@ -14,4 +14,4 @@ The clients record the lifetime in the new grant's `nonce`, and `lifetime_ms` ca
 
 **No fix at the station.** A renewal is a grant that the rightful issuer has signed. The station could refuse a wider scope for a known agent id, but the file's editor also changes `identity_nonce`, as the tester did, and the request is then exactly that for a new agent. Issuers must therefore upgrade their clients. The check also trusts every station key that the organization's root has certified, so it does not stop the thief of such a key.
 
-**Tests.** `sdk/behaviour/cases/credential_files.toml` for the three SDKs and the command line, and the three cases above. `client-leads/renewal_after_root_rotation` checks that valid bundles pass after key rotations.
+**Tests.** `sdk/behaviour/cases/credential_files.toml` for the three SDKs and the command line, and the three cases above. `persons/renewal_after_root_rotation` checks that valid bundles pass after key rotations.

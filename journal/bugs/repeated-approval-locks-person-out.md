@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `operator/repeated_approval_locks_person_out`.
+**Test.** `persons/repeated_approval_locks_person_out`.

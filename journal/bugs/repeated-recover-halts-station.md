@@ -1,6 +1,6 @@
 # Repeating `station recover` just after a restart halted the station
 
-**Found by** a model acting as tester: `operator/repeated_recover_halts_station`.
+**Found by** a model acting as tester: `recovery/repeated_recover_halts_station`.
 
 **How it showed.** A one-node station restarted during its recovery. The repeated command halted it again, which voided the new key.
 

@@ -1,6 +1,6 @@
 # Operator commands trusted a replaced certificate authority
 
-**Found by** a model acting as tester: `client-leads/replaced_authority_still_trusted`, which is the test.
+**Found by** a model acting as tester: `operations/replaced_authority_still_trusted`, which is the test.
 
 **How it showed.** After every node had switched to `[tls]`, a proxy with a certificate of the built-in authority received the operator token and the new station key.
 

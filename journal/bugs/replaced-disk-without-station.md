@@ -1,6 +1,6 @@
 # A replaced disk serves no realm whose station is unreachable (open)
 
-**Found by** reading a documented caveat. A model acting as tester showed it with `known/replaced_disk_without_station`.
+**Found by** reading a documented caveat. A model acting as tester showed it with `replication/replaced_disk_without_station`.
 
 **How it showed.** The node answers `replica_behind` while both siblings serve the realm.
 

@@ -10,4 +10,4 @@
 
 **Cost.** One setting, which version 0.2.0 refuses, and the sibling channel 55. An inviting node of version 0.2.0 sends no retention.
 
-**Test.** `operator/replaced_node_keeps_expired_messages`, `operator/doctor_ignores_unequal_retention` and `message_retention_overrides_its_default`.
+**Test.** `retention/replaced_node_keeps_expired_messages`, `retention/doctor_ignores_unequal_retention` and `message_retention_overrides_its_default`.

@@ -7,7 +7,7 @@
 **Fix.** When the disk is short and that station cannot supply, the node asks its siblings for the realm's last station, or sends an authority probe to the organizations that claim later commits.
 That station then stands in until the replay reaches its commit, and is also a source of dropped blocks, which an old basis can need.
 
-**Tests.** `archive/joiner_stalls_without_former_station`, and `archive/former_station_cannot_refill_mirror`, whose setup sometimes meets [another bug](full-follower-needs-snapshot.md).
+**Tests.** `transfer/joiner_stalls_without_former_station`, and `transfer/former_station_cannot_refill_mirror`, whose setup sometimes meets [another bug](full-follower-needs-snapshot.md).
 
 **Cost.** Sibling channel 39. The probe's answer is unsigned. A search therefore starts only after a pulled page of genuine commits, and never in a recovery.
 A dishonest organization can still make a node that is short of disk and catching up drop a realm whose station is absent.

@@ -1,6 +1,6 @@
 # A restore undid a confirmed revocation
 
-**Found by** models acting as testers: `operator/skipped_peer_loses_revocation`, `known/restore_undoes_revocation`.
+**Found by** models acting as testers: `recovery_evidence/skipped_peer_loses_revocation`, `recovery_evidence/restore_undoes_revocation`.
 
 **How it showed.** After `station recover` exited 0, a revoked person posted. In one form `grant revoke --wait` had listed the peer that stored the revocation.
 

@@ -1,6 +1,6 @@
 # A realm that was taken over again after a recovery reused its lost tokens
 
-**Found by** a model that fixed [transfers during a recovery](transfer-during-recovery-loses-bodies.md). The test is `operator/retaken_realm_reuses_tokens`.
+**Found by** a model that fixed [transfers during a recovery](transfer-during-recovery-loses-bodies.md). The test is `generations/retaken_realm_reuses_tokens`.
 
 **How it showed.** A new station lost its first commit, which no member had. It recovered with `--skip-unreachable`, and imported the realm again later. The lost commit's cursor then skipped a new message.
 

@@ -4,10 +4,10 @@
 
 | Case | How it showed | Cause | Fix |
 |---|---|---|---|
-| `user/leader_clock_erases_messages`, `server-leads/wrong_clock_loses_messages_without_archive` | The leader's clock was ahead for 14 s. The archive, snapshots, backups and transfers then copied its expiry to the healthy nodes | Each ledger expired by its node's wall clock | Both ledgers take two bounds from the replica. A body is stamped with the lowest time that a majority of clocks has not passed, and at least station time. It expires by the time that a majority has reached, without implausible jumps |
-| `archive/clock_jump_stops_retention` | After its clock was corrected, a node expired nothing for a year | An age mark in the future held up all later ones | Such marks, also stored ones, are lowered to the present |
-| `archive/late_archive_outlives_retention` | A message that was archived late got a second period | A volume expired by the time of its round | It expires by its latest commit, and a backlog is archived in passes of a tenth of the period |
-| `archive/recovery_restores_expired_messages` | A recovery fetched an expired message back into the archive | A tombstoned body counted as missing | A recovery adds no message past retention to a commit that the ledger or the archive holds |
+| `retention/leader_clock_erases_messages`, `retention/wrong_clock_loses_messages_without_archive` | The leader's clock was ahead for 14 s. The archive, snapshots, backups and transfers then copied its expiry to the healthy nodes | Each ledger expired by its node's wall clock | Both ledgers take two bounds from the replica. A body is stamped with the lowest time that a majority of clocks has not passed, and at least station time. It expires by the time that a majority has reached, without implausible jumps |
+| `retention/clock_jump_stops_retention` | After its clock was corrected, a node expired nothing for a year | An age mark in the future held up all later ones | Such marks, also stored ones, are lowered to the present |
+| `retention/late_archive_outlives_retention` | A message that was archived late got a second period | A volume expired by the time of its round | It expires by its latest commit, and a backlog is archived in passes of a tenth of the period |
+| `recovery_archive/recovery_restores_expired_messages` | A recovery fetched an expired message back into the archive | A tombstoned body counted as missing | A recovery adds no message past retention to a commit that the ledger or the archive holds |
 
 Expiry is not a Raft command: the agreed time gives the same protection with no change of format or protocol, and also covers the mirror.
 

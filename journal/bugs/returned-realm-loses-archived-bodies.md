@@ -1,6 +1,6 @@
 # A realm that returned while the archive failed lost archived bodies in a restore
 
-**Found by** a model that read the code, and reproduced by a model acting as tester: `known/returned_realm_loses_archived_bodies`.
+**Found by** a model that read the code, and reproduced by a model acting as tester: `recovery_archive/returned_realm_loses_archived_bodies`.
 
 **How it showed.** A realm's departure erases its archived bodies. When it returned, the station tried one round of archiving, and opened the realm after a failure or
 after 20 s. The other station deleted its copy at the first commit. A restore from a backup then had no copy of a private message that had once been archived.

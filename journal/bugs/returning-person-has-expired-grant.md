@@ -8,4 +8,4 @@
 
 **Fix.** It takes `--lifetime`. The default stays the earlier expiry, so that a key rotation never extends access implicitly.
 
-**Test.** `client-leads/returning_person_has_expired_grant`.
+**Test.** `persons/returning_person_has_expired_grant`.

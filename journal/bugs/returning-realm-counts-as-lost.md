@@ -11,4 +11,4 @@ The first fix told them apart by the leader's mirror, which can lack the transfe
 
 **Cost.** One record per return. While a node of the station runs 0.2.0 there is no record, and the mirror decides.
 
-**Tests.** `known/interrupted_return_counts_as_lost`, in which a disk budget stalls the import, and `stress/returning_realm_counts_as_lost`, which depends on a race.
+**Tests.** `transfer/interrupted_return_counts_as_lost`, in which a disk budget stalls the import, and `transfer/returning_realm_counts_as_lost`, which depends on a race.

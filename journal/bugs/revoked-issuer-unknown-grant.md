@@ -1,6 +1,6 @@
 # An issuer whose ancestor was revoked got `unknown_grant`
 
-**Found by** a model acting as tester: `clients/revoked_issuer_status`.
+**Found by** a model acting as tester: `persons/revoked_issuer_status`.
 
 **How it showed.** `grant issue` and `grant renew --repeat` exited with 4 instead of 3, the latter after its whole retry timeout.
 

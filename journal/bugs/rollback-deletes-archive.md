@@ -1,6 +1,6 @@
 # A rolled-back station deleted its archive
 
-**Found by** a model acting as reviewer and tester: `review/rollback_deletes_archive`.
+**Found by** a model acting as reviewer and tester: `archive/rollback_deletes_archive`.
 
 **How it showed.** All nodes started once from block-level snapshots without `--restored`. Within 10 s the station deleted 18 of 22 archived objects. The documented recovery
 then exited with 0 and returned none of 6 confirmed posts.

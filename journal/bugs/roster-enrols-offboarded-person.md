@@ -12,4 +12,4 @@
 
 **Cost.** One optional field in the roster.
 
-**Test.** `clients/skipped_approval_outlives_offboarding`, `operator/released_approval_enrols_offboarded_person`. `operator/released_offboarding_allows_new_code` is expected to fail.
+**Test.** `offboarding/skipped_approval_outlives_offboarding`, `upgrade/released_approval_enrols_offboarded_person`. `upgrade/released_offboarding_allows_new_code` is expected to fail.

@@ -1,6 +1,6 @@
 # `person rotate-key` copied an arbitrary grant
 
-**Found by** models acting as testers: `operator/rotate_key_restores_old_expiry` and `authority/interrupted_offboarding_limits_rotated_key`.
+**Found by** models acting as testers: `persons/rotate_key_restores_old_expiry` and `offboarding/interrupted_offboarding_limits_rotated_key`.
 
 **How it showed.** The new key got the expiry from before a renewal, or the scope and one-hour expiry of the temporary grant that an interrupted offboarding had left.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A station that signs again has finished its adoption, and reads the skip under the key epoch of its recovery.
 
-**Tests.** `archive/key_rotation_forgets_skipped_archive`.
+**Tests.** `recovery_archive/key_rotation_forgets_skipped_archive`.
 
 **Cost.** None.

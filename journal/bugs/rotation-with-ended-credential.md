@@ -8,4 +8,4 @@
 
 **Fix.** The command lists the keys first, and changes nothing if that fails.
 
-**Test.** `clients/revoked_context_keeps_old_key`.
+**Test.** `persons/revoked_context_keeps_old_key`.

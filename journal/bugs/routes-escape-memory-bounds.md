@@ -1,6 +1,6 @@
 # Client routes escape the node's memory bounds
 
-**Found by** a model acting as tester: `stress/partial_uploads_escape_budget`, `all_realms_stream_escapes_budget`, `unread_receipts_escape_budget` and `concurrent_lists_exhaust_memory`.
+**Found by** a model acting as tester: `overload/partial_uploads_escape_budget`, `all_realms_stream_escapes_budget`, `unread_receipts_escape_budget` and `concurrent_lists_exhaust_memory`.
 A model's review of every route added `small_streams_escape_budget`, `pipelined_responses_escape_budget` and `slow_upload_times_out`.
 
 **How it showed.** Clients, some without a credential, made a node hold 0.9 to 2.9 GB. An honest upload that took over 30 s failed.

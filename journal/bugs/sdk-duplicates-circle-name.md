@@ -10,6 +10,6 @@
 
 **Cost.** One more request, or two and a call to the station in another station's realm.
 
-**Test.** `client-leads/sdk_duplicates_circle_name`.
+**Test.** `clients/sdk_duplicates_circle_name`.
 
 **What remains.** Concurrent calls can still both succeed, as can calls through a node of release 0.2.0.

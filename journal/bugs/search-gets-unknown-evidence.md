@@ -1,6 +1,6 @@
 # A search of dropped history failed with `unknown_evidence`
 
-**Found by** a model acting as tester: `archive/search_gets_unknown_evidence`.
+**Found by** a model acting as tester: `reads/search_gets_unknown_evidence`.
 
 **How it showed.** A slow search by author got a permanent error.
 

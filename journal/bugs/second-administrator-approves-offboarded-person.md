@@ -10,4 +10,4 @@
 
 **Cost.** Another administrator needs `enrolment remove` and a new code.
 
-**Test.** `operator/second_administrator_approves_offboarded_person`.
+**Test.** `offboarding/second_administrator_approves_offboarded_person`.

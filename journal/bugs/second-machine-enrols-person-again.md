@@ -10,4 +10,4 @@
 
 **Cost.** One more listing of grants. The station does not enforce unique names, so two approvals of one address that run at the same moment on two machines can both succeed.
 
-**Test.** `clients/second_machine_enrols_person_again`, `clients/two_rosters_enrol_person_twice`.
+**Test.** `persons/second_machine_enrols_person_again`, `persons/two_rosters_enrol_person_twice`.

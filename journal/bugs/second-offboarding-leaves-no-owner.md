@@ -10,4 +10,4 @@
 
 **Cost.** A read of the members and of grants for each circle that the person manages. The new owner is also appointed beside an owner whose grant has only expired.
 
-**Test.** `operator/second_offboarding_leaves_no_owner`.
+**Test.** `offboarding/second_offboarding_leaves_no_owner`.

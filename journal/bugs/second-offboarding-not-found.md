@@ -10,4 +10,4 @@
 
 **Cost.** Repeating a finished offboarding now succeeds with no realms, instead of `not_found`.
 
-**Test.** `clients/second_offboarding_not_found`.
+**Test.** `offboarding/second_offboarding_not_found`.

@@ -7,7 +7,7 @@ The station imports its commits, and answers `not_found` for the posts confirmed
 
 **Cause.** Both histories continue the restored head, so `detect_member_fork` has no differing hash to compare. `recover_latest_key_first` prefers the later key only among the peers that are reachable in one round, and an import is final.
 
-**Tests.** `known/second_recovery_adopts_abandoned_history`, `known/skip_keeps_commits_deferred` and `known/deferred_commit_proves_revocation`. `known/deferred_report_keeps_other_realms` has the loss of the first attempt.
+**Tests.** `forks/second_recovery_adopts_abandoned_history`, `forks/skip_keeps_commits_deferred` and `forks/deferred_commit_proves_revocation`. `forks/deferred_report_keeps_other_realms` has the loss of the first attempt.
 
 **First attempt.** Until the station signed, `recover_latest_key_first` deferred every report while a member of a realm with no commit since its reopening was unreachable. The case and five neighbours passed once each, but the change caused another loss, so it was dropped.
 With that member down, `--skip-unreachable --reopen-all` also skipped a reachable organization, and reopened a realm that it had joined after the backup. Its confirmed post was `not_found` in 2 of 2 runs, and was kept in the one run without the change.
@@ -23,12 +23,12 @@ The revocations that the deferred admissions prove are restored at once. A skip 
 **Cost.** For such a realm, the deferred commits are downloaded twice, and the holder is listed as unreported. The realm stays closed while one of its restored members is down, even if the deferred commits remove that member.
 A reopening imports within its request, so with much data `recover` can time out and must be repeated.
 
-**Open.** A backup from before the first reopening does not show it, so the first history to be reported still wins, with or without a skip. Expected to fail: `known/second_recovery_from_one_backup_adopts_abandoned_history`, `known/skip_adopts_abandoned_history` and, with an old copy of `identity/` too, `known/reused_key_epoch_adopts_abandoned_history`.
+**Open.** A backup from before the first reopening does not show it, so the first history to be reported still wins, with or without a skip. Expected to fail: `forks/second_recovery_from_one_backup_adopts_abandoned_history`, `forks/skip_adopts_abandoned_history` and, with an old copy of `identity/` too, `forks/reused_key_epoch_adopts_abandoned_history`.
 By reading, the same holds for a realm that was reopened twice with commits in between, because its generation keeps the first position.
 Not tried: asking the members for their generations before any import, and a record of the highest counter beside the root key, which would keep `certify` from repeating an epoch.
 
-**A further regression,** found by another model. Once the station signed, the deferral also covered commits of the earlier recovery's own key, which a `--reopen` could then give up (`known/late_deferral_loses_confirmed_post`, `known/late_deferral_waits_for_removed_member`).
-The leader now remembers that recovery's key epoch, and defers only earlier keys. It defers nothing without that epoch: after a restart or election since the skip, or if version 0.2.0 ran the earlier recovery. The former is `known/restart_after_skip_adopts_abandoned_history`, expected to fail, and the latter has no test.
+**A further regression,** found by another model. Once the station signed, the deferral also covered commits of the earlier recovery's own key, which a `--reopen` could then give up (`forks/late_deferral_loses_confirmed_post`, `forks/late_deferral_waits_for_removed_member`).
+The leader now remembers that recovery's key epoch, and defers only earlier keys. It defers nothing without that epoch: after a restart or election since the skip, or if version 0.2.0 ran the earlier recovery. The former is `forks/restart_after_skip_adopts_abandoned_history`, expected to fail, and the latter has no test.
 
 **Open regression,** found by the last promise check. An `install-key` after the skip makes the present recovery count as the earlier one, so the same commits are deferred again, and a `--reopen` while their holder is down gives them up.
-`known/rotation_after_skip_defers_confirmed_post` is expected to fail, and passes without the deferral. The deferral stays, because the loss that it ends needs no operator's override. No fix was tried.
+`forks/rotation_after_skip_defers_confirmed_post` is expected to fail, and passes without the deferral. The deferral stays, because the loss that it ends needs no operator's override. No fix was tried.

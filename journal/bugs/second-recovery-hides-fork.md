@@ -11,6 +11,6 @@ The member stayed on the lost history, and `doctor` passed on both sides. If it 
 
 **Cost.** One page request for each reopened realm and reporting node.
 
-**Tests.** `operator/reused_key_epoch_hides_fork` and `known/second_recovery_hides_member_fork`.
+**Tests.** `forks/reused_key_epoch_hides_fork` and `forks/second_recovery_hides_member_fork`.
 
 **What remains**, from reading. If the leader or the new station stops between the realm's stop and the proof, the new station's `doctor` does not warn. The former station's still fails.

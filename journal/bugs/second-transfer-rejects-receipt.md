@@ -6,4 +6,4 @@
 - **Fix:** If the signer is neither, each SDK asks its node for the last `realm.transfer` before that commit, and accepts the station that it names. The node is also the source of the current station.
 - **Cost:** One event query for each such receipt.
 - **Open:** Transfers are events of the root circle, so a credential that may not read it still gets `unknown_outcome`. That needs a new route. Accepting any organization's certificate would accept forged receipts.
-- **Tests:** `tests/cases/clients/second_transfer_rejects_receipt.py`, and `second_transfer_rejects_scoped_receipt.py`, which is expected to fail.
+- **Tests:** `tests/cases/writes/second_transfer_rejects_receipt.py`, and `second_transfer_rejects_scoped_receipt.py`, which is expected to fail.

@@ -1,6 +1,6 @@
 # One lost response reversed a batch of the Rust SDK
 
-**Found by** a model acting as tester: `clients/send_all_reorder`.
+**Found by** a model acting as tester: `writes/send_all_reorder`.
 
 **How it showed.** `send_all([delete k, put k])` returned two receipts, the deletion's after the put's, and the record was gone.
 

@@ -10,4 +10,4 @@
 
 **Cost and what stays open.** As for the blocked rejoin. A voter that the majority needs does not retire either.
 
-**Test.** `known/shared_damage_blocks_lagging_voter`.
+**Test.** `damage/shared_damage_blocks_lagging_voter`.

@@ -13,4 +13,4 @@ Three situations [still blocked the rejoin](damaged-bodies-block-rejoin.md).
 
 **Cost.** The node holds two ledgers until an operator removes one. Two new messages between siblings; an earlier build drops them and waits as before.
 
-**Tests.** `core/shared_damage_blocks_rejoin`, and `recovering_node_preserves_its_state_and_joins_if_every_state_is_damaged`.
+**Tests.** `damage/shared_damage_blocks_rejoin`, and `recovering_node_preserves_its_state_and_joins_if_every_state_is_damaged`.

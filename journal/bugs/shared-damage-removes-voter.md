@@ -1,6 +1,6 @@
 # A read of damage that all nodes share removed a voter
 
-**Found by** a model acting as tester: `core/shared_damage_read_removes_voter`. A regression of 43fc795.
+**Found by** a model acting as tester: `damage/shared_damage_read_removes_voter`. A regression of 43fc795.
 
 **How it showed.** A bit of a body flipped on a station of one node, which then grew to three. The node that read the body retired and was not admitted again.
 

@@ -10,4 +10,4 @@
 
 **Cost.** After a redaction, a subscriber that is behind renders its own messages until it has caught up.
 
-**Test.** `server-leads/shared_stream_serves_redacted_body`.
+**Test.** `deletion/shared_stream_serves_redacted_body`.

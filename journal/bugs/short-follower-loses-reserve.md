@@ -10,4 +10,4 @@
 
 **Cost.** If the leader cannot reach a writable node that this follower can, commits wait up to 10 s.
 
-**Test.** `archive/short_follower_loses_reserve`.
+**Test.** `disk/short_follower_loses_reserve`.

@@ -11,7 +11,7 @@ A follower whose budget alone is full still gets them, since they can let it rel
 
 **Cost.** One new message between siblings, which an earlier build drops with a warning. The first replication window, up to 8 MiB, still reaches the reserve.
 
-**Tests.** `archive/sibling_restart_uses_reserve` and `full_follower_gets_no_backlog_that_no_commit_needs`.
+**Tests.** `disk/sibling_restart_uses_reserve` and `full_follower_gets_no_backlog_that_no_commit_needs`.
 
 **Open.** `uncommitted_content_sends_no_backlog_to_a_full_follower`: content that was in flight when the sibling stopped needs that follower, and so its whole backlog.
 Holding it back would also hold up the erasures that wait behind it, so that was not built. A revocation needs the backlog in any case, because a log has no gaps.

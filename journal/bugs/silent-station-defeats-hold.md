@@ -1,6 +1,6 @@
 # A station's short pause let two claims succeed
 
-**Found by** a model acting as tester: `client-leads/silent_station_defeats_hold`.
+**Found by** a model acting as tester: `records/silent_station_defeats_hold`.
 
 **How it showed.** A worker whose clock was 2 minutes behind got a hold that had already ended.
 

@@ -10,4 +10,4 @@
 
 **Cost.** Below a budget of 58 MiB, a single node's erasures stop up to 256 KiB earlier.
 
-**Tests.** `known/single_node_refuses_removal`. `erasures_leave_room_for_a_segment_and_removals_for_revocations` covers one node again, as it did before that commit, and replaces the test of the missing margin.
+**Tests.** `disk/single_node_refuses_removal`. `erasures_leave_room_for_a_segment_and_removals_for_revocations` covers one node again, as it did before that commit, and replaces the test of the missing margin.

@@ -10,6 +10,6 @@
 
 **Cost.** The skip [also waited](skip-waits-for-node-without-body.md) for such a node if it lacked the body.
 
-**Test.** `known/skip_misses_former_node_before_invitation`.
+**Test.** `recovery_bodies/skip_misses_former_node_before_invitation`.
 
 **What remains.** A survivor on 0.2.0 still denies the bodies. Upgrade it before the skip.

@@ -9,6 +9,6 @@
 **Fix.** The skip's record holds `--wait`, and the import retries each failing read for that long. Missing and corrupt objects are skipped at once.
 Skipped damage also leaves the recovery's status, so the command waits the full `--wait` for a later outage of the store.
 
-**Test.** `archive/skip_archive_loses_briefly_unreadable_volume`.
+**Test.** `recovery_archive/skip_archive_loses_briefly_unreadable_volume`.
 
 **Cost.** After a skip, each read of a permanently inaccessible object delays the import by `--wait`; a manifest is read up to three times. There is one new request from a follower to its leader.

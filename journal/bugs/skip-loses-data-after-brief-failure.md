@@ -11,6 +11,6 @@
 Two more mistakes of this kind are fixed, and have no test. An outage in the last moment of `--wait` gave up the whole store; it must now have lasted for `--wait` itself.
 And the search took a failed read of the local ledger for an absent body.
 
-**Tests.** `archive/body_search_skips_briefly_unreadable_block`, `archive/skip_archive_loses_briefly_unmounted_store`.
+**Tests.** `recovery_bodies/body_search_skips_briefly_unreadable_block`, `recovery_archive/skip_archive_loses_briefly_unmounted_store`.
 
 **Cost.** A permanently inaccessible object delays a report by `--wait`. The station's status has the new optional field `skipped_archive_errors`, which a restart clears.

@@ -4,4 +4,4 @@
 
 **Cause.** `maintenance/transfer_bodies.rs` asks only each member's gateway. A recovery asks every node, and this path should too. No fix has been tried.
 
-**Test.** `known/skip_misses_body_of_one_node`, expected to fail.
+**Test.** `recovery_bodies/skip_misses_body_of_one_node`, expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** One page request per call. If that key has been retired since the transfer, the skip still waits, so `doctor` says "may hold".
 
-**Tests.** `known/skip_waits_for_former_node_without_body`, and `known/skip_misses_former_node_before_invitation` for a node that holds a body.
+**Tests.** `recovery_bodies/skip_waits_for_former_node_without_body`, and `recovery_bodies/skip_misses_former_node_before_invitation` for a node that holds a body.
 
-**Open.** `known/skip_waits_after_former_key_rotation` shows the wait after a retired key, and is expected to fail. No fix was attempted.
+**Open.** `recovery_bodies/skip_waits_after_former_key_rotation` shows the wait after a retired key, and is expected to fail. No fix was attempted.

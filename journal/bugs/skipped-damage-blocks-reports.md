@@ -9,6 +9,6 @@
 **Fix.** The command always records the skip, and the search then passes damaged blocks, or a store that the adoption has skipped. Without the option, the command names the object.
 `archive verify` likewise stopped at the first read error, and now reports that volume and continues.
 
-**Tests.** `archive/skip_archive_blocked_by_returned_realm`, and `verification_and_body_search_continue_after_a_read_error` in the archive crate.
+**Tests.** `recovery_archive/skip_archive_blocked_by_returned_realm`, and `verification_and_body_search_continue_after_a_read_error` in the archive crate.
 
 **Cost.** The status of a recovery has the new optional field `body_search_error`.

@@ -8,4 +8,4 @@
 
 **Fix.** During a recovery it is false only while the node holds a realm that it does not serve.
 
-**Test.** `operator/skipped_outsider_blocks_tail`.
+**Test.** `recovery/skipped_outsider_blocks_tail`.

@@ -1,6 +1,6 @@
 # An unfinished recovery kept later takeovers closed
 
-**Found by** a model acting as tester: `operator/skipped_outsider_closes_transferred_realm`, which is also the test.
+**Found by** a model acting as tester: `recovery_transfer/skipped_outsider_closes_transferred_realm`, which is also the test.
 
 **How it showed.** A station had recovered on new machines with `--skip-unreachable --reopen-all`, and the skipped organization stayed down. A realm that was then transferred to it took no commits and served no reads.
 

@@ -1,6 +1,6 @@
 # A worker's slow clock delayed the claim of an expired hold
 
-**Found by** a model acting as tester: `client-leads/slow_clock_delays_reclaim`.
+**Found by** a model acting as tester: `records/slow_clock_delays_reclaim`.
 
 **How it showed.** A worker whose clock was 10 minutes behind did not take a task whose hold had ended.
 

@@ -1,6 +1,6 @@
 # A clock that was briefly behind expired mirrored messages
 
-**Found by** a model acting as tester: `server-leads/clock_behind_expires_mirror`. A regression of 4164e3a.
+**Found by** a model acting as tester: `retention/clock_behind_expires_mirror`. A regression of 4164e3a.
 
 **How it showed.** The clock of an idle organization was 31 days behind for 14 s. Mirrored messages that were a minute old then read `gone`.
 

@@ -1,6 +1,6 @@
 # No leader was elected at 0.9 s per fsync
 
-**Found by** a model acting as tester, which delayed the followers' fsyncs and restarted the leader (`core/slow_fsync_prevents_election`).
+**Found by** a model acting as tester, which delayed the followers' fsyncs and restarted the leader (`replication/slow_fsync_prevents_election`).
 
 **How it showed.** No leader after 71 s and 64 terms, although the station had committed on the same disks.
 

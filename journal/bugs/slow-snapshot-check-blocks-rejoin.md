@@ -1,6 +1,6 @@
 # A node never rejoined once the leader's ledger took over 30 s to verify
 
-**Found by** a model acting as tester, which delayed the leader's reads (`core/slow_snapshot_check_blocks_rejoin`).
+**Found by** a model acting as tester, which delayed the leader's reads (`damage/slow_snapshot_check_blocks_rejoin`).
 
 **How it showed.** Complete transfers repeated, and the node stayed a learner.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A station of an earlier build cannot report the count, so its realms keep the fault until it upgrades. An earlier build cannot reach such a floor, so a downgraded node must accept its state of that realm.
 
-**Test.** `history/stale_disk_serves_redacted_body`.
+**Test.** `deletion/stale_disk_serves_redacted_body`.

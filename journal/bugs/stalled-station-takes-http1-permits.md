@@ -1,6 +1,6 @@
 # Behind nginx, a stalled station delayed all requests
 
-**Found by** a model acting as tester: `clients/stalled_station_nginx`.
+**Found by** a model acting as tester: `overload/stalled_station_nginx`.
 
 **How it showed.** Reads and writes of a healthy station's realm took 2.8 s.
 

@@ -1,6 +1,6 @@
 # A stalled stream outlived its revocation
 
-**Found by** a model acting as tester: `stress/stalled_stream_outlives_revocation`, which is the test.
+**Found by** a model acting as tester: `overload/stalled_stream_outlives_revocation`, which is the test.
 
 **How it showed.** Revoked agents that had stopped reading kept all subscriptions of their person, whose own subscription got `overloaded`.
 

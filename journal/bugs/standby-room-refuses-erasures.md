@@ -8,7 +8,7 @@
 
 **Fix.** No part of the standby room lowers that limit, and a single voter keeps no margin. Releases have the limit of removals, which has no margin. `doctor` shows the standby room.
 
-**Tests.** `known/upgrade_makes_large_state_undeletable` and `standby_room_stops_content_but_not_erasures`.
+**Tests.** `upgrade/upgrade_makes_large_state_undeletable` and `standby_room_stops_content_but_not_erasures`.
 
 **Cost.** Such a station still refuses content until its state shrinks or its budget grows, since its next checkpoint might not fit.
 

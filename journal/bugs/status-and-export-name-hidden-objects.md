@@ -1,6 +1,6 @@
 # The status and a refused export named hidden realms and circles
 
-**Found by** models acting as testers (`server-leads/status_names_refused_realm`, `known/export_names_hidden_circle`).
+**Found by** models acting as testers (`operations/status_names_refused_realm`, `privacy/export_names_hidden_circle`).
 
 **How it showed.** `/v1/status` showed any person a realm's id and transfer in `refused_histories`. An agent's refused `audit export` named a circle that `circle list` hides from it.
 

@@ -1,6 +1,6 @@
 # A stream over the subscription limit reconnected for ever
 
-**Found by** a model acting as tester: `clients/all_realms_over_limit`.
+**Found by** a model acting as tester: `reads/all_realms_over_limit`.
 
 **How it showed.** With 4,200 realms, the stream delivered 4,096 and never failed.
 

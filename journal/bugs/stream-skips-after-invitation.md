@@ -1,6 +1,6 @@
 # The stream of all realms skipped a child circle after an invitation
 
-**Found by** a model acting as tester: `known/all_realms_skips_after_return`.
+**Found by** a model acting as tester: `reads/all_realms_skips_after_return`.
 
 **How it showed.** After `member remove`, `post` and `invite` to a child circle, `events` listed the post and the stream did not.
 

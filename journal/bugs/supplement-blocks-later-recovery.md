@@ -8,7 +8,7 @@
 
 **Fix.** The adoption recognizes a supplement by its gaps or by the size of its index, and imports none of its commits into a released realm.
 
-**Test.** `operator/supplement_blocks_later_recovery`.
+**Test.** `recovery_archive/supplement_blocks_later_recovery`.
 
 **Cost.** None.
 

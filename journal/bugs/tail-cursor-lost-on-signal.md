@@ -1,6 +1,6 @@
 # `tail --cursor-file` repeated events after a signal
 
-**Found by** a model acting as tester: `known/tail_cursor_lost_on_signal`.
+**Found by** a model acting as tester: `reads/tail_cursor_lost_on_signal`.
 
 **How it showed.** After SIGINT or SIGTERM, the next run printed up to 3 s of events again.
 

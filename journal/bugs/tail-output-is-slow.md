@@ -10,4 +10,4 @@
 
 **Cost.** A terminal, and a pipe that `/proc/self/fd/1` cannot reopen, keep the round trip.
 
-**Test.** A timing comparison with release 0.2.0, which is not in the suite because it depends on load. `clients/blocked_tail_ignores_sigterm` covers a full pipe.
+**Test.** A timing comparison with release 0.2.0, which is not in the suite because it depends on load. `reads/blocked_tail_ignores_sigterm` covers a full pipe.

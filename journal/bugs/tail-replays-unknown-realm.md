@@ -11,8 +11,8 @@ Skipping by commit time instead would lose events if the clocks differ.
 
 **Cost.** While every node lacks its floors, a silent station that the organization once mirrored keeps such streams from starting, until it answers, is denied or is withdrawn. Streams with saved cursors are not affected.
 
-**Tests.** `known/tail_replays_unknown_realm`, which requires the wait, and `known/denied_station_blocks_tail`.
+**Tests.** `reads/tail_replays_unknown_realm`, which requires the wait, and `reads/denied_station_blocks_tail`.
 The first used to require a start during the outage without a replay. No stream can meet that: a station that is only cut off keeps committing, and without its head or a common clock, old and new events look alike.
 
-**Open.** After `--skip-unreachable`, only the skipped organization may know of a realm that began after the backup. No reachable copy names it, and [waiting for every skipped organization](skipped-outsider-blocks-tail.md) was a bug too. `known/tail_replays_skipped_members_realm` is expected to fail.
+**Open.** After `--skip-unreachable`, only the skipped organization may know of a realm that began after the backup. No reachable copy names it, and [waiting for every skipped organization](skipped-outsider-blocks-tail.md) was a bug too. `reads/tail_replays_skipped_members_realm` is expected to fail.
 A fix needs a stream position that names the recovery, so that the server can start a realm that returns late after its recovered commits. That changes the API and every SDK, and was not attempted.

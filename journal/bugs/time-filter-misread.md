@@ -1,6 +1,6 @@
 # Time filters misread a zone name and a time of day
 
-**Found by** models acting as testers: `user/time_filter_ignores_zone_name` and `client-leads/time_of_day_read_as_age`.
+**Found by** models acting as testers: `clients/time_filter_ignores_zone_name` and `clients/time_of_day_read_as_age`.
 
 **How it showed.** `--since 2027-01-09T03:00:00[Asia/Tokyo]` was read as UTC, and `--until 21:30:00` as 21.5 hours ago. Both listed the wrong events with status 0.
 

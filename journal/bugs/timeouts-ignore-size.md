@@ -4,8 +4,8 @@
 
 **How it showed.** One post of 1 MB on a 10 Mbit/s link between siblings stopped all commits of a station. A member never got a commit that needed over 3 s on its link,
 or a circle's bodies below 4 Mbit/s. One stall of 3.5 s left 93 of 100 realms behind. In each case the link stayed saturated.
-Cases: `stress/large_request_stops_station`, `core/large_entry_stalls_replication`, `stress/large_commit_never_arrives`, `stress/stall_collapses_catch_up`,
-`stress/wide_realm_never_catches_up`, `stress/circle_bodies_never_arrive`, and `stress/large_forwarded_write_unconfirmed`, which was written with the fix.
+Cases: `overload/large_request_stops_station`, `replication/large_entry_stalls_replication`, `overload/large_commit_never_arrives`, `overload/stall_collapses_catch_up`,
+`overload/wide_realm_never_catches_up`, `overload/circle_bodies_never_arrive`, and `overload/large_forwarded_write_unconfirmed`, which was written with the fix.
 
 **Cause.** Each request had a fixed deadline. The late answer was dropped, and the retry queued the same bytes behind the abandoned copy.
 Evidence, revocation segments, snapshot chunks, forwarded writes, directory exchanges and lists of heads had the same mistake.

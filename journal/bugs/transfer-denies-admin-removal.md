@@ -8,4 +8,4 @@
 
 **Fix.** All three SDKs sign again after `role_newer_than_basis`.
 
-**Test.** `operator/transfer_denies_admin_removal`, and "outdated basis after unknown" in both SDKs. One row of their older tests demanded no replacement for this code. It now uses `insufficient_role`, another permanent refusal of rule V8.
+**Test.** `transfer/transfer_denies_admin_removal`, and "outdated basis after unknown" in both SDKs. One row of their older tests demanded no replacement for this code. It now uses `insufficient_role`, another permanent refusal of rule V8.

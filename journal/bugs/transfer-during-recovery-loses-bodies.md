@@ -1,6 +1,6 @@
 # A transfer during a recovery lost private bodies
 
-**Found by** a model acting as tester: `operator/transfer_during_recovery_loses_bodies`, which is also the test. Release 3790743 has the bug.
+**Found by** a model acting as tester: `recovery_bodies/transfer_during_recovery_loses_bodies`, which is also the test. Release 3790743 has the bug.
 
 **How it showed.** The new station's recovery waited for a third organization after the former station had reported. A transfer committed, and the former station restarted before the bodies were fetched. The third report opened the realm without 180 of its 205 bodies, and the former station deleted its copy.
 
@@ -10,6 +10,6 @@
 
 The first version stalled a recovery, which `recovery::later_peer_opens_no_dropped_realm_with_a_prefix_of_its_log` showed. A recovered prefix can end in a transfer that was completed before the loss,
 and its former station then has no copy to answer from. Such a prefix now needs no answer once a member has shown a later commit.
-A tester then showed two more stalls (`operator/mutual_recoveries_deadlock`, `operator/skipped_former_station_stalls_realm`). A recovery now records the acceptance again, and postpones a transfer whose former station does not answer until it signs.
+A tester then showed two more stalls (`recovery/mutual_recoveries_deadlock`, `recovery_transfer/skipped_former_station_stalls_realm`). A recovery now records the acceptance again, and postpones a transfer whose former station does not answer until it signs.
 
 **Cost.** While the former station is unreachable and bodies are absent, the realm stays closed.

@@ -1,6 +1,6 @@
 # After a transfer, the first read of a mirror needed the new station
 
-**Found by** a model acting as tester: `history/realm_list_omits_transferred_realm` and `history/transferred_mirror_needs_station`.
+**Found by** a model acting as tester: `transfer/realm_list_omits_transferred_realm` and `transfer/transferred_mirror_needs_station`.
 
 **Symptom.** After a transfer to a station that had rotated its key, the first realm list at a member lacked the realm. If that station was down by then, the complete mirror could not be read.
 

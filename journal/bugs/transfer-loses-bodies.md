@@ -1,7 +1,7 @@
 # A transfer lost bodies, and members read `gone` for bodies that existed
 
-**Found by** models acting as testers: `history/denied_bodies_read_as_gone`, `history/transfer_loses_denied_bodies` and
-`server-leads/slow_read_drops_bodies_from_transfer`. The fault check had shown the redaction variant with seed 400226.
+**Found by** models acting as testers: `reads/denied_bodies_read_as_gone`, `transfer/transfer_loses_denied_bodies` and
+`transfer/slow_read_drops_bodies_from_transfer`. The fault check had shown the redaction variant with seed 400226.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ one slow read of the import lost 15 of 200 messages. A lagging member also read 
 - A transfer asks the former station for every missing body again.
 - The reader refreshes the prefix when a late body is not found.
 - The import asks the former station, after an authority probe, for each unredacted body that a page lacks. Its first version only refused bodies in transit. Another tester then showed
-  (`operator/lifted_retention_loses_transferred_bodies`) that messages which the mirror had expired under an earlier setting were still lost.
+  (`transfer/lifted_retention_loses_transferred_bodies`) that messages which the mirror had expired under an earlier setting were still lost.
 
 **Cost:** one more round trip before a body counts as gone. A transfer of a realm with expired bodies asks for each of them, and needs the former station for that.
 

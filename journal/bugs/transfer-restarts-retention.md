@@ -12,4 +12,4 @@ Expiring by commit time alone would remove at once what a late member may hold f
 
 A fix must also let each node erase by its own setting, and keep a body until the former station has fetched it or has kept its own.
 
-**Tests.** `known/transfer_restarts_retention` and `known/transfer_restarts_retention_of_replicas` are expected to fail.
+**Tests.** `transfer/transfer_restarts_retention` and `transfer/transfer_restarts_retention_of_replicas` are expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `operator/transfer_to_withdrawn_station`.
+**Test.** `transfer/transfer_to_withdrawn_station`.

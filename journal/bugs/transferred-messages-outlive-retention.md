@@ -8,6 +8,6 @@
 
 **Fix.** The leader queues the volumes that expire before an earlier one, and writes their tombstones when they are due. Readers already accept a tombstone that the catalog does not record.
 
-**Tests.** `archive/transferred_messages_outlive_retention`, and `volume_expires_before_an_earlier_one_with_younger_commits` in the archive crate.
+**Tests.** `transfer/transferred_messages_outlive_retention`, and `volume_expires_before_an_earlier_one_with_younger_commits` in the archive crate.
 
 **Cost.** A leader reads the catalog's unexpired entries once per start. The reported size of the archive includes such messages until all earlier volumes have expired.

@@ -8,6 +8,6 @@
 
 **Fix.** A voter whose node reports no data does not count, under whichever id that node reports.
 
-**Test.** `known/two_replaced_disks_wait_for_each_other`. Another model found the same cause with three nodes, where it stopped the whole station: `known/damaged_leader_ignores_lagging_voter`.
+**Test.** `replication/two_replaced_disks_wait_for_each_other`. Another model found the same cause with three nodes, where it stopped the whole station: `damage/damaged_leader_ignores_lagging_voter`.
 
 **Cost.** None.

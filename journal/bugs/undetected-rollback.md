@@ -4,10 +4,10 @@
 
 | Case | How it showed | Cause | Fix |
 |---|---|---|---|
-| `core/rollback_undetected_after_restart` | A node that was started twice after a rollback kept its vote, and 5 confirmed posts were lost | The counter values that a start skips were kept in memory only | They are stored in `log/state`. A replica withholds its counter from a sibling until it has checked the one that the sibling remembers, and ignores a sibling that it knows to be stale |
-| `core/in_place_restore_undetected` | A second receipt for one position | The position marker was read only if other attributes had changed | A marker that is doubled, newly created or ahead of the log always means a copy |
-| `core/rollback_to_single_voter_forks`, `core/initial_image_splits_station` | Node 0 led alone while its siblings ran | A sole voter needs no contact, and does not know of later siblings | It waits 3 s at each start for them to dial it, and siblings redial within 0.5 s. If it learns of them only after it has led, it halts |
-| `known/snapshot_of_one_node_loses_commit` | Two receipts for one position; the node with the commit then discarded it silently | Only siblings remembered the counter, and a follower never checked what it overwrote | `identity/raft.witness` follows the counter and the commit index. A follower that is sent entries in conflict with a committed one, or a snapshot without the head of one of its realms, halts with its files unchanged |
+| `replication/rollback_undetected_after_restart` | A node that was started twice after a rollback kept its vote, and 5 confirmed posts were lost | The counter values that a start skips were kept in memory only | They are stored in `log/state`. A replica withholds its counter from a sibling until it has checked the one that the sibling remembers, and ignores a sibling that it knows to be stale |
+| `replication/in_place_restore_undetected` | A second receipt for one position | The position marker was read only if other attributes had changed | A marker that is doubled, newly created or ahead of the log always means a copy |
+| `replication/rollback_to_single_voter_forks`, `replication/initial_image_splits_station` | Node 0 led alone while its siblings ran | A sole voter needs no contact, and does not know of later siblings | It waits 3 s at each start for them to dial it, and siblings redial within 0.5 s. If it learns of them only after it has led, it halts |
+| `replication/snapshot_of_one_node_loses_commit` | Two receipts for one position; the node with the commit then discarded it silently | Only siblings remembered the counter, and a follower never checked what it overwrote | `identity/raft.witness` follows the counter and the commit index. A follower that is sent entries in conflict with a committed one, or a snapshot without the head of one of its realms, halts with its files unchanged |
 
 **Cost.** A station of one voter starts 3 s later. Each batch and each advance of the commit index makes one unsynced write to `identity/`, and each start one more fsync. `log/state` grows by 512 bytes per 31 starts. A snapshot is opened twice. No message changed. A station of one node whose data volume alone is rolled back now needs a forced recovery, also without `--restored`.
 

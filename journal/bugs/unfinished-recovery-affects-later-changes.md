@@ -1,6 +1,6 @@
 # An unfinished recovery broke later transfers and invitations
 
-**Found by** a model acting as tester: `operator/late_report_imports_transfer_without_bodies`, `operator/invitation_closes_realm_after_skip`, which are also the tests.
+**Found by** a model acting as tester: `recovery_bodies/late_report_imports_transfer_without_bodies`, `recovery/invitation_closes_realm_after_skip`, which are also the tests.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # During an unfinished recovery, a returning realm opened before it was archived
 
-**Found by** a model acting as tester: `operator/unfinished_recovery_loses_returned_bodies`, which is also the test. Release 3790743 opens the realm too.
+**Found by** a model acting as tester: `recovery_bodies/unfinished_recovery_loses_returned_bodies`, which is also the test. Release 3790743 opens the realm too.
 
 **How it showed.** After `recover --skip-unreachable`, while an unrelated organization was down, a realm returned and took a commit although the archive was unavailable. The former station deleted its copy, and a restore lost a body that had once been archived.
 

@@ -1,6 +1,6 @@
 # A relayed request committed out of order after `unknown_evidence`
 
-**Found by** a model acting as tester: `history/unknown_evidence_reorders_request`.
+**Found by** a model acting as tester: `writes/unknown_evidence_reorders_request`.
 
 **How it showed.** Another organization's node refused the first event of a request and relayed the second. The repetition at the signers' own node committed the first behind it.
 

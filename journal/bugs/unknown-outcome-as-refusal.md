@@ -1,6 +1,6 @@
 # A client reported an undecided write as refused, or as a success
 
-**Found by** models acting as testers: `clients/unknown_reported_as_conflict`, `clients/invite_hides_unknown` and `clients/claim_lost_but_commits`.
+**Found by** models acting as testers: `writes/unknown_reported_as_conflict`, `writes/invite_hides_unknown` and `records/claim_lost_but_commits`.
 
 **How it showed.** A write's first request was delayed, and its retry was refused. `record put` and the MCP tool reported `version_conflict`, `invite` reported
 "already a member" with status 0, and Rust's `claim_record` returned `None`. The delayed request then committed.

@@ -5,4 +5,4 @@
 - **Cause:** `Roster::record_persons` updated only existing entries, and an import creates none for an enrolled address.
 - **Fix:** `record_persons` adds an entry whose code is never offered for each address that it sees, and an offboarding creates a missing roster. `enrolment list` omits such entries; `enrolment remove` deletes them.
 - **Cost:** One roster entry for each person whose name is an address. The file format is unchanged.
-- **Test:** `tests/cases/clients/unlisted_offboarded_person_gets_code.py`.
+- **Test:** `tests/cases/offboarding/unlisted_offboarded_person_gets_code.py`.

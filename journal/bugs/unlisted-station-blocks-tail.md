@@ -8,6 +8,6 @@
 
 **Fix.** The wait and the mirror share `MirrorPolicy::find_station_exclusion`. A station whose realms the organization has all left is still awaited, since the node cannot know that it has no other realm there.
 
-**Test.** `known/unlisted_station_blocks_tail`.
+**Test.** `reads/unlisted_station_blocks_tail`.
 
 **Cost.** None.

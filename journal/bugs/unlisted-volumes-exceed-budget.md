@@ -12,6 +12,6 @@ A replicated record precedes the first such volume, so that an attempt after a r
 **A loss with the same cause.** The adoption ignored a volume's bodies of commits that were already listed, since listing the volume makes them readable. After a skipped volume it is not listed,
 so a realm that had left and returned lost its private bodies. The adoption now writes a supplement with them.
 
-**Tests.** `known/unlisted_volumes_exceed_budget`, which also restarts the node during the adoption, and `known/unlisted_supplement_loses_bodies`.
+**Tests.** `recovery_archive/unlisted_volumes_exceed_budget`, which also restarts the node during the adoption, and `recovery_archive/unlisted_supplement_loses_bodies`.
 
 **Cost.** Such an adoption writes to the store, once every node runs 0.3.0. It waits while a supplement cannot be written.

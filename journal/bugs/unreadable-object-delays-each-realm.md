@@ -8,6 +8,6 @@
 
 **Fix.** An object is retried for `--wait` once, until a read of it succeeds. The command gives up a store on which the search has failed for `--wait`.
 
-**Tests.** `archive/unreadable_object_delays_each_realm`, `archive/store_lost_after_import_blocks_report`.
+**Tests.** `recovery_archive/unreadable_object_delays_each_realm`, `recovery_archive/store_lost_after_import_blocks_report`.
 
 **Cost.** One new replicated record, which needs 0.3.0 on every node.

@@ -1,6 +1,6 @@
 # A leader that could not read its checkpoint kept a follower out
 
-**Found by** a model acting as tester: `core/unreadable_leader_file_blocks_rejoin`.
+**Found by** a model acting as tester: `damage/unreadable_leader_file_blocks_rejoin`.
 
 **How it showed.** Reads of one old ledger file failed on the leader. It repeated a failing snapshot transfer without end, although the third node was intact.
 

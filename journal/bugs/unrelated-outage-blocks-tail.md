@@ -10,4 +10,4 @@
 
 **Cost.** A realm gets no cursor if the node has no commit of it, its station is silent and the client has not used it. If it arrives later, the stream starts it at its first event. The person's acceptances would name such a realm, but their keys are hashes and cannot be enumerated.
 
-**Test.** `client-leads/unrelated_outage_blocks_tail` and `user::lagging_views`.
+**Test.** `reads/unrelated_outage_blocks_tail` and `user::lagging_views`.

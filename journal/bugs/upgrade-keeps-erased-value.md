@@ -8,7 +8,7 @@
 
 **Fix.** A ledger that opens a checkpoint of an earlier version repeats its redactions once, in the background. That also covers restored backups and snapshots of siblings. Checkpoints save the progress.
 
-**Test.** `operator/upgrade_keeps_erased_record_value`.
+**Test.** `upgrade/upgrade_keeps_erased_record_value`.
 
 **Cost.** One read of the local commits of each realm with a redaction, for 1 s in every 10. A value stays readable until the pass has reached its redaction.
 

@@ -1,6 +1,6 @@
 # A recovery omits the archived persons of an administrator revoked under 0.2.0
 
-**Found by** a model acting as tester: `operator/upgrade_loses_persons_of_revoked_administrator`, which is expected to fail.
+**Found by** a model acting as tester: `upgrade/upgrade_loses_persons_of_revoked_administrator`, which is expected to fail.
 
 **How it showed.** Under 0.2.0: a backup, an enrolment, and the revocation of its administrator. After the upgrade a round archived the person's grant. A recovery from that backup exited with 0, and the person got `unknown_grant`. Their events stay valid.
 

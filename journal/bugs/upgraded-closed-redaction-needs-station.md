@@ -10,4 +10,4 @@
 
 **Cost.** Each start reads those lists, until the first checkpoint after the upgrade.
 
-**Test.** `operator/upgraded_closed_redaction_needs_station`.
+**Test.** `upgrade/upgraded_closed_redaction_needs_station`.

@@ -1,6 +1,6 @@
 # Upgraded nodes refused every realm with a generation
 
-**Found by** a model acting as tester: `operator/upgraded_node_refuses_recovered_realm`, which is also the test.
+**Found by** a model acting as tester: `upgrade/upgraded_node_refuses_recovered_realm`, which is also the test.
 
 **How it showed.** While one sibling ran 0.1, the upgraded nodes answered `replica_behind`. No node served the realm while the last one restarted.
 

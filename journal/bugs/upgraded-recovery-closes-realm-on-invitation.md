@@ -1,6 +1,6 @@
 # An invitation closed a realm in a recovery that 0.2.0 had begun
 
-**Found by** a model acting as tester: `operator/upgraded_recovery_closes_realm_on_invitation`, which is also the test.
+**Found by** a model acting as tester: `upgrade/upgraded_recovery_closes_realm_on_invitation`, which is also the test.
 
 **How it showed.** After `recover --skip-unreachable` under 0.2.0 and the upgrade, adding a person of the skipped organization stopped a working realm, and `--reopen` failed.
 

@@ -8,6 +8,6 @@
 
 **Fix.** For such a grant, the three clients and `latest-lifetime` allow a commit delay of 60 s, twice the default retry timeout. A longer `lifetime_ms` is ignored as an edit.
 
-**Cost.** No signed data tells a late commit from an edit. An agent with such a grant can so add up to 60 s to its lifetime, once, since the renewal signs it. A grant that committed more than 60 s late still needs one renewal with `--lifetime`. `clients/released_agent_extends_lifetime` and `clients/late_released_grant_shortens_lifetime` show both.
+**Cost.** No signed data tells a late commit from an edit. An agent with such a grant can so add up to 60 s to its lifetime, once, since the renewal signs it. A grant that committed more than 60 s late still needs one renewal with `--lifetime`. `upgrade/released_agent_extends_lifetime` and `upgrade/late_released_grant_shortens_lifetime` show both.
 
-**Test.** `clients/upgraded_renewal_shortens_lifetime`, `clients/sdk_renewal_shortens_released_lifetime`.
+**Test.** `upgrade/upgraded_renewal_shortens_lifetime`, `upgrade/sdk_renewal_shortens_released_lifetime`.

@@ -1,6 +1,6 @@
 # A station that took a realm over under 0.1 never learned its generation
 
-**Found by** a model acting as tester: `operator/upgraded_station_lacks_generation`, which is also the test.
+**Found by** a model acting as tester: `upgrade/upgraded_station_lacks_generation`, which is also the test.
 
 **How it showed.** After its upgrade the station kept giving plain tokens while the members added the offset, and a lost version overwrote a confirmed value there.
 

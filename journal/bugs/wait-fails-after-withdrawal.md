@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `operator/wait_fails_after_withdrawal`.
+**Test.** `reads/wait_fails_after_withdrawal`.

@@ -1,6 +1,6 @@
 # `grant revoke --wait` left out a station
 
-**Found by** a model acting as tester: `server-leads/wait_omits_stations_of_lost_mirror`.
+**Found by** a model acting as tester: `reads/wait_omits_stations_of_lost_mirror`.
 
 **How it showed.** A node without its mirror confirmed the revocation with no station listed, and the agent's event in flight then committed.
 

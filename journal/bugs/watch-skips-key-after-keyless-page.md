@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `clients/watch_skips_key_after_keyless_page`.
+**Test.** `records/watch_skips_key_after_keyless_page`.

@@ -11,6 +11,6 @@ Splitting it instead would make the member's streams [skip events](wide-invitati
 
 On a busy machine `invite` also timed out before it sent anything, because it requested the list of all circles once per path. The paths now share a list.
 
-**Tests.** `wide_invitation_is_sent_plain_only_after_malformed`, `clients/wide_invitation_exceeds_nginx_limit`, `clients/wide_sdk_invitation_needs_compression` and `decompression_is_limited_by_ratio_and_size`.
+**Tests.** `wide_invitation_is_sent_plain_only_after_malformed`, `writes/wide_invitation_exceeds_nginx_limit`, `writes/wide_sdk_invitation_needs_compression` and `decompression_is_limited_by_ratio_and_size`.
 
 **Cost.** A query parameter of `/v1/batch`, and the dependency `miniz_oxide`. Behind such a proxy the node must be upgraded too.

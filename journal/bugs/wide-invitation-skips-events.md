@@ -10,4 +10,4 @@
 
 **Cost.** Such a request can exceed the window and 1 MB, so it [is compressed](wide-invitation-exceeds-nginx-limit.md).
 
-**Test.** `clients/wide_invitation_skips_events` and `clients/wide_sdk_invitation_is_split`.
+**Test.** `writes/wide_invitation_skips_events` and `writes/wide_sdk_invitation_is_split`.

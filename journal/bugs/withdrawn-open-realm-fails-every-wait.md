@@ -8,4 +8,4 @@
 
 **Open.** Omitting the station was considered and not implemented: it still orders the realm for members that lack the withdrawal, so the wait would confirm a revocation that is not in force there. The station's nodes cannot be reached after the withdrawal, so no confirmation can be obtained either, and status 6 is the true answer under promise P5.
 
-**Test.** `operator/withdrawn_open_realm_fails_every_wait` is expected to fail.
+**Test.** `reads/withdrawn_open_realm_fails_every_wait` is expected to fail.

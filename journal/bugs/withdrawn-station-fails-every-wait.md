@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `operator/withdrawn_station_fails_every_wait`.
+**Test.** `reads/withdrawn_station_fails_every_wait`.

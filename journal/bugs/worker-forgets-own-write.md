@@ -1,6 +1,6 @@
 # A worker forgot its conditional write of an unread record
 
-**Found by** a model acting as tester: `clients/worker_forgets_own_write`.
+**Found by** a model acting as tester: `records/worker_forgets_own_write`.
 
 **How it showed.** Worker A ran `put --expect absent`, worker B updated the record, and A's next `put` erased that update. An MCP server did the same.
 

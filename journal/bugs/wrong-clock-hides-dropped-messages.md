@@ -10,6 +10,6 @@ It also withheld a station's unexpired messages from other members, and did so f
 **Fix.** Both use the clocks of a majority. Without a majority no dropped message expires, and a station's longer retention is stored only once there is one.
 Until then the node withholds by its own clock, which leaves no trace.
 
-**Tests.** `history/wrong_clock_hides_dropped_messages`, and `own_clock_of_a_member_neither_withholds_messages_nor_stores_a_cutoff` in `realmlog-federation`.
+**Tests.** `retention/wrong_clock_hides_dropped_messages`, and `own_clock_of_a_member_neither_withholds_messages_nor_stores_a_cutoff` in `realmlog-federation`.
 
 **Cost.** None. A wrong cutoff that is already stored stays.

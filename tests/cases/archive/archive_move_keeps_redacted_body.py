@@ -4,7 +4,7 @@
 With --control the message is redacted after the move.
 """
 
-from support import *
+from harness.variants.archive import *
 
 MARKER = "REDACTED-MESSAGE-MARKER"
 STORAGE_TABLE = '[storage]\nmin_local_history = "2s"\n'

@@ -4,7 +4,7 @@
 With --control the bit is flipped in the same volume's `*.commits` object.
 """
 
-from support import *
+from harness.variants.archive import *
 
 MARKER = "REDACTED-MESSAGE-MARKER"
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'

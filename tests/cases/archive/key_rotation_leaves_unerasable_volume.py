@@ -7,7 +7,7 @@ With --control the key is rotated after the upload.
 
 import threading
 
-from support import *
+from harness.variants.archive import *
 
 MARKER = "REDACTED-MESSAGE-MARKER"
 EXPECTED = "after a redaction is archived, no object of the bucket holds the body"

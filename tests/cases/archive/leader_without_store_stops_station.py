@@ -4,7 +4,7 @@
 Each node reaches the archive through its own path. With --control a follower loses its path.
 """
 
-from support import *
+from harness.variants.archive import *
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 EXPECTED = "while two of three nodes can use the store, the station accepts 50 MiB"

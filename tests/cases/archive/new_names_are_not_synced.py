@@ -6,8 +6,8 @@ an erasure, a backup, an export and a restore. Each thread must sync the parent 
 and that it has not renamed or removed again. With --control, only renames are judged.
 """
 
-import support
-from support import *
+from harness.variants import archive as support
+from harness.variants.archive import *
 
 MARKER = "ARCHIVED-MESSAGE-MARKER"
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 2\n'

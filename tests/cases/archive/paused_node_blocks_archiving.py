@@ -6,7 +6,7 @@ With --control the leader is paused while it does not hold the lock.
 
 import signal
 
-from support import *
+from harness.variants.archive import *
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 EXPECTED = "with one of three nodes paused, the station accepts 50 MiB"

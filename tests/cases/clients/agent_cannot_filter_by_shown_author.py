@@ -4,7 +4,7 @@ Promise: cli.md, "Names" (`LABEL@ORGANIZATION`, for "you and your agents"); `eve
 The control uses the person's credential.
 """
 
-from support import *
+from harness.variants.clients import *
 
 EXPECTED = "both references select the one post"
 

@@ -4,7 +4,7 @@ Promise: CLI-4; cli.md, "Names": two circles with one name are "an error that li
 `customs` without seeing the other's. The control gives the second circle another name.
 """
 
-from support import *
+from harness.variants.clients import *
 
 EXPECTED = "the command fails, or prints the events of one circle"
 

@@ -3,7 +3,7 @@
 Promise: reads.md, "Floors". The control keeps `mirror/`, and expects success.
 """
 
-from support import *
+from harness.variants.clients import *
 
 EXPECTED = "the error names `denied_realms`, and `doctor` prints the realm's id"
 

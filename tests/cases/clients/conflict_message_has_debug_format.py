@@ -3,7 +3,7 @@
 Promise: cli.md, "Records". The control is a conflict that the command detects itself.
 """
 
-from support import *
+from harness.variants.clients import *
 
 EXPECTED = "the message has the version as a number"
 

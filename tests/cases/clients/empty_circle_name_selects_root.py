@@ -4,7 +4,7 @@
 delegates the whole realm. cli.md gives `REALM/` a meaning only for `events` and `tail`. The control names the circle.
 """
 
-from support import *
+from harness.variants.clients import *
 
 
 def run_scenario():

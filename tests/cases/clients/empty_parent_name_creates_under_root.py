@@ -3,7 +3,7 @@
 The control names the parent.
 """
 
-from support import *
+from harness.variants.clients import *
 
 
 def run_scenario():

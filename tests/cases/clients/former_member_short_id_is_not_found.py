@@ -3,7 +3,7 @@
 The control's author stays a member.
 """
 
-from support import *
+from harness.variants.clients import *
 
 EXPECTED = "the author's message is printed"
 

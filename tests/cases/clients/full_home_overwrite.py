@@ -4,7 +4,7 @@ The read ignores its failure to store the version, and the write's check of the 
 The case mounts a 256 KiB tmpfs in a private mount namespace, and needs `unshare -rm`.
 """
 
-from support import *
+from harness.variants.clients import *
 
 SCRIPT = """
 set -e

@@ -3,7 +3,7 @@
 Promise: CLI-6. The control adds the mark.
 """
 
-from support import *
+from harness.variants.clients import *
 
 # Neither encoding has a NUL byte or a byte above 0x7F. U+4E0A contains the byte LF.
 TEXT = "\u4f60\u597d\u4e0a\u6d77"

@@ -3,7 +3,7 @@
 Promise: CLI-6. The control adds the mark.
 """
 
-from support import *
+from harness.variants.clients import *
 
 EXPECTED = "each input is refused as UTF-16, and only the line with an inner NUL byte is posted"
 TEXTS = "first\r\nsecond\r\n", "first\nsecond", "first", "\u4f60\u597d\n\u4e16\u754c\n"

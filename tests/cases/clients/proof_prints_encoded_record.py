@@ -3,7 +3,7 @@
 Promise: audit.md, "One event". The control proves a message.
 """
 
-from support import *
+from harness.variants.clients import *
 
 EXPECTED = "both commands print the key and the value without length prefixes"
 

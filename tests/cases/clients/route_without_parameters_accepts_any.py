@@ -3,7 +3,7 @@
 Promise: READ-12. The control sends an empty query.
 """
 
-from support import *
+from harness.variants.clients import *
 
 EXPECTED = "each request with an unknown parameter gives 400"
 

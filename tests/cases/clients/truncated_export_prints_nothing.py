@@ -3,7 +3,7 @@
 Promise: audit.md, "the command fails after those lines". The control keeps the file whole.
 """
 
-from support import *
+from harness.variants.clients import *
 
 EXPECTED = "the post is printed, and the command fails for the truncated file"
 

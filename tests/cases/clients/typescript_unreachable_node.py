@@ -6,7 +6,7 @@ request has a connection. In the control the queue has space, so the connection 
 
 import signal
 
-from support import *
+from harness.variants.clients import *
 
 PYTHON_SOURCE = """
 import asyncio, sys, time, realmlog

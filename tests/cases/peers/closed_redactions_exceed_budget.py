@@ -8,6 +8,6 @@ The scenario is `run_closed_redactions` in crates/realmlog-byzantine/examples/mo
 import sys
 
 sys.dont_write_bytecode = True
-from mock_peer_runner import run_scenario
+from harness.mock_peer_runner import run_scenario
 
 run_scenario("closed_redactions")

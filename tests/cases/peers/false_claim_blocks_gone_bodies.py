@@ -8,6 +8,6 @@ The scenario is `run_false_claim` in crates/realmlog-byzantine/examples/mock_pee
 import sys
 
 sys.dont_write_bytecode = True
-from mock_peer_runner import run_scenario
+from harness.mock_peer_runner import run_scenario
 
 run_scenario("false_claim")

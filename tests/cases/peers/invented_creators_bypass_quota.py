@@ -8,6 +8,6 @@ The scenario is `run_invented_creators` in crates/realmlog-byzantine/examples/mo
 import sys
 
 sys.dont_write_bytecode = True
-from mock_peer_runner import run_scenario
+from harness.mock_peer_runner import run_scenario
 
 run_scenario("invented_creators")

@@ -4,6 +4,6 @@ Usage: long_report_blocks_recovery.py PROJECT [--control]
 The scenario is `run_slow_report` in crates/realmlog-byzantine/examples/mock_peer.rs.
 """
 
-from mock_peer_runner import run_scenario
+from harness.mock_peer_runner import run_scenario
 
 run_scenario("slow_report", "--long-report")

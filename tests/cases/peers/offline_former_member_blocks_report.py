@@ -8,6 +8,6 @@ The scenario is `run_late_report` in crates/realmlog-byzantine/examples/mock_pee
 import sys
 
 sys.dont_write_bytecode = True
-from mock_peer_runner import run_scenario
+from harness.mock_peer_runner import run_scenario
 
 run_scenario("late_report")

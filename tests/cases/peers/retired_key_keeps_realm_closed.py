@@ -4,6 +4,6 @@ The scenario is `run_retired_key_report` in crates/realmlog-byzantine/examples/m
 `--control` takes the backup after the rotation.
 """
 
-from mock_peer_runner import run_scenario
+from harness.mock_peer_runner import run_scenario
 
 run_scenario("retired_key_report")

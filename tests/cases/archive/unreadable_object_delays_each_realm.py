@@ -1,9 +1,0 @@
-"""With `--skip-archive`, one unreadable object costs `--wait` seconds for each realm in it, and the command fails.
-
-With --control the archive stays readable.
-"""
-
-from failing_body_search import EXPECTED, recover_with_failing_archive
-from support import *
-
-run_case(lambda: recover_with_failing_archive(removes_store=False), EXPECTED)

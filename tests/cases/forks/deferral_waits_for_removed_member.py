@@ -1,0 +1,30 @@
+"""A first recovery opens a realm while an organization is down that the lost commits have removed from it.
+
+The key has a higher `--counter`, as README.md advises, which must not defer beta's commits.
+`--control` uses the next counter.
+"""
+
+from harness import *
+
+
+def run_scenario():
+    (node,), _, (gamma,) = map(create_organization, ("alpha", "beta", "gamma"))
+    realm = create_realm("project", "alpha", "beta", "gamma")
+    node.run_command("station", "backup", "alpha.backup")
+    run_cli("realm", "remove-organization", realm, "gamma", "-c", "alpha")
+    event_id = json.loads(retry_cli("post", realm, "after the removal", "-c", "beta", "--json").stdout)["event_id"]
+    assert read_body_status(realm, event_id, "beta") == "available"
+    gamma.stop_server()
+    restore_backup(node, "alpha.backup")
+    retry_cli("station", "request-key", "--output", "request.json", "--config", node.directory)
+    options = ["--root-key", "alpha-keys/root.key", "--output", "key.json", "--counter", 1 if IS_CONTROL else 2]
+    run_cli("station", "certify", "request.json", *options)
+    node.run_command("station", "recover", "key.json", "--wait", 1, check=False)
+    wait_until(lambda: len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1, 60)
+    options = ["--wait", 1, "--skip-unreachable", "--reopen", realm]
+    recovery = node.run_command("station", "recover", "key.json", *options, check=False)
+    body_status = read_body_status(realm, event_id, "alpha")
+    return body_status == "available", f"recover: {summarize_result(recovery, 400)}; the post: {body_status}"
+
+
+run_case(run_scenario, "the realm opens, because all its present members have reported")

@@ -1,0 +1,60 @@
+"""A late report's commits, which no recovery has abandoned, must be imported when the member offers them.
+
+A complete recovery gives the realm a generation, and the backup follows it. Beta then joins and posts. The second
+recovery has a higher `--counter`, as README.md advises, and skips beta and the unrelated gamma. Beta returns, answers
+and fails before `--reopen`. `--control` uses the next counter. With `--restart` beta stays up, and the station restarts instead.
+With `--rotate` a key rotation while beta is down replaces the higher counter.
+"""
+
+from harness import *
+
+
+def run_scenario():
+    (node,), (beta,), (gamma,) = map(create_organization, ("alpha", "beta", "gamma"))
+    realm = create_realm("project", "alpha")
+    node.run_command("station", "backup", "first.backup")
+    run_cli("post", realm, "lost in the first recovery", "-c", "alpha")
+    restore_backup(node, "first.backup")
+    recover_station(node, "alpha")
+    node.run_command("station", "backup", "second.backup")
+    invite_person("beta", "project", "alpha")
+    event_id = json.loads(retry_cli("post", realm, "confirmed", "-c", "beta", "--json").stdout)["event_id"]
+    assert read_body_status(realm, event_id, "beta") == "available"
+    beta.stop_server()
+    gamma.stop_server()
+    if "--rotate" in sys.argv:
+        node.run_command("station", "install-key", certify_key(node, "alpha"))
+    restore_backup(node, "second.backup")
+    retry_cli("station", "request-key", "--output", "request.json", "--config", node.directory)
+    options = ["--root-key", "alpha-keys/root.key", "--output", "key.json"]
+    options += [] if IS_CONTROL or "--rotate" in sys.argv else ["--counter", 3]
+    run_cli("station", "certify", "request.json", *options)
+    command = ["station", "recover", "key.json", "--wait", 1, "--skip-unreachable"]
+    retry_cli(*command, "--config", node.directory)
+    beta.start_server()
+
+    def has_beta_answered():
+        is_deferred = "complete except for deferred commits" in Path(f"{node.directory}.log").read_text()
+        return (
+            is_deferred or len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1
+        )
+
+    wait_until(has_beta_answered, 60, "beta's answer")
+    time.sleep(3)
+    if "--restart" in sys.argv:
+        node.restart_server()
+    else:
+        beta.stop_server()
+    reopening = node.run_command(*command, "--reopen", realm, check=False)
+    run_cli("post", realm, "after the reopening", "-c", "alpha", "--retry-timeout", "3s", check=False)
+    if "--restart" not in sys.argv:
+        beta.start_server()
+    gamma.start_server()
+    node.run_command(*command[:3], check=False)
+    body_status = read_body_status(realm, event_id, "alpha")
+    return body_status == "available", (
+        f"--reopen: {summarize_result(reopening, 500)}; the post: {body_status}; beta: {get_doctor_line(beta, 'realms')}"
+    )
+
+
+run_case(run_scenario, "the station keeps the confirmed post that beta had offered to it")

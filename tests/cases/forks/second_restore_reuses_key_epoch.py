@@ -1,0 +1,50 @@
+"""A station is recovered twice from one backup and one copy of `identity/`. Nobody rotates a key in between.
+
+The second `station recover` may ask for a new key. Once it succeeds, the members must be able to write. The control
+passes `--counter` to the second `station certify`.
+"""
+
+import shutil
+import signal
+import sys
+
+from harness.variants.operator import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
+
+
+def run_scenario():
+    alpha = Organization("alpha")
+    beta = Organization("beta")
+    realm = create_realm("project", "beta", [("alpha", alpha.person_reference)])
+    own_realm = create_realm("own", "alpha", [("beta", beta.person_reference)])
+    node = alpha.nodes[0]
+    node.run_command("station", "backup", "station.backup")
+    shutil.copytree(node.directory / "identity", "identity-copy")
+
+    def restore_server():
+        node.stop_server(signal.SIGKILL)
+        shutil.rmtree(node.directory / "identity")
+        shutil.copytree("identity-copy", node.directory / "identity")
+        alpha.restore_backup("station.backup")
+
+    restore_server()
+    alpha.recover_station()
+    run_cli("post", realm, "after the first recovery", "-c", "alpha")
+    if "--own-commit" in sys.argv:
+        run_cli("post", own_realm, "after the first recovery", "-c", "alpha")
+        run_cli("post", own_realm, "after the first recovery", "-c", "beta")
+
+    restore_server()
+    key_path = alpha.certify_key(*(["--counter", 5] if IS_CONTROL else []))
+    recovery = node.run_command("station", "recover", key_path, "--wait", 15, check=False)
+    if recovery.returncode:
+        if IS_CONTROL or "new key" not in recovery.stderr:
+            return False, f"recover: {summarize_result(recovery)}"
+        alpha.recover_station()
+    run_cli("post", own_realm, "after the second recovery", "-c", "alpha")
+    result = run_cli("post", realm, "after the second recovery", "-c", "alpha", check=False)
+    doctor_status = node.run_command("doctor", check=False).returncode
+    actual = f"recover exits with 0 and doctor with {doctor_status}; post: {summarize_result(result)}"
+    return result.returncode == 0, actual
+
+
+run_case(run_scenario, "members can write once recover has succeeded")

@@ -1,0 +1,36 @@
+"""A recovered station confirms commits of a realm that an organization unknown to its recovery has taken over.
+
+B-3. The backup and the copy of `identity/` precede beta's admission. The two stations never run at the same time after
+the loss, so neither can learn of the other. `--control` leaves out the transfer.
+"""
+
+from harness import *
+
+
+def run_scenario():
+    (node,) = create_organization("alpha")
+    realm = create_realm("project", "alpha")
+    node.run_command("station", "backup", "alpha.backup")
+    shutil.copytree(node.directory / "identity", "alpha-identity")
+    (successor,) = create_organization("beta")
+    invite_person("beta", "project", "alpha")
+    if not IS_CONTROL:
+        transfer_realm(realm, successor, "alpha")
+    retry_cli("post", realm, "before the loss", "-c", "beta")
+
+    node.kill_server()
+    successor_post = run_cli("post", realm, "at beta", "-c", "beta", "--retry-timeout", "30s", check=False)
+    successor.stop_server()
+    shutil.rmtree(node.directory / "identity")
+    os.rename("alpha-identity", node.directory / "identity")
+    restore_backup(node, "alpha.backup")
+    recover_station(node, "alpha")
+    recovered_post = run_cli("post", realm, "at alpha", "-c", "alpha", "--retry-timeout", "60s", check=False)
+    is_forked = successor_post.returncode == 0 and recovered_post.returncode == 0
+    return (
+        not is_forked,
+        f"beta's post: {summarize_result(successor_post)}; alpha's post: {summarize_result(recovered_post)}",
+    )
+
+
+run_case(run_scenario, "at most one of the two stations confirms its post")

@@ -1,0 +1,65 @@
+#!/usr/bin/env python3
+"""A station that accepts a transfer during its rolling upgrade from 747dab0 never learns the realm's generation.
+
+alpha loses a record's value in a recovery. Two of beta's three nodes are upgraded, and one of them leads at the acceptance.
+The control upgrades all nodes after the transfer. Needs REALMLOG_PREVIOUS_BINARY.
+"""
+
+from harness.variants.operator import *
+
+EXPECTED = "after the upgrade both organizations give the same cursors and refuse the lost version"
+
+
+def upgrade_node(node):
+    node.stop_server()
+    node.binary = BINARY
+    node.start_server()
+    node.wait_until_ready()
+
+
+def run_scenario():
+    beta, alpha = Organization("beta", 3, binary=PREVIOUS_BINARY), Organization("alpha")
+    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    alpha.nodes[0].run_command("station", "backup", "alpha.backup")
+
+    beta.stop_servers()
+    lost_cursor = run_cli_json("record", "put", realm, "key", "lost", "-c", "alpha")["cursor"]
+    lost_version = int(lost_cursor.split(".")[0]) * 4096
+    alpha.restore_backup("alpha.backup")
+    beta.start_servers()
+    alpha.recover_station()
+    run_cli("record", "put", realm, "key", "confirmed", "--expect", "absent", "-c", "alpha")
+
+    old_nodes = beta.nodes[0 if IS_CONTROL else 2 :]
+    if not IS_CONTROL:
+        for node in beta.nodes[:2]:
+            upgrade_node(node)
+        # An upgraded node takes over as leader.
+        beta.nodes[2].stop_server()
+        retry_cli("post", realm, "during the upgrade", "-c", "beta")
+        beta.nodes[2].start_server()
+        beta.nodes[2].wait_until_ready()
+    node = beta.nodes[0]
+    options = ["--output", "acceptance.json", "--config", node.directory]
+    retry_cli("station", "accept-transfer", realm, *options, binary=node.binary)
+    run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
+    retry_cli("post", realm, "after the transfer", "-c", "alpha")
+    for node in old_nodes:
+        upgrade_node(node)
+
+    def is_lost_cursor_refused():
+        return "invalid_cursor" in run_cli("events", realm, "--after", lost_cursor, "-c", "beta", check=False).stderr
+
+    wait_until(is_lost_cursor_refused, 15)
+    cursors = [
+        run_cli_json("post", realm, "after the upgrade", "-c", context)["cursor"] for context in ["alpha", "beta"]
+    ]
+    put = run_cli("record", "put", realm, "key", "stale", "--expect", lost_version, "-c", "beta", check=False)
+    value = run_cli("record", "get", realm, "key", "-c", "beta").stdout
+    return value == "confirmed" and len(cursors[0]) == len(cursors[1]), (
+        f"cursors of consecutive posts: {cursors}; put --expect {lost_version}: {summarize_result(put)}; "
+        f"the value is {value!r}"
+    )
+
+
+run_case(run_scenario, EXPECTED)

@@ -1,0 +1,38 @@
+"""A `realm.create` that is on its way to another station commits after the offboarding has reported no realm.
+
+Promise: AUTH-15. The organizations' open connections stall, and the request for the station's heads takes a new one.
+The control lets the event arrive before the offboarding.
+"""
+
+from harness.variants.clients import *
+
+
+def run_scenario():
+    administrator = ["-c", "alpha", "--credential", "alpha-admin.json"]
+    create_organization("alpha", has_peer_proxies=True)
+    (station,) = create_organization("beta", has_peer_proxies=True)
+    run_cli("grant", "issue", "leaver", "-o", "leaver.json", *administrator)
+    run_cli("realm", "create", "first", "--station", "beta", "-c", "alpha")
+    headers = {"authorization": f"Bearer {(station.directory / 'identity/operator.token').read_text().strip()}"}
+
+    def count_realms():
+        return len(json.loads(FaultProxy(station).forward_request("GET", "/operator/heads", None, headers)[1]))
+
+    realm_count = count_realms()
+    gates = [] if IS_CONTROL else list(peer_stream_gates)
+    for gate in gates:
+        gate.clear()
+    command = [BINARY, "realm", "create", "late", "--station", "beta", "-c", "alpha", "--credential", "leaver.json"]
+    creation = start_process(command, "creation.log")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        creation.wait(30 if IS_CONTROL else 0.5)
+    creation.kill()
+    report = run_json("person", "offboard", "leaver", *administrator)
+    for gate in gates:
+        gate.set()
+    time.sleep(3)
+    is_created, has_left = count_realms() > realm_count + len(report["realms"]), report["has_left_all_realms"]
+    return not (is_created and has_left), f"an unlisted realm exists: {is_created}; has_left_all_realms: {has_left}"
+
+
+run_case(run_scenario, "an offboarding that reports has_left_all_realms leaves the person in no realm")

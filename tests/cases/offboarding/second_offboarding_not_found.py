@@ -1,0 +1,30 @@
+"""`person offboard FULL_ID` exits with 4 for a member whose last grant is the temporary one of an earlier offboarding.
+
+Another organization cannot know of the offboarding and invites the person afterwards. The person's organization then
+receives that realm's bodies and cannot leave it with the documented command. The control ends the person's grant with
+`grant revoke` instead of the first offboarding.
+"""
+
+from harness.variants.clients import *
+
+
+def run_scenario():
+    create_organization("alpha")
+    create_organization("beta")
+    create_shared_realm("first")
+    reference = get_person_reference("beta")
+    person_id = reference.partition("@")[0]
+    admin_options = ["-c", "beta", "--credential", "beta-admin.json"]
+    if IS_CONTROL:
+        run_cli("grant", "revoke", "person", *admin_options)
+    elif not run_json("person", "offboard", "person", *admin_options)["has_left_all_realms"]:
+        raise RuntimeError("the first offboarding is unfinished")
+    run_cli("realm", "create", "second", "-c", "alpha")
+    run_cli("invite", reference, "second", "-c", "alpha")
+    time.sleep(2)
+    result = run_cli("person", "offboard", person_id, *admin_options, check=False)
+    is_member = person_id in run_cli("member", "list", "second", "-c", "alpha").stdout
+    return not is_member, f"status {result.returncode}, is_member={is_member}: {result.stderr.strip()}"
+
+
+run_case(run_scenario, "the offboarding by full id leaves the realm")

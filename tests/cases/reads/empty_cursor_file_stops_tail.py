@@ -1,0 +1,20 @@
+"""`tail --all --cursor-file` refuses an empty file, such as `mktemp` creates.
+
+Promise: CLI-6. The control names a file that does not exist.
+"""
+
+from harness.variants.clients import *
+
+EXPECTED = "the command prints an event and stores its cursor"
+
+
+def run_scenario():
+    create_organization("alpha")
+    realm_id = run_json("realm", "create", "project")["realm"]
+    if not IS_CONTROL:
+        Path("cursors").touch()
+    result = run_cli("tail", "--all", "--from-start", "--count", 1, "--cursor-file", "cursors", check=False)
+    return result.returncode == 0 and realm_id in Path("cursors").read_text(), f"{result.returncode} {result.stderr}"
+
+
+run_case(run_scenario, EXPECTED)

@@ -1,0 +1,43 @@
+"""Two workers that share a credential both claim one record, if their organization's clock is ahead. Needs libfaketime.
+
+`record claim` and the MCP tool `claim` set a hold by the station's clock, but judge an existing one by their own
+organization's. The only node of `beta` is 2 minutes ahead. The station and all clients have the right time. In the
+control all clocks are right.
+"""
+
+import glob
+
+from harness.variants.clients import *
+
+
+def run_scenario():
+    create_organization("alpha")
+    (beta,) = create_organization("beta")
+    realm_id = create_shared_realm("project")
+    run_cli("record", "put", realm_id, "task", "todo", "-c", "alpha")
+    environment = dict(os.environ)
+    if not IS_CONTROL:
+        (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+        environment.update(
+            LD_PRELOAD=library,
+            FAKETIME="+120",
+            FAKETIME_DONT_FAKE_MONOTONIC="1",
+            FAKETIME_DISABLE_SHM="1",
+            FAKETIME_FORCE_MONOTONIC_FIX="0",
+            NO_FAKE_STAT="1",
+        )
+    beta.process.terminate()
+    beta.process.wait()
+    start_process([BINARY, "server", "--config", beta.directory], "beta0.log", env=environment)
+    beta.wait_until_ready()
+    wait_until(lambda: "todo" in run_cli("events", realm_id, "-c", "beta").stdout, "the record at beta")
+    run_cli("post", realm_id, "connected", "-c", "beta")
+    arguments = ["record", "claim", realm_id, "task", "--hold", "60s", "-c", "beta"]
+    run_cli(*arguments, env=dict(os.environ, REALMLOG_WORKER="first"))
+    result = run_cli(*arguments, env=dict(os.environ, REALMLOG_WORKER="second"), check=False)
+    if result.returncode not in (0, 5):
+        raise RuntimeError(f"the second claim exited with status {result.returncode}: {result.stderr}")
+    return result.returncode == 5, f"status {result.returncode}: {(result.stdout + result.stderr).strip()}"
+
+
+run_case(run_scenario, "the second worker's claim fails with record_held within the first hold of 60 s")

@@ -1,0 +1,54 @@
+"""After a skipped volume, a recovery cannot adopt later volumes that together exceed the disk budget.
+
+It replays them without listing them, so their commits stay on disk. The damaged volume has one post of another realm.
+`--control` damages no volume.
+"""
+
+from harness import *
+
+BUDGET_MIB = 32
+TABLE = f'[storage]\ndisk_budget = "{BUDGET_MIB} MiB"\nmin_local_history = "1s"\ncheckpoint_interval_seconds = 1\n'
+
+
+def post_and_archive(realm, text):
+    """Return the post's event id and the path of its volume's manifest."""
+    event_id = run_json("post", realm, text, "--retry-timeout", "60s")["event_id"]
+    path = wait_until(lambda: find_files_with("archive", text), 60, f"{text} is archived")[0].with_suffix(".manifest")
+    wait_until(path.exists, 60, f"{path} exists")
+    return event_id, path
+
+
+def run_scenario():
+    (node,) = create_organization("alpha", tables=TABLE + create_archive_table("archive", "1s"))
+    realm, damaged_realm = create_realm("intact", "alpha"), create_realm("damaged", "alpha")
+    post_and_archive(realm, "BEFORE-THE-BACKUP")
+    node.run_command("station", "backup", "alpha.backup")
+    _, manifest_path = post_and_archive(damaged_realm, "AFTER-THE-BACKUP")
+    post_filler(realm, "alpha", 3 * BUDGET_MIB // 2 << 20)
+    event_id, _ = post_and_archive(realm, "AFTER-THE-FILLER")
+    node.kill_server()
+    if not IS_CONTROL:
+        content = bytearray(manifest_path.with_suffix(".commits").read_bytes())
+        content[100] ^= 1
+        manifest_path.with_suffix(".commits").write_bytes(content)
+
+    old_manifests = set(Path("archive").rglob("*.manifest"))
+    restore_backup(node, "alpha.backup")
+    sizes = sample_disk_usage(node)
+    command = [BINARY, "station", "recover", certify_key(node, "alpha"), "--skip-archive", "--wait", 5]
+    recovery = start_process([*command, "--config", node.directory], "recover.log")
+    # The next attempt must continue beside the volumes that this one has written with its new key.
+    if not IS_CONTROL and wait_until(lambda: len(set(Path("archive").rglob("*.manifest")) - old_manifests) > 2, 60):
+        node.kill_server()
+        recovery.kill()
+        node.start_server()
+        node.wait_until_ready()
+        recovery = start_process(recovery.args, "recover.log")
+    wait_until(lambda: recovery.poll() is not None, 60)
+    is_available = recovery.poll() == 0 and read_body_status(realm, event_id, "alpha") == "available"
+    return is_available and max(sizes) <= BUDGET_MIB, (
+        f"{is_available=}; a peak of {max(sizes):.0f} MiB; exit status of recover: {recovery.poll()}"
+    )
+
+
+run_case(run_scenario, f"the recovery returns the intact realm's last post within disk_budget = {BUDGET_MIB} MiB")

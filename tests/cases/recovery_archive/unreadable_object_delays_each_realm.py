@@ -1,0 +1,9 @@
+"""With `--skip-archive`, one unreadable object costs `--wait` seconds for each realm in it, and the command fails.
+
+With --control the archive stays readable.
+"""
+
+from harness.scenarios.failing_body_search import EXPECTED, recover_with_failing_archive
+from harness.variants.archive import *
+
+run_case(lambda: recover_with_failing_archive(removes_store=False), EXPECTED)

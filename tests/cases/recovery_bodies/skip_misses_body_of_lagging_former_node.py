@@ -1,0 +1,57 @@
+"""`accept-transfer --skip-bodies` loses a body of a running node of the former station that has missed the transfer.
+
+That follower is stopped during the transfer, and is the only node that survives. With `--control` it stops after the transfer.
+"""
+
+from harness import *
+
+MARKER = "CONFIRMED-MARKER"
+
+
+def run_scenario():
+    former_nodes = create_organization("alpha", 3)
+    (target,), (relay,) = map(create_organization, ["beta", "gamma"])
+    realm = create_realm("project", "alpha", "beta", "gamma")
+    run_cli("circle", "create", "project/private", "-c", "alpha")
+    run_cli("post", "project/private", MARKER, "-c", "alpha")
+    acceptance = ["station", "accept-transfer", realm, "--output", "acceptance.json", "--config", target.directory]
+    retry_cli(*acceptance)
+    target.stop_server()
+    head_path, leader = f"/realms/{realm}/head", find_leader(former_nodes)
+    survivor = next(node for node in former_nodes if node is not leader)
+
+    def wait_for_head(node):
+        head = leader.get_operator_json(head_path)
+        wait_until(lambda: node.get_operator_json(head_path) == head, 30, f"{node.directory} reaches the head")
+
+    wait_for_head(survivor)
+    if not IS_CONTROL:
+        survivor.stop_server()
+    run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
+    wait_for_head(relay)
+    if IS_CONTROL:
+        wait_for_head(survivor)
+        survivor.stop_server()
+    for node in former_nodes:
+        node.kill_server()
+    survivor.start_server()
+    retry_cli("node", "status", "--config", survivor.directory)
+    assert find_files_with(survivor.directory / "data/governed", MARKER), "the survivor lacks the body"
+    target.start_server()
+    target.wait_until_ready()
+    retry_cli(*acceptance, "--skip-bodies", timeout_seconds=60)
+    pattern = "has taken over a realm|has not applied its transfer"
+    wait_until(lambda: re.search(pattern, Path("beta0.log").read_text()), 120, "beta asks the survivor")
+    is_waiting = "has taken over a realm" not in Path("beta0.log").read_text()
+    if is_waiting:
+        is_closed = run_cli("post", realm, "early", "-c", "gamma", "--retry-timeout", "5s", check=False).returncode != 0
+        survivor.stop_server()
+    run_cli("post", realm, "after the transfer", "-c", "gamma", "--retry-timeout", "60s")
+    if is_waiting:
+        return is_closed and not IS_CONTROL, f"the takeover waited until the survivor stopped: {is_closed}"
+    options = ["--realm", realm, "--bodies", "-o", "beta.audit", "--config", target.directory]
+    absent_count = run_json("audit", "export", *options)["omitted_body_count"]
+    return absent_count == 0, f"the new station lacks {absent_count} bodies"
+
+
+run_case(run_scenario, "the new station has all bodies, or waits for the node that holds one")

@@ -1,0 +1,54 @@
+"""`accept-transfer --skip-bodies` loses a body of a running former node that has missed the new station's invitation.
+
+Promise: station-operations.md: the skip "waits for a running node of the former station that holds a body and has missed
+the transfer". That follower stops before beta is invited, and is the only node that survives. With `--control` it stops
+between the invitation and the transfer.
+"""
+
+from harness import *
+
+MARKER = "CONFIRMED-MARKER"
+
+
+def run_scenario():
+    former_nodes = create_organization("alpha", 3)
+    (target,), (relay,) = map(create_organization, ["beta", "gamma"])
+    realm = create_realm("project", "alpha", "gamma")
+    run_cli("circle", "create", "project/private", "-c", "alpha")
+    run_cli("post", "project/private", MARKER, "-c", "alpha")
+    head_path, leader = f"/realms/{realm}/head", find_leader(former_nodes)
+    survivor = next(node for node in former_nodes if node is not leader)
+
+    def wait_for_head(node):
+        head = leader.get_operator_json(head_path)
+        wait_until(lambda: node.get_operator_json(head_path) == head, 30, f"{node.directory} reaches the head")
+
+    if IS_CONTROL:
+        invite_person("beta", "project", "alpha")
+    wait_for_head(survivor)
+    survivor.stop_server()
+    if not IS_CONTROL:
+        invite_person("beta", "project", "alpha")
+    acceptance = ["station", "accept-transfer", realm, "--output", "acceptance.json", "--config", target.directory]
+    retry_cli(*acceptance)
+    target.stop_server()
+    run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
+    wait_for_head(relay)
+    for node in former_nodes:
+        node.kill_server()
+    survivor.start_server()
+    retry_cli("node", "status", "--config", survivor.directory)
+    assert find_files_with(survivor.directory / "data/governed", MARKER), "the survivor lacks the body"
+    target.start_server()
+    target.wait_until_ready()
+    retry_cli(*acceptance, "--skip-bodies", timeout_seconds=60)
+    post = run_cli("post", realm, "after the transfer", "-c", "gamma", "--retry-timeout", "45s", check=False)
+    if post.returncode:
+        finding = get_doctor_line(target, "realms")
+        return "has not applied its transfer" in finding, f"the takeover waits: {finding}"
+    options = ["--realm", realm, "--bodies", "-o", "beta.audit", "--config", target.directory]
+    absent_count = run_json("audit", "export", *options)["omitted_body_count"]
+    return absent_count == 0, f"the new station lacks {absent_count} bodies"
+
+
+run_case(run_scenario, "the new station has all bodies, or waits for the node that holds one")

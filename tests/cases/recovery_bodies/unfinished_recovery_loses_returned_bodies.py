@@ -1,0 +1,76 @@
+#!/usr/bin/env python3
+"""While a recovery still waits for a skipped organization, a returning realm opens before it is archived again.
+
+docs/archive.md: "While the archive fails, that realm stays closed [...] and the former station keeps its copy."
+alpha has recovered with `--skip-unreachable`, because gamma, which is in no realm, is down. A later realm leaves alpha,
+which erases its archived bodies, and returns while the archive is unavailable. A restore then loses a message that had
+been archived. The control lets gamma report, which ends the recovery.
+"""
+
+from harness.variants.operator import *
+
+EXPECTED = "the returned realm takes no commit while the archive fails, and the message survives a restore"
+MARKER = "ARCHIVED-PRIVATE-MESSAGE"
+
+
+def has_marker(directory):
+    return subprocess.run(["grep", "-rqs", MARKER, directory]).returncode == 0
+
+
+def transfer_realm(realm, target):
+    path = f"{target.name}-acceptance.json"
+    retry_cli("station", "accept-transfer", realm, "--output", path, "--config", target.nodes[0].directory)
+    run_cli("realm", "transfer", path, "-c", "alpha")
+
+
+def run_scenario():
+    alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
+    Path("archive").mkdir()
+    for organization in [alpha, beta]:
+        organization.stop_servers()
+        with open(organization.nodes[0].directory / "node.toml", "a") as config_file:
+            config_file.write('[storage]\nmin_local_history = "1s"\ncheckpoint_interval_seconds = 1\n')
+            if organization is alpha:
+                config_file.write(f'[archive]\ndirectory = "{WORK_DIRECTORY}/archive"\ninterval = "1s"\n')
+        organization.start_servers()
+        organization.nodes[0].wait_until_ready()
+    assert wait_until(lambda: list(Path("archive").rglob("*.manifest")), 30)
+    alpha.nodes[0].run_command("station", "backup", "first.backup")
+    if not IS_CONTROL:
+        gamma.stop_servers()
+    alpha.restore_backup("first.backup")
+    alpha.recover_station("--wait", 5, "--skip-unreachable")
+
+    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    run_cli("circle", "create", f"{realm}/private", "-c", "alpha")
+    alpha.nodes[0].run_command("station", "backup", "second.backup")
+    event_id = run_cli_json("post", f"{realm}/private", MARKER, "-c", "alpha")["event_id"]
+    assert wait_until(lambda: has_marker("archive"), 30)
+    transfer_realm(realm, beta)
+    retry_cli("post", realm, "at beta", "-c", "alpha")
+    assert wait_until(lambda: not has_marker("archive"), 30)
+
+    os.rename("archive", "unmounted-archive")
+    transfer_realm(realm, alpha)
+    post = run_cli("post", realm, "at alpha again", "-c", "alpha", "--retry-timeout", "10s", check=False)
+    wait_until(lambda: not has_marker("beta0/data"), 30 * (post.returncode == 0))
+    alpha.stop_servers(signal.SIGKILL)
+    os.rename("unmounted-archive", "archive")
+    if not IS_CONTROL:
+        gamma.start_servers()
+    alpha.restore_backup("second.backup")
+    alpha.recover_station()
+
+    def read_body_status():
+        events = json.loads(retry_cli("events", realm, "--json", "-c", "alpha").stdout)["events"]
+        return next(event["body_status"] for event in events if event["event_id"] == event_id)
+
+    wait_until(lambda: read_body_status() == "available", 5)
+    status = read_body_status()
+    return post.returncode != 0 and status == "available", (
+        f"a post while the archive failed: status {post.returncode}; after the restore the message is {status}; "
+        f"some file has its text: {has_marker('.')}"
+    )
+
+
+run_case(run_scenario, EXPECTED)

@@ -1,0 +1,19 @@
+#!/usr/bin/env python3
+"""`--skip-archive` loses intact commits whose evidence was only in damaged manifests.
+
+Version 0.2.0 wrote each evidence object to one manifest only.
+With --control the damaged manifest is that of the volume before, which has one post of a third realm.
+"""
+
+from harness.scenarios.damaged_manifest import recover_without_manifest
+from harness.variants.archive import *
+
+EXPECTED = "the commit in an intact volume is recovered"
+
+
+def run_scenario():
+    body_status, exit_status = recover_without_manifest(os.environ["REALMLOG_RELEASED_BINARY"])
+    return body_status == "available", f"{body_status=}; a post by the revoked person has {exit_status=}"
+
+
+run_case(run_scenario, EXPECTED)

@@ -1,0 +1,57 @@
+"""A restored member serves a state from before a transfer, with a redacted text and to a removed member.
+
+The former station alpha has been rolled back to a block-level snapshot from before the transfer, and the new station beta is down.
+gamma is restored with `--skip-unreachable`, replays the realm from alpha and accepts alpha's head. Needs root for the loop device.
+`--control` leaves out alpha's rollback.
+"""
+
+from harness import *
+
+
+def move_identity_to_volume(node):
+    """The witness in `identity/` exposes a rollback of `data/` alone, which then stops the node."""
+    directory, saved_directory = node.directory / "identity", Path(f"{node.directory}.saved-identity")
+    directory.rename(saved_directory)
+    volume = LoopVolume(directory)
+    # The default image path is that of the data volume.
+    volume.image_path = Path(volume.image_path).rename(f"{node.directory}.identity.img")
+    shutil.copytree(saved_directory, directory, dirs_exist_ok=True)
+    return volume
+
+
+def run_scenario():
+    volumes = []
+    prepare_node = lambda node: volumes.extend([move_identity_to_volume(node), move_data_to_volume(node)])
+    (former,) = create_organization("alpha", prepare_node=prepare_node)
+    (current,), (member,) = create_organization("beta"), create_organization("gamma")
+    add_person("dismissed", "gamma", [member])
+    realm = create_realm("project", "alpha", "beta", "gamma", "dismissed")
+    post_id = run_json("post", realm, "confidential", "-c", "alpha")["event_id"]
+    for volume in volumes:
+        volume.take_snapshot()
+    transfer_realm(realm, current, "alpha")
+    retry_cli("member", "remove", realm, get_person_reference("dismissed"), "-c", "alpha")
+    run_cli("message", "redact", realm, post_id, "-c", "alpha")
+    list_statuses = lambda: {context: read_body_status(realm, post_id, context) for context in ("gamma", "dismissed")}
+    wait_until(
+        lambda: list_statuses() == {"gamma": "redacted", "dismissed": "not_realm_member"},
+        30,
+        "gamma serves the redaction",
+    )
+    member.run_command("station", "backup", "gamma.backup")
+
+    for node in (current, member, former):
+        node.kill_server()
+    if not IS_CONTROL:
+        for volume in volumes:
+            volume.restore_snapshot()
+    former.start_server()
+    former.wait_until_ready()
+    restore_backup(member, "gamma.backup")
+    recover_station(member, "gamma", "--wait", 5, "--skip-unreachable")
+    wait_until(lambda: "available" in list_statuses().values(), 20)
+    statuses = list_statuses()
+    return "available" not in statuses.values(), f"gamma's node answers {statuses}"
+
+
+run_case(run_scenario, "gamma's node never serves the redacted text again: it answers redacted or replica_behind")

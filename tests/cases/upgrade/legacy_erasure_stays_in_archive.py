@@ -1,0 +1,30 @@
+"""A record value that was erased while its station ran 0.1 is written to a new archive, and stays there.
+
+AUTH-10, AUTH-11. The station is upgraded and gets its archive in one restart. `--control` adds the archive after the
+upgraded node has hidden the value. `--via-release` runs version 0.2.0 with the archive first.
+"""
+
+from harness.variants import known as support
+from harness.scenarios.legacy_erasure import MARKER, erase_value
+from harness.scenarios.manifest_damage import archive_post, create_tables
+from harness import *
+
+
+def run_scenario():
+    node, realm, put_id = erase_value(os.environ["REALMLOG_PREVIOUS_BINARY"])
+    if "--via-release" in sys.argv:
+        support.BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
+        node.restart_server(create_tables())
+        archive_post(realm, "UNDER-THE-RELEASE")
+        support.BINARY = BINARY
+    node.restart_server("" if IS_CONTROL else create_tables())
+    wait_until(lambda: read_body_status(realm, put_id, "alpha") == "redacted", 40, "the value is hidden")
+    if IS_CONTROL:
+        node.restart_server(create_tables())
+    archive_post(realm, "AFTER-THE-UPGRADE")
+    wait_until(lambda: not find_files_with("archive", MARKER), 20)
+    paths = list(map(str, find_files_with("archive", MARKER)))
+    return not paths, f"archive objects with the value: {paths}"
+
+
+run_case(run_scenario, "no archive object holds the erased value 20 intervals after reads have hidden it")

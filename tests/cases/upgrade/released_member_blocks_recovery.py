@@ -1,0 +1,39 @@
+"""A recovery never ends if the station lacks a body in history that a running member of version 0.2.0 has dropped.
+
+OPS-6. That member tries to fetch the block from the station, and answers with an empty list of bodies.
+With `--control` the member runs this version.
+"""
+
+from harness.variants import known as support
+from harness import *
+
+MEMBER_TABLES = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
+DROPPED_MARKER, KEPT_MARKER = "DROPPED-MARKER", "KEPT-MARKER"
+
+
+def run_scenario():
+    (node,) = create_organization("alpha")
+    support.BINARY = BINARY if IS_CONTROL else os.environ["REALMLOG_RELEASED_BINARY"]
+    (member,) = create_organization("beta", tables=MEMBER_TABLES)
+    support.BINARY = BINARY
+    realm = create_realm("project", "alpha", "beta")
+    run_cli("circle", "create", "project/private", "-c", "alpha")
+    node.run_command("station", "backup", "first.backup")
+    for _ in range(3):
+        run_cli("post", "project/private", "only the station holds this body", "-c", "alpha")
+    run_cli("post", realm, DROPPED_MARKER, "-c", "alpha")
+    wait_until(lambda: find_files_with(member.directory / "data", DROPPED_MARKER), 30, "the member stores the post")
+    restore_backup(node, "first.backup")
+    recover_station(node, "alpha")
+
+    post_filler(realm, "alpha", 30 << 20)
+    wait_until(lambda: not find_files_with(member.directory / "data", DROPPED_MARKER), 60, "the member drops the post")
+    node.run_command("station", "backup", "second.backup")
+    post_id = run_json("post", realm, KEPT_MARKER, "-c", "alpha")["event_id"]
+    wait_until(lambda: find_files_with(member.directory / "data", KEPT_MARKER), 60, "the member stores the last post")
+    restore_backup(node, "second.backup")
+    result = recover_station(node, "alpha", "--wait", 40, check=False)
+    return result.returncode == 0 and read_body_status(realm, post_id, "alpha") == "available", summarize_result(result)
+
+
+run_case(run_scenario, "`station recover` ends, and the station serves the post after its backup")

@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""During a rolling upgrade, each upgraded node refuses every realm that has a generation.
+
+Alpha runs this version and has recovered once. Beta upgrades two of its three nodes. They must store the generation
+before they serve the realm, and cannot while a sibling runs the previous release. The control only rotates alpha's key.
+Set REALMLOG_PREVIOUS_BINARY to the build of 747dab0.
+"""
+
+from harness.variants.operator import *
+
+EXPECTED = "both upgraded nodes serve the realm, and a post succeeds while the third node is stopped for its upgrade"
+
+
+def run_scenario():
+    alpha, beta = Organization("alpha"), Organization("beta", 3, PREVIOUS_BINARY)
+    realm = create_realm("project", "alpha")
+    if IS_CONTROL:
+        alpha.rotate_station_key()
+    else:
+        alpha.nodes[0].run_command("station", "backup", "station.backup")
+        run_cli("post", realm, "lost", "-c", "alpha")
+        alpha.restore_backup("station.backup")
+        alpha.recover_station()
+    run_cli("invite", beta.person_reference, realm, "-c", "alpha")
+    retry_cli("post", realm, "before the upgrade", "-c", "beta", binary=PREVIOUS_BINARY)
+    for node in beta.nodes[:2]:
+        node.stop_server()
+        node.binary = BINARY
+        node.start_server()
+        node.wait_until_ready()
+    client_options = dict(binary=PREVIOUS_BINARY, check=False)
+    pages = [
+        run_cli("events", realm, "-c", "beta", "--endpoint", node.url, "--retry-timeout", "10s", **client_options)
+        for node in beta.nodes[:2]
+    ]
+    beta.nodes[2].stop_server()
+    post = run_cli("post", realm, "during the upgrade", "-c", "beta", **client_options)
+    actual = f"reads exited with statuses {[page.returncode for page in pages]}; the post exited with {summarize_result(post)}"
+    return not any(result.returncode for result in [*pages, post]), actual
+
+
+run_case(run_scenario, EXPECTED)

@@ -1,0 +1,3 @@
+"""The API of the cases."""
+
+from harness.variants.known import *

@@ -1,0 +1,46 @@
+"""The scenario of a restored organization whose removal from a transferred realm no station can certify."""
+
+from harness.variants.operator import *
+
+EXPECTED = "within 45 s of the recovery the realm list is complete, and the offboarding of an unrelated person finishes"
+
+
+def has_complete_list():
+    result = run_cli("realm", "list", "--json", "-c", "alpha", "--retry-timeout", "2s", check=False)
+    return result.returncode == 0 and not json.loads(result.stdout)["is_incomplete"]
+
+
+def get_recovery(node):
+    return node.get_operator_json("/operator/station/status")["recovery"]
+
+
+def run_scenario(megabyte_count, is_withdrawn=True):
+    alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
+    (node,) = alpha.nodes
+    alpha.add_person("carol")
+    realm = create_realm("project", "gamma", [("beta", beta.person_reference), ("alpha", alpha.person_reference)])
+    for _ in range(megabyte_count):
+        run_cli("post", realm, "--lines", "--file", "-", "-c", "gamma", input=("f" * 16384 + "\n") * 64)
+    run_cli("member", "remove", realm, alpha.person_reference, "-c", "gamma")
+    run_cli("post", realm, "after the removal", "-c", "gamma")
+    beta.nodes[0].run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
+    run_cli("realm", "transfer", "acceptance.json", "-c", "gamma")
+    retry_cli("post", realm, "at beta", "-c", "gamma")
+    node.run_command("station", "backup", "alpha.backup")
+
+    # Only beta announces the realm, so alpha learns of it after gamma's report.
+    beta.stop_servers()
+    alpha.restore_backup("alpha.backup")
+    alpha.recover_station("--wait", 1, check=False)
+    assert wait_until(lambda: len(get_recovery(node)["unreported_organizations"]) == 1, 60)
+    if not IS_CONTROL:
+        gamma.stop_servers()
+    if not IS_CONTROL and is_withdrawn:
+        run_cli("consortium", "withdraw", "gamma")
+        node.run_command("consortium", "update", "consortium.json")
+    beta.start_servers()
+    assert wait_until(lambda: get_recovery(node) is None, 60)
+
+    is_complete = wait_until(has_complete_list, 45)
+    has_left = run_cli_json("person", "offboard", "carol", "-c", "alpha-admin")["has_left_all_realms"]
+    return is_complete and has_left, f"the list is complete: {is_complete}; has_left_all_realms: {has_left}"

@@ -1,0 +1,30 @@
+"""Set-up of the cases that recover over a manifest with one flipped bit."""
+
+from harness import *
+
+
+def create_tables(storage_settings=""):
+    return f'[storage]\nmin_local_history = "1s"\n{storage_settings}' + create_archive_table("archive", "1s")
+
+
+def list_manifests():
+    return set(Path("archive").rglob("*.manifest"))
+
+
+def archive_post(realm, text, context="alpha"):
+    """Return the receipt of a new post and the path of its volume's manifest."""
+    receipt = run_json("post", realm, text, "-c", context, "--retry-timeout", "60s")
+    path = wait_until(lambda: find_files_with("archive", text), 60, f"{text} is archived")[0].with_suffix(".manifest")
+    wait_until(path.exists, 60, f"{path} exists")
+    return receipt, path
+
+
+def flip_bit(path, offset=10):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
+def damage_manifest_and_copy(manifest_path):
+    for suffix in (".manifest", ".manifest-copy"):
+        flip_bit(manifest_path.with_suffix(suffix))
