@@ -46,6 +46,15 @@ impl Node {
             certificate.station_key
         );
         keys.identity.check_succession(&self.keys.get_newest_identity())?;
+        // Only the directory knows a key whose sole holder has been lost.
+        let listed = self.transport.directory().get_own_organization();
+        require!(
+            listed.key_epoch != certificate.key_epoch
+                || listed.station_key.public_key() == certificate.station_key,
+            RetiredKeyEpoch,
+            "another key has key_epoch {}; install that key's file, or certify a later key",
+            certificate.key_epoch
+        );
         if !self.is_leader() {
             // This replica may lack the revocations that the certificate names.
             return Ok(());

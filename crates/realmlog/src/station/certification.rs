@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use realmlog_client::files::{make_file_public, read_json_file, write_json_file};
+use realmlog_client::get_current_time;
 use realmlog_protocol::{
     AuthorityCheckpoint, KeyEpoch, PublicKey, RealmId, Resume, RootRotation, Signable, Signed,
-    SigningKey, StationCertificate, StationIdentity, hash_root_key,
+    SigningKey, StationCertificate, StationIdentity, Timestamp, hash_root_key,
 };
 use realmlog_server::config::NodeConfig;
 use realmlog_server::identity::StationSecret;
@@ -15,6 +16,7 @@ use realmlog_server::operator::{HeadView, OperatorClient};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::key_counter::{check_clock, select_counter, wait_for_next_second};
 use super::nodes::{get_station_status, is_recovery_needed};
 use crate::offline_key::{check_path_is_unused, load_offline_key, save_offline_key};
 use crate::output::Output;
@@ -45,9 +47,9 @@ pub struct CertifyArguments {
     rotate_root: Option<PathBuf>,
     /// Repeat a root rotation that a restored node has lost. FILE is the key that --rotate-root
     /// wrote then; give one per rotation, oldest first, and the first rotation's --root-key
-    #[arg(long, value_name = "FILE", requires = "counter", conflicts_with = "rotate_root")]
+    #[arg(long, value_name = "FILE", conflicts_with = "rotate_root")]
     repeat_rotation: Vec<PathBuf>,
-    /// The key epoch's counter [default: one above the request's]
+    /// The key epoch's counter, for a machine with a wrong clock [default: the seconds since 2025]
     #[arg(long)]
     counter: Option<u32>,
     /// Receives the new private station key; delete it once it is installed
@@ -64,6 +66,7 @@ enum RequestFile {
     /// in the node's directory, and the root key selects one.
     LostKey {
         identities: Vec<StationIdentity>,
+        time: Option<Timestamp>,
     },
 }
 
@@ -74,6 +77,8 @@ struct KeyRequest {
     resumed_heads: Vec<HeadView>,
     /// Whether the key must go to `station recover` instead of `station install-key`, if known.
     needs_recovery: Option<bool>,
+    /// By the node's clock.
+    time: Option<Timestamp>,
 }
 
 /// The file that `station certify` writes.
@@ -81,9 +86,18 @@ struct KeyRequest {
 pub struct CertifiedKey {
     pub station: StationSecret,
     pub resumes: Vec<Signed<Resume>>,
+    /// The time from which the counter was taken. `None` after `--counter`.
+    time: Option<Timestamp>,
 }
 
 impl CertifiedKey {
+    /// Reads the file at `path`, and refuses it if its counter is ahead of this machine's clock.
+    pub fn load(path: &Path) -> Result<Self> {
+        let key: Self = read_json_file(path)?;
+        check_clock(get_current_time(), key.time, "the key")?;
+        Ok(key)
+    }
+
     pub fn get_key_epoch(&self) -> KeyEpoch {
         self.station.identity.certificate.key_epoch
     }
@@ -99,7 +113,7 @@ pub async fn write_request(arguments: RequestArguments, output: Output) -> Resul
             let entries = config.identity().load_directory()?.entries.into_iter();
             eprintln!("{error:#}; requesting a key for a node that has lost its own");
             let identities = entries.map(|entry| entry.addresses.content.identity).collect();
-            RequestFile::LostKey { identities }
+            RequestFile::LostKey { identities, time: Some(get_current_time()) }
         }
     };
     write_json_file(&arguments.output, &request)?;
@@ -121,13 +135,14 @@ async fn fetch_request(config: &NodeConfig, resumed_realms: Vec<RealmId>) -> Res
         );
     }
     let identity = node.get("/operator/station/identity").await?;
-    Ok(KeyRequest { identity, checkpoint, resumed_heads, needs_recovery })
+    Ok(KeyRequest { identity, checkpoint, resumed_heads, needs_recovery, time: Some(get_current_time()) })
 }
 
 /// Builds the request of the organization that `root_key` belongs to. The new key epoch begins with
 /// the revocations of the previous certificate, which every later log extends.
 fn build_lost_key_request(
     identities: Vec<StationIdentity>,
+    time: Option<Timestamp>,
     root_key: &PublicKey,
 ) -> Result<KeyRequest> {
     let commitment = hash_root_key(root_key);
@@ -151,7 +166,7 @@ fn build_lost_key_request(
         revocation_count: identity.certificate.revocation_count,
         revocation_hash: identity.certificate.revocation_hash,
     };
-    Ok(KeyRequest { identity, checkpoint, resumed_heads: Vec::new(), needs_recovery: None })
+    Ok(KeyRequest { identity, checkpoint, resumed_heads: Vec::new(), needs_recovery: None, time })
 }
 
 pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()> {
@@ -164,10 +179,10 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
     let is_key_lost = matches!(file, RequestFile::LostKey { .. });
     let (mut root_path, mut root_key) =
         (&arguments.root_key, load_offline_key(&arguments.root_key)?);
-    let KeyRequest { mut identity, checkpoint, resumed_heads, needs_recovery } = match file {
+    let KeyRequest { mut identity, checkpoint, resumed_heads, needs_recovery, time: request_time } = match file {
         RequestFile::Station(request) => *request,
-        RequestFile::LostKey { identities } => {
-            build_lost_key_request(identities, &root_key.public_key())?
+        RequestFile::LostKey { identities, time } => {
+            build_lost_key_request(identities, time, &root_key.public_key())?
         }
     };
     let previous = identity.verify()?;
@@ -185,12 +200,16 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
     select_root(&mut identity, &root_key, root_path, successor.as_ref().map(|(_, key)| key))?;
 
     let (root, station_key) = (identity.verify_root()?, SigningKey::generate());
-    let default_counter =
-        if next_root.is_some() { 0 } else { previous.key_epoch.counter.saturating_add(1) };
-    let key_epoch = KeyEpoch {
-        root_generation: root.get_generation(),
-        counter: arguments.counter.unwrap_or(default_counter),
+    let (root_generation, time) = (root.get_generation(), get_current_time());
+    let counter = match arguments.counter {
+        Some(counter) => counter,
+        None => {
+            check_clock(time, request_time, "the request")?;
+            let is_same_root = root_generation == previous.key_epoch.root_generation;
+            select_counter(time, if is_same_root { previous.key_epoch.counter.saturating_add(1) } else { 0 })?
+        }
     };
+    let key_epoch = KeyEpoch { root_generation, counter };
     ensure!(
         key_epoch > previous.key_epoch,
         "key epoch {key_epoch} is not above the request's {}",
@@ -212,7 +231,11 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
     let key = CertifiedKey {
         station: StationSecret::new(identity, &station_key),
         resumes: resumed_heads.iter().map(sign_resume).collect(),
+        time: arguments.counter.is_none().then_some(time),
     };
+    if let Some(time) = key.time {
+        wait_for_next_second(time);
+    }
 
     // A rotation must never exist without the key that it commits to.
     next_root.map(|(path, key)| save_offline_key(path, &key)).transpose()?;

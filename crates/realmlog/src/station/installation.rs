@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use realmlog_client::files::read_json_file;
 use realmlog_server::config::NodeConfig;
 use realmlog_server::data_lock::DataLock;
 use realmlog_server::operator::OperatorClient;
@@ -27,7 +26,7 @@ pub struct Arguments {
 }
 
 pub async fn install_key(arguments: Arguments, output: Output) -> Result<()> {
-    let (key, config) = (read_json_file::<CertifiedKey>(&arguments.key)?, arguments.config.load()?);
+    let (key, config) = (CertifiedKey::load(&arguments.key)?, arguments.config.load()?);
     let key_epoch = key.get_key_epoch();
     if arguments.local {
         install_locally(&key, &config).await?;

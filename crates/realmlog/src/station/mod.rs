@@ -3,6 +3,7 @@
 mod backup;
 mod certification;
 mod installation;
+mod key_counter;
 mod nodes;
 mod recovery;
 

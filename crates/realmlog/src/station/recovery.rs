@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use realmlog_client::files::read_json_file;
 use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_server::operator::{MemberView, OperatorClient, RecoveryStatus, Reopening};
 use serde_json::json;
@@ -50,7 +49,7 @@ pub struct Arguments {
 }
 
 pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()> {
-    let key: CertifiedKey = read_json_file(&arguments.key)?;
+    let key = CertifiedKey::load(&arguments.key)?;
     let config = arguments.config.load()?;
     if config.archive.is_none() {
         eprintln!(

@@ -47,7 +47,7 @@ async fn rotations_fail_no_write_and_the_history_still_verifies_from_the_start()
         cli.run_json(&format!("{certify} next{index}.key --rotate-root third{index}.key")).await;
         let installed =
             partners.run_station_command(index, &format!("install-key second{index}.json")).await;
-        assert_eq!(installed["key_epoch"], json!({ "root_generation": 1, "counter": 0 }));
+        assert_eq!(installed["key_epoch"]["root_generation"], json!(1));
         writer.wait_for_progress().await;
         partners.run_station_command(index, "request-key --output request.json").await;
         let endpoint = organization.wait_for_leader().await.unwrap().client_url().to_owned();
