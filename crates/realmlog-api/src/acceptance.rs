@@ -88,6 +88,19 @@ impl RealmSource<'_> {
         Ok(!is_accepted)
     }
 
+    /// Returns whether `person`, for whom the realm is pending, may have accepted it in data that a
+    /// recovery has lost. A station that backdates an invitation costs the person one confirmation.
+    pub fn may_have_lost_acceptance(&self, person: Identity) -> Result<bool> {
+        let Some(recovery) = self.api.find_unconfirmed_recovery(person.person)? else {
+            return Ok(false);
+        };
+        let root_circle = self.realm.get_root_circle();
+        let held_since =
+            self.read_state(|state| Ok(state.find_membership(&root_circle, &person)?.held_since))?;
+        let header = self.ledger.read_commit_header(&self.realm, held_since[Role::Reader as usize]);
+        Ok(header.ok().flatten().is_none_or(|header| header.timestamp < recovery.time))
+    }
+
     /// Returns whether this organization admitted an event before `time` whose basis includes commit
     /// `number`. That dates the commit without trust in the realm's station, which can forge neither.
     ///

@@ -2,10 +2,10 @@
 //! accepted realms.
 
 use borsh::BorshSerialize;
-use bytes::Bytes;
 use realmlog_protocol::{
-    Domain, Hash, Identity, OrganizationId, PersonId, PublicKey, RealmId, reject,
+    Domain, Hash, Identity, KeyEpoch, OrganizationId, PersonId, PublicKey, RealmId, reject,
 };
+use realmlog_station::Annotation;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -44,12 +44,29 @@ pub(crate) enum AnnotationKey {
     MirroredStation(OrganizationId),
     /// The station time of `EarlierRealmsRecorded`, if the recording node may have lacked a realm.
     EarlierRealmsTime,
+    /// The person has confirmed what the recovery under this key epoch has restored.
+    RecoveryConfirmation(PersonId, KeyEpoch),
+    /// The number of the person's label changes before their first one after that recovery.
+    RestoredLabelCount(PersonId, KeyEpoch),
 }
 
 impl AnnotationKey {
-    pub fn with_value(self, value: &impl Serialize) -> (Hash, Bytes) {
+    pub fn with_value(self, value: &impl Serialize) -> Annotation {
         let value = serde_json::to_vec(value).expect("annotation values serialize to JSON");
-        (Domain::Annotation.hash(&self), value.into())
+        let previous_key = self.get_previous_key().map(|key| Domain::Annotation.hash(&key));
+        Annotation { key: Domain::Annotation.hash(&self), previous_key, value: value.into() }
+    }
+
+    /// Returns the key before this one in its log.
+    fn get_previous_key(mut self) -> Option<Self> {
+        let (Self::LabelChange(_, index)
+        | Self::OrganizationNameChange(_, index)
+        | Self::MemberNameChange(_, _, index)) = &mut self
+        else {
+            return None;
+        };
+        *index = index.checked_sub(1)?;
+        Some(self)
     }
 }
 
@@ -92,7 +109,7 @@ impl ApiState {
     }
 
     /// Returns once this node has applied the writes. A key keeps its first value.
-    pub(crate) async fn write_annotations(&self, annotations: Vec<(Hash, Bytes)>) -> Result<()> {
+    pub(crate) async fn write_annotations(&self, annotations: Vec<Annotation>) -> Result<()> {
         for chunk in annotations.chunks(realmlog_client::MAX_BATCH_EVENTS) {
             self.station.write_annotations(chunk.to_vec()).await?;
         }

@@ -25,6 +25,7 @@ mod read_memory;
 mod read_pool;
 mod reader;
 mod request_limits;
+mod restored_state;
 mod routes;
 mod scan;
 mod server;

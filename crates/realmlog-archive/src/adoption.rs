@@ -23,7 +23,7 @@ use crate::block::{BlockBytes, BlockDescriptor, DESCRIPTOR_BYTES};
 use crate::catalog::{ArchivedCommits, CatalogUpdate};
 use crate::error::{ArchiveError, FirstDamage, Result};
 use crate::evidence_search::EvidenceSearch;
-use crate::manifest::{ArchivedGrant, Manifest, hash_object};
+use crate::manifest::{Annotation, ArchivedGrant, Manifest, hash_object};
 use crate::skipping::DamageSkip;
 use crate::unlisted::Attempts;
 use crate::volume::{Part, VOLUMES_PER_GROUP, Volume, VolumeId};
@@ -73,6 +73,8 @@ pub struct LaterVolume {
     pub is_supplement: bool,
     /// The redactions of closed realms, which are in no commit.
     pub closed_redactions: Vec<Entry>,
+    /// Oldest first.
+    pub annotations: Vec<Annotation>,
     /// Bodies of commits that the station holds without them.
     pub late_bodies: BTreeMap<RealmId, Vec<(Cursor, Body)>>,
     /// Bodies of commits that listed volumes hold, maybe without them.
@@ -166,9 +168,10 @@ impl Adoption {
             if let Some((mut volume, listing)) =
                 self.recoverer.tolerate(self.archive.run_job(read).await)?
             {
-                // The newest history could not revoke a grant that it did not know.
+                // The newest history could not revoke a grant that it did not know, nor change an annotation.
                 if self.remaining_volumes.len() < self.side_volume_count {
                     volume.grants.clear();
+                    volume.annotations.clear();
                 }
                 self.listing = listing;
                 return Ok(Some(volume));
@@ -413,6 +416,7 @@ impl Session {
             checkpoint,
             grants,
             closed_redactions,
+            annotations,
             ..
         } = recoverer.check_lineage(manifest)?;
         (volume.key, volume.is_adopted) = (id.derive_key(&recoverer.secret), true);
@@ -425,6 +429,7 @@ impl Session {
             grants,
             generations,
             closed_redactions,
+            annotations,
             ..LaterVolume::default()
         };
         let blocks =

@@ -40,7 +40,7 @@ pub use catalog::{Catalog, CatalogUpdate};
 pub use checking::ArchiveReport;
 pub use error::{ArchiveError, Result};
 pub use evidence_search::EvidenceSearch;
-pub use manifest::{ArchivedGrant, VolumeSigner};
+pub use manifest::{Annotation, ArchivedGrant, VolumeSigner};
 pub use objects::{ArchiveLocation, S3Credentials, S3Location};
 pub use rollback::RollbackProof;
 pub use skipping::{DamageSkip, SkippedErrors};

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use realmlog_ledger::{EvidenceClosure, Ledger, SizedCache};
 use realmlog_protocol::{
     AuthorityCheckpoint, Domain, Entry, EvidenceId, EvidenceObject, Generation, Grant, Hash,
@@ -60,6 +61,17 @@ impl ArchivedGrant {
     }
 }
 
+/// A write-once value of the station's replicated state, which the station does not interpret.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Annotation {
+    /// Its first value stays.
+    pub key: Hash,
+    /// In a log of annotations, the key before this one. A recovery restores no log across a gap.
+    pub previous_key: Option<Hash>,
+    /// At most 1 KiB.
+    pub value: Bytes,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
     /// Its key is zero, and so is the manifest's length.
@@ -82,6 +94,9 @@ pub(crate) struct Manifest {
     /// Of realms whose close is in this or an earlier volume. They follow `grants` if there are any.
     #[borsh(skip)]
     pub closed_redactions: Vec<Entry>,
+    /// Oldest first. They follow `closed_redactions` if there are any.
+    #[borsh(skip)]
+    pub annotations: Vec<Annotation>,
 }
 
 pub(crate) fn hash_object(part: Part, bytes: &[u8]) -> Hash {
@@ -92,7 +107,9 @@ impl Manifest {
     /// Returns the object's bytes.
     pub fn sign(&self, key: &SigningKey) -> Vec<u8> {
         let mut content = encode(self);
-        if !self.closed_redactions.is_empty() {
+        if !self.annotations.is_empty() {
+            content.extend(encode(&(&self.grants, &self.closed_redactions, &self.annotations)));
+        } else if !self.closed_redactions.is_empty() {
             content.extend(encode(&(&self.grants, &self.closed_redactions)));
         } else if !self.grants.is_empty() {
             content.extend(encode(&self.grants));
@@ -109,7 +126,10 @@ impl Manifest {
             manifest.grants = Vec::deserialize(&mut remainder).ok()?;
         }
         if !remainder.is_empty() {
-            manifest.closed_redactions = decode(remainder).ok()?;
+            manifest.closed_redactions = Vec::deserialize(&mut remainder).ok()?;
+        }
+        if !remainder.is_empty() {
+            manifest.annotations = decode(remainder).ok()?;
         }
         let station = manifest.identity.verify().ok()?;
         let is_valid = (station.organization, station.key_epoch, manifest.volume.id)

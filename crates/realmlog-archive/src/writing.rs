@@ -17,7 +17,7 @@ use crate::catalog::{ArchivedCommits, CatalogUpdate, count_finished_closed_redac
 use crate::erasure::{ErasureTask, Redaction};
 use crate::error::{ArchiveError, FirstDamage, Result};
 use crate::index::{IndexEntry, list_commit_entries, list_extent_entries};
-use crate::manifest::{ArchivedGrant, Manifest, VolumeSigner, hash_object};
+use crate::manifest::{Annotation, ArchivedGrant, Manifest, VolumeSigner, hash_object};
 use crate::volume::{Part, Volume, VolumeId};
 
 /// Bounds the leader's memory, and what the erasure of one body rewrites.
@@ -36,6 +36,7 @@ pub struct Round {
     pub(crate) signer: VolumeSigner,
     pub(crate) moved_realms: BTreeMap<RealmId, u64>,
     grants: Vec<ArchivedGrant>,
+    annotations: Vec<Annotation>,
     /// The realms that may still have commits for this round, the next one last. `None` at first.
     remaining_realms: Option<Vec<RealmId>>,
     /// The latest commit time of the current pass over the realms, if it leaves later commits for another.
@@ -63,6 +64,7 @@ impl Round {
             signer,
             moved_realms,
             grants,
+            annotations: Vec::new(),
             remaining_realms,
             pass_end_time: None,
             failed_tasks,
@@ -84,6 +86,11 @@ impl Round {
     /// Makes the round's next update add a volume with `grants`, unless that is empty.
     pub fn set_grants(&mut self, grants: Vec<ArchivedGrant>) {
         self.grants = grants;
+    }
+
+    /// Like [`Self::set_grants`], for `annotations`.
+    pub fn set_annotations(&mut self, annotations: Vec<Annotation>) {
+        self.annotations = annotations;
     }
 
     /// Returns the damage that has kept this round from erasing a body.
@@ -189,7 +196,11 @@ impl Session {
         loop {
             let mut builder = self.fill_volume(round)?;
             builder.grants = std::mem::take(&mut round.grants);
-            if !builder.commits.is_empty() || !builder.grants.is_empty() {
+            builder.annotations = std::mem::take(&mut round.annotations);
+            if !(builder.commits.is_empty()
+                && builder.grants.is_empty()
+                && builder.annotations.is_empty())
+            {
                 return builder.write_volume().await.map(Some);
             }
             if round.pass_end_time.is_none() {
@@ -319,6 +330,7 @@ pub(crate) struct VolumeBuilder<'a> {
     evidence_ids: BTreeSet<EvidenceId>,
     grants: Vec<ArchivedGrant>,
     closed_redactions: Vec<Entry>,
+    annotations: Vec<Annotation>,
     index_entries: Vec<IndexEntry>,
     commits: Vec<ArchivedCommits>,
     copied_realms: Vec<RealmId>,
@@ -352,6 +364,7 @@ impl<'a> VolumeBuilder<'a> {
             evidence_ids: BTreeSet::new(),
             grants: Vec::new(),
             closed_redactions: Vec::new(),
+            annotations: Vec::new(),
             volume,
             index_seed,
             objects,
@@ -566,6 +579,7 @@ impl<'a> VolumeBuilder<'a> {
             identity: signer.identity,
             grants: self.grants,
             closed_redactions: self.closed_redactions,
+            annotations: self.annotations,
         };
         let bytes = manifest.sign(&signer.signing_key);
         volume.lengths[Part::Manifest as usize] = bytes.len() as u64;

@@ -42,6 +42,7 @@ pub mod types;
 pub use all_realms::{AllRealmsItem, AllRealmsSubscription};
 pub use client::{
     Client, Committed, DisplayName, Draft, NameVersion, NameVersionQuery, RecordWrite,
+    RecoveryConfirmation, RestoredDisplayName, RestoredState,
 };
 pub use connection::{Attempts, Connection, ConnectionOptions, needs_retry};
 pub use contexts::{Context, Contexts, get_home_directory};

@@ -49,6 +49,7 @@ pub enum Domain {
     RealmAcceptance = 0x48,
     PersonLabel = 0x49,
     DisplayName = 0x4a,
+    RecoveryConfirmation = 0x4b,
 }
 
 impl Domain {

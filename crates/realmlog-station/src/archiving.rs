@@ -13,6 +13,7 @@ use realmlog_transport::Link;
 use crate::Station;
 use crate::errors::{convert_archive_error, convert_consensus_error, convert_ledger_error};
 use crate::machine::{Command, RecordKey, StationState, read_assumed_generation};
+use crate::maintenance::AnnotationListing;
 use crate::node::Node;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -212,12 +213,17 @@ impl Node {
         let _round_guard = self.maintenance.round_lock.lock().await;
         let is_provisional = self.is_history_provisional()?;
         let mut round = self.begin_round().await?;
-        let (grants, grant_listing) = match is_provisional {
-            // A recovery may ignore the grants of these volumes, so a later round archives them.
-            true => Default::default(),
-            false => self.list_new_grants(archive.archived_grant_end.load(Ordering::Relaxed))?,
-        };
+        let (mut grants, mut annotations) = Default::default();
+        // A recovery may ignore the grants and annotations of these volumes, so a later round archives them.
+        if !is_provisional {
+            grants = self.list_new_grants(archive.archived_grant_end.load(Ordering::Relaxed))?;
+            annotations = self.list_new_annotations()?;
+        }
+        let AnnotationListing { annotations, mut batch_count, has_backlog } = annotations;
+        // A grant can depend on an earlier annotation, so it must not be archived first.
+        let (grants, grant_listing) = if has_backlog { Default::default() } else { grants };
         round.set_grants(grants);
+        round.set_annotations(annotations);
         let mut grant_listing = Some(grant_listing);
         loop {
             let _guard = self.maintenance.archive_lock.lock().await;
@@ -239,6 +245,10 @@ impl Node {
                 .await?;
             if let Some(listing) = grant_listing.take().filter(|_| !round.has_write_error()) {
                 self.confirm_archived_grants(archive, listing);
+            }
+            if let Some(count) = batch_count.take().filter(|_| !round.has_write_error()) {
+                let command = Command::SetArchivedAnnotationBatchCount(count);
+                self.replicate_command(command, Priority::High).await?;
             }
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use realmlog_archive::Annotation;
 use realmlog_consensus::Health;
 use realmlog_protocol::{
     ErrorCode, Hash, KeyEpoch, OrganizationId, RealmId, Rejection, SignedControlEvent, decode,
@@ -28,16 +29,27 @@ const RESPONSE_MARGIN: Duration = Duration::from_millis(500);
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum LeaderRequest {
     SubmitControl(ClientId, Vec<SignedControlEvent>),
-    WriteAnnotations(Vec<(Hash, Bytes)>),
-    PushRevocations { timeout_ms: u32 },
-    Halt { max_key_epoch: Option<KeyEpoch> },
+    /// Like `WriteAnnotations`, before `StationState::SUCCESSION_VERSION`.
+    WriteUnloggedAnnotations(Vec<(Hash, Bytes)>),
+    PushRevocations {
+        timeout_ms: u32,
+    },
+    Halt {
+        max_key_epoch: Option<KeyEpoch>,
+    },
     SkipUnreachableOrganizations,
     AcceptTransfer(RealmId),
     StoreGenerations(Vec<GenerationEntry>),
     SkipArchiveFailure,
     ReopenRealms(Reopening),
-    SkipArchiveFailureWithTimeout { read_timeout_seconds: u32 },
-    MarkFork { realm: RealmId, new_station: OrganizationId },
+    SkipArchiveFailureWithTimeout {
+        read_timeout_seconds: u32,
+    },
+    MarkFork {
+        realm: RealmId,
+        new_station: OrganizationId,
+    },
+    WriteAnnotations(Vec<Annotation>),
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
@@ -98,6 +110,10 @@ impl Node {
         Ok(match request {
             LeaderRequest::SubmitControl(client, events) => {
                 encode(&self.commit_control_events(client, events).await?)
+            }
+            LeaderRequest::WriteUnloggedAnnotations(values) => {
+                let convert = |(key, value)| Annotation { key, previous_key: None, value };
+                encode(&self.commit_annotations(values.into_iter().map(convert).collect()).await?)
             }
             LeaderRequest::WriteAnnotations(annotations) => {
                 encode(&self.commit_annotations(annotations).await?)

@@ -42,6 +42,7 @@ pub use counters::StationCounters;
 pub use generations::Reopening;
 pub use keys::StationKeys;
 pub use peers::PeerServices;
+pub use realmlog_archive::Annotation;
 pub use scheduling::{ClientId, encode_outcomes};
 pub use station::{Station, StationParts};
 pub use status::{AdoptionStatus, RecoveryStatus, StationStatus};

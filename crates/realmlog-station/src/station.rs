@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use realmlog_archive::Annotation;
 use realmlog_consensus::{Consensus, ConsensusConfig, ConsensusError, NodeIndex};
 use realmlog_core::{ControlState, VerifiedBundle};
 use realmlog_ledger::Ledgers;
@@ -22,7 +23,7 @@ use crate::errors::{convert_check_error, convert_ledger_error};
 use crate::generations::{Generations, HeadLog, start_generations};
 use crate::keys::KeyRing;
 use crate::leader_requests::{LeaderRequest, register_leader_handler};
-use crate::machine::{Machine, RecordKey, SharedState};
+use crate::machine::{Machine, RecordKey, SharedState, StationState};
 use crate::maintenance::start_maintenance;
 use crate::node::Node;
 use crate::pipeline::register_intake;
@@ -201,12 +202,15 @@ impl Station {
 
     /// Replicates values of up to 1 KiB. The first value of a key stays. On return this node has
     /// applied them.
-    pub async fn write_annotations(
-        &self,
-        annotations: Vec<(Hash, Bytes)>,
-    ) -> Result<(), Rejection> {
+    pub async fn write_annotations(&self, annotations: Vec<Annotation>) -> Result<(), Rejection> {
         check_annotation_limits(&annotations)?;
-        self.node.call_leader_and_apply(LeaderRequest::WriteAnnotations(annotations)).await
+        let request = match self.node.has_machine_version(StationState::SUCCESSION_VERSION)? {
+            true => LeaderRequest::WriteAnnotations(annotations),
+            false => LeaderRequest::WriteUnloggedAnnotations(
+                annotations.into_iter().map(|it| (it.key, it.value)).collect(),
+            ),
+        };
+        self.node.call_leader_and_apply(request).await
     }
 
     /// Has the station of each partner organization store every revocation committed so far, and

@@ -142,7 +142,9 @@ impl Delivery {
                 let peer = self.peers.entry(organization).or_default();
                 let start = peer.queued_counts.insert(realm, self.change_count).unwrap_or(0);
                 if start < self.change_count {
-                    let changes = persons.values().filter(|(index, _)| *index >= start);
+                    let changes = persons.values().filter(|(index, change)| {
+                        *index >= start && api.is_name_confirmed(change).unwrap_or(false)
+                    });
                     peer.unsent_changes.extend(changes.map(|(_, change)| change.clone()));
                 }
             }

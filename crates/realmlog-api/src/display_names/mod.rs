@@ -73,8 +73,35 @@ impl ApiState {
         realm: RealmId,
         member: Identity,
     ) -> Result<Option<String>> {
-        let (_, change) = self.read_last_change(realm, member)?;
-        Ok(change.map(|change| change.text).filter(|text| !text.is_empty()))
+        self.select_display_name(realm, member, true)
+    }
+
+    /// Returns the name that a recovery has restored, and that `member` has not confirmed.
+    pub(crate) fn read_unconfirmed_display_name(
+        &self,
+        realm: RealmId,
+        member: Identity,
+    ) -> Result<Option<String>> {
+        self.select_display_name(realm, member, false)
+    }
+
+    fn select_display_name(
+        &self,
+        realm: RealmId,
+        member: Identity,
+        is_confirmed: bool,
+    ) -> Result<Option<String>> {
+        let (_, Some(change)) = self.read_last_change(realm, member)? else { return Ok(None) };
+        let is_foreign = member.organization != self.organization;
+        let is_selected = (is_foreign || self.is_name_confirmed(&change)?) == is_confirmed;
+        Ok(Some(change.text).filter(|text| is_selected && !text.is_empty()))
+    }
+
+    /// Returns `false` if a recovery may have lost the successor of `change`, which is of an own person.
+    fn is_name_confirmed(&self, change: &NameChange) -> Result<bool> {
+        let recovery = self.find_unconfirmed_recovery(change.person)?;
+        Ok(change.text.is_empty()
+            || recovery.is_none_or(|recovery| change.version >= recovery.time))
     }
 
     pub(crate) fn count_name_changes(&self, realm: RealmId, member: Identity) -> Result<u32> {
@@ -93,8 +120,12 @@ impl ApiState {
         known_change_count: Option<u32>,
     ) -> Result<()> {
         let (change_count, current) = self.read_last_change(realm, member)?;
+        // Other organizations can hold a change that the last recovery has lost.
+        let recovery_time = self.read_last_recovery()?.map_or(0, |recovery| recovery.time);
         if known_change_count.is_some_and(|count| change_count > count)
-            || current.as_ref().is_some_and(|change| change.text == text)
+            || current
+                .as_ref()
+                .is_some_and(|change| change.text == text && change.version >= recovery_time)
         {
             return Ok(());
         }

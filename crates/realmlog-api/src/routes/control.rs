@@ -4,7 +4,6 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use axum::{Extension, Json};
-use bytes::Bytes;
 use foldhash::HashMap;
 use realmlog_client::{
     ControlCommit, ControlOutcome, ControlSubmission, EffectiveScope, GrantPage, GrantQuery,
@@ -12,9 +11,10 @@ use realmlog_client::{
 };
 use realmlog_core::ControlState;
 use realmlog_protocol::{
-    Basis, ControlAction, ErrorCode, Grant, GrantId, GrantKind, Hash, PersonId, Rejection, Scope,
+    Basis, ControlAction, ErrorCode, Grant, GrantId, GrantKind, PersonId, Rejection, Scope,
     SignedControlEvent, StationIdentity, Timestamp, VerifyingKey, require,
 };
+use realmlog_station::Annotation;
 use realmlog_station::ClientId;
 use realmlog_station::ControlReceipt;
 use utoipa_axum::routes;
@@ -134,9 +134,7 @@ fn check_name(ControlSubmission { event, name }: &ControlSubmission) -> Result<(
     Ok(())
 }
 
-fn list_name_annotations(
-    ControlSubmission { event, name }: &ControlSubmission,
-) -> Vec<(Hash, Bytes)> {
+fn list_name_annotations(ControlSubmission { event, name }: &ControlSubmission) -> Vec<Annotation> {
     let (ControlAction::Grant(grant), Some(name)) = (&event.action, name) else {
         return Vec::new();
     };

@@ -19,7 +19,7 @@ pub(super) fn list_routes() -> Routes {
 }
 
 /// An agent sees a label only on an author that its scope lets it see.
-fn check_person(reader: &Reader) -> Result<()> {
+pub(super) fn check_person(reader: &Reader) -> Result<()> {
     require!(
         reader.bundle.grant.kind == GrantKind::Person,
         Forbidden,
@@ -33,7 +33,7 @@ fn check_person(reader: &Reader) -> Result<()> {
 async fn list_labels(state: State, LiveReader(reader): LiveReader) -> Result<Json<Vec<Author>>> {
     check_person(&reader)?;
     let labels = reader.load_labels(&state)?;
-    let views = labels.texts.keys().map(|identity| state.build_person_view(*identity));
+    let views = labels.list_persons().map(|identity| state.build_person_view(identity));
     let mut views = views.collect::<Result<Vec<_>>>()?;
     labels.name_authors(&mut views);
     views.sort_by_cached_key(|view| (view.person_name.clone(), view.get_identity()));
@@ -88,7 +88,7 @@ async fn set_display_name(
 ) -> Result<Json<Author>> {
     let (realm, identity) = (name.realm, reader.bundle.get_identity());
     // A former member can still remove their name.
-    if !name.text.is_empty() || state.read_display_name(realm, identity)?.is_none() {
+    if !name.text.is_empty() || state.count_name_changes(realm, identity)? == 0 {
         let check_member = |source: &RealmSource<'_>| {
             source.read_state(|state| Ok(access::check_realm(state, &reader.bundle)?))
         };

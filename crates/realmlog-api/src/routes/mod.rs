@@ -13,6 +13,7 @@ mod node;
 mod query_guard;
 mod realms;
 mod records;
+mod restored_state;
 mod station_heads;
 mod submissions;
 
@@ -60,6 +61,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
         .merge(explain::list_routes())
         .merge(holds::list_routes())
         .merge(labels::list_routes())
+        .merge(restored_state::list_routes())
         .merge(node::list_routes())
         .merge(realms::list_routes())
         .merge(records::list_routes())

@@ -144,7 +144,7 @@ impl AllRealmsStream {
                     Ok(realm) => self.queue_realm(realm),
                     Err(_) => self.scan_realms(),
                 },
-                () = tokio::task::yield_now(), if may_open => self.open_due_realms(),
+                () = tokio::task::yield_now(), if may_open => self.open_due_realms()?,
                 Some(result) = self.opening.join_next() => {
                     match result.map_err(|error| reject!(Internal, "a subscription failed: {error}"))? {
                         (_, Ok(subscriber)) => self.resume_subscriber(subscriber),
@@ -196,9 +196,9 @@ impl AllRealmsStream {
         }
     }
 
-    fn open_due_realms(&mut self) {
+    fn open_due_realms(&mut self) -> Result<()> {
         for _ in self.opening.len()..BATCH_REALMS {
-            let Some(realm) = self.due_realms.pop_front() else { return };
+            let Some(realm) = self.due_realms.pop_front() else { break };
             let entry = &self.realms[&realm];
             match if entry.is_followed { Ok(true) } else { self.is_selected(realm) } {
                 Ok(true) => {
@@ -209,9 +209,29 @@ impl AllRealmsStream {
                     self.opening.spawn(subscriber.map(move |result| (realm, result)));
                 }
                 Err(error) if !error.0.code.is_retryable() => self.forget_realm(realm),
-                _ => self.deferred_realms.push_back(realm),
+                Ok(false) => {
+                    self.check_acceptance(realm)?;
+                    self.deferred_realms.push_back(realm);
+                }
+                Err(_) => self.deferred_realms.push_back(realm),
             }
         }
+        Ok(())
+    }
+
+    /// Fails if `realm` may be pending only because a recovery has lost its acceptance.
+    fn check_acceptance(&self, realm: RealmId) -> Result<()> {
+        let person = self.reader.bundle.get_identity();
+        let result = RealmSource::open(&self.api, realm)
+            .and_then(|source| source.may_have_lost_acceptance(person));
+        // After a failed read, the next tick judges the realm again.
+        require!(
+            !result.unwrap_or(false),
+            Forbidden,
+            "a recovery may have lost the acceptance of realm {realm}; the person must run \
+             `realmlog realm accept {realm}`, or leave it pending with `realmlog person restored --confirm`"
+        );
+        Ok(())
     }
 
     /// Fails if the reader may not read `realm`, and returns `false` for a pending invitation

@@ -288,7 +288,7 @@ impl Subscriber {
         let (start, end_commit) = (self.position, self.release.end_commit);
         let is_selected = |circle: &CircleId| self.readable_circles.contains(circle);
         if feed.release.receiver_count() > 1
-            && self.labels.texts.is_empty()
+            && self.labels.list_persons().next().is_none()
             && start.commit_number >= self.first_live_commit
             && let Some(chunk) =
                 feed.recent_messages.lock().copy_chunk(source, start, end_commit, is_selected)?

@@ -26,7 +26,9 @@ pub(crate) struct Labels {
     pub change_count: u32,
     /// The `change_count` after the last change of each label, removals included.
     versions: HashMap<Identity, u32>,
-    pub texts: HashMap<Identity, String>,
+    texts: HashMap<Identity, String>,
+    /// The changes that a recovery has restored, and that the person has not confirmed.
+    unconfirmed_count: u32,
 }
 
 pub(super) struct LabelCache(SizedCache<PersonId, Labels>);
@@ -38,9 +40,27 @@ impl Default for LabelCache {
 }
 
 impl Labels {
+    /// Returns the label of `identity`, unless a recovery may have lost a later change.
+    fn get_text(&self, identity: &Identity) -> Option<&String> {
+        self.texts.get(identity).filter(|_| self.is_confirmed(identity))
+    }
+
+    fn is_confirmed(&self, identity: &Identity) -> bool {
+        self.versions.get(identity).is_none_or(|version| *version > self.unconfirmed_count)
+    }
+
+    pub fn list_persons(&self) -> impl Iterator<Item = Identity> {
+        self.texts.keys().copied().filter(|identity| self.is_confirmed(identity))
+    }
+
+    pub fn list_unconfirmed_labels(&self) -> impl Iterator<Item = (Identity, &str)> {
+        let labels = self.texts.iter().filter(|(identity, _)| !self.is_confirmed(identity));
+        labels.map(|(identity, text)| (*identity, text.as_str()))
+    }
+
     pub fn name_authors<'a>(&self, authors: impl IntoIterator<Item = &'a mut Author>) {
         for author in authors {
-            if let Some(text) = self.texts.get(&author.get_identity()) {
+            if let Some(text) = self.get_text(&author.get_identity()) {
                 author.person_name = Some(text.clone());
             }
         }
@@ -64,7 +84,9 @@ impl Reader {
                 false => labels.texts.insert(identity, text),
             };
         }
-        if labels.change_count > cached_count {
+        let unconfirmed_count = count_unconfirmed_changes(api, person, labels.change_count)?;
+        if labels.change_count > cached_count || labels.unconfirmed_count != unconfirmed_count {
+            Arc::make_mut(&mut labels).unconfirmed_count = unconfirmed_count;
             let text_bytes: usize = labels.texts.values().map(String::len).sum();
             let heap_bytes = text_bytes + labels.versions.len() * 4 * size_of::<Change>();
             api.views.labels.0.insert(person, labels.clone(), heap_bytes);
@@ -96,7 +118,9 @@ impl Reader {
             let labels = self.load_labels(api)?;
             let is_superseded =
                 version.is_some() && labels.versions.get(&identity).copied() > version;
-            if is_superseded || labels.texts.get(&identity).map_or("", String::as_str) == text {
+            let is_stored = labels.is_confirmed(&identity)
+                && labels.texts.get(&identity).map_or("", String::as_str) == text;
+            if is_superseded || is_stored {
                 return Ok(());
             }
             require!(
@@ -104,12 +128,29 @@ impl Reader {
                 LimitExceeded,
                 "a person can change labels {MAX_CHANGES_PER_PERSON} times"
             );
-            let key = AnnotationKey::LabelChange(self.bundle.grant.person, labels.change_count);
+            let person = self.bundle.grant.person;
+            let key = AnnotationKey::LabelChange(person, labels.change_count);
             let change: Change = (identity, text.to_owned());
-            api.write_annotations(vec![key.with_value(&change)]).await?;
+            let restored_count = api.find_unconfirmed_recovery(person)?.map(|recovery| {
+                AnnotationKey::RestoredLabelCount(person, recovery.key_epoch)
+                    .with_value(&labels.change_count)
+            });
+            api.write_annotations(
+                restored_count.into_iter().chain([key.with_value(&change)]).collect(),
+            )
+            .await?;
             if api.read_annotation(key)? == Some(change) {
                 return Ok(());
             }
         }
     }
+}
+
+fn count_unconfirmed_changes(api: &ApiState, person: PersonId, change_count: u32) -> Result<u32> {
+    if change_count == 0 {
+        return Ok(0);
+    }
+    let Some(recovery) = api.find_unconfirmed_recovery(person)? else { return Ok(0) };
+    let key = AnnotationKey::RestoredLabelCount(person, recovery.key_epoch);
+    Ok(api.read_annotation(key)?.unwrap_or(change_count))
 }

@@ -90,7 +90,8 @@ impl Client {
         result.map(|view| view.get_identity()).map_err(|error| match error {
             ClientError::NotFound(_) => ClientError::NotFound(format!(
                 "{reference:?} is in another organization, whose names are private; use the \
-                 identity that `realmlog whoami` prints for that person, or your label for them"
+                 identity that `realmlog whoami` prints for that person, or your label for them. After \
+                 a recovery of your organization, confirm your labels with `realmlog person restored`"
             )),
             other => other,
         })

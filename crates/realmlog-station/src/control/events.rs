@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use realmlog_archive::Annotation;
 use realmlog_consensus::Priority;
 use realmlog_core::{AgentLineage, SignaturePolicy, verify_control_events};
 use realmlog_protocol::{
-    AgentId, ControlAction, EventId, EvidenceId, GrantId, Hash, PublicKey, Rejection,
-    SignedControlEvent, reject, require,
+    AgentId, ControlAction, EventId, EvidenceId, GrantId, PublicKey, Rejection, SignedControlEvent,
+    reject, require,
 };
 
 use crate::ClientId;
@@ -259,21 +259,23 @@ impl Node {
         Ok(verdicts.into_iter().enumerate().map(build_receipt).collect())
     }
 
-    pub async fn commit_annotations(
-        &self,
-        annotations: Vec<(Hash, Bytes)>,
-    ) -> Result<(), Rejection> {
+    pub async fn commit_annotations(&self, annotations: Vec<Annotation>) -> Result<(), Rejection> {
         let byte_count = borsh::object_length(&annotations).unwrap_or(0);
         let _reservation = self
             .control_limits
             .annotations
             .try_reserve((), byte_count)
             .ok_or_else(|| reject!(Overloaded, "too many annotations are in progress"))?;
-        let records =
-            annotations.into_iter().map(|(key, value)| (RecordKey::Annotation(key), value));
-        self.replicate_with_next_cycle(Command::PutRecords(records.collect()).into())
-            .await
-            .map(drop)
+        let command = match self.has_machine_version(StationState::SUCCESSION_VERSION)? {
+            true => Command::PutAnnotations(annotations),
+            false => Command::PutRecords(
+                annotations
+                    .into_iter()
+                    .map(|it| (RecordKey::Annotation(it.key), it.value))
+                    .collect(),
+            ),
+        };
+        self.replicate_with_next_cycle(command.into()).await.map(drop)
     }
 }
 
@@ -289,8 +291,8 @@ fn measure_control_request(events: &[SignedControlEvent]) -> Result<usize, Rejec
     Ok(byte_count)
 }
 
-pub(crate) fn check_annotation_limits(annotations: &[(Hash, Bytes)]) -> Result<(), Rejection> {
-    let max_length = annotations.iter().map(|(_, value)| value.len()).max().unwrap_or(0);
+pub(crate) fn check_annotation_limits(annotations: &[Annotation]) -> Result<(), Rejection> {
+    let max_length = annotations.iter().map(|it| it.value.len()).max().unwrap_or(0);
     require!(
         annotations.len() <= MAX_CONTROL_EVENTS && max_length <= MAX_ANNOTATION_BYTES,
         RequestTooLarge,

@@ -1,6 +1,7 @@
 //! The replicated state machine. Its state is a pure function of the Raft log: it depends on no
 //! clock, mirror or configuration, and never waits.
 
+mod annotations;
 mod body_items;
 mod commits;
 mod control;
@@ -24,6 +25,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
+pub(crate) use annotations::read_annotation_batch;
 use bytes::Bytes;
 pub(crate) use entry_list::{ProposalFormat, decode_parts};
 pub(crate) use generations::{read_assumed_generation, read_generation};
@@ -286,6 +288,10 @@ impl Machine {
                 applied.control_verdicts = self.apply_control_events(batch, time, events)?
             }
             Command::PutRecords(records) => self.put_records(batch, &records)?,
+            Command::PutAnnotations(annotations) => self.put_annotations(batch, &annotations)?,
+            Command::SetArchivedAnnotationBatchCount(count) => {
+                RecordKey::ArchivedAnnotationBatchCount.write_value(batch, &encode(&count))?
+            }
             Command::CommitIdentity(identity) => self.commit_identity(batch, time, &identity)?,
             Command::RecoverRevocations(grants) => {
                 self.recover_revocations(batch, time, &grants)?

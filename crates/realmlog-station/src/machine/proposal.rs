@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use realmlog_archive::{ArchivedGrant, ArchivedRun, CatalogUpdate};
+use realmlog_archive::{Annotation, ArchivedGrant, ArchivedRun, CatalogUpdate};
 use realmlog_core::{AgentLineage, VerifiedEntry};
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
@@ -115,6 +115,9 @@ pub(crate) enum Command {
     },
     /// Deletes the start of a released realm that has not returned. It needs `INTEGRITY_VERSION`.
     DiscardPartialImport(RealmId),
+    /// Like `PutRecords`, and logs the keys for the archive.
+    PutAnnotations(Vec<Annotation>),
+    SetArchivedAnnotationBatchCount(u32),
 }
 
 impl From<Command> for Proposal {

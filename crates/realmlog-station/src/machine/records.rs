@@ -49,6 +49,10 @@ pub(crate) enum RecordKey {
     LastRecovery,
     /// The organizations that had reported when a recovery last ended.
     LastRecoveryReporters,
+    /// The keys that the `Command::PutAnnotations` with this index has stored.
+    AnnotationBatch(u32),
+    /// The number of those batches that listed volumes hold. It is written again as it grows.
+    ArchivedAnnotationBatchCount,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -338,6 +338,7 @@ impl Node {
             mut generations,
             mut runs,
             closed_redactions,
+            annotations,
             late_bodies,
             is_supplement,
             ..
@@ -362,6 +363,7 @@ impl Node {
         for evidence in split_by_size(self.select_importable_evidence(evidence)?) {
             self.replicate(Proposal::from_evidence(evidence), Vec::new(), Priority::Normal).await?;
         }
+        self.recover_annotations(annotations).await?;
         // Before the revocations, which may include the administrator who has enrolled a person.
         self.recover_grants(grants).await?;
         for (checkpoint, revoked_grants) in revocations {

@@ -2,6 +2,7 @@
 
 mod archive_access;
 mod archive_adoption;
+mod archived_annotations;
 mod archived_bodies;
 mod archived_grants;
 mod awaited_commits;
@@ -37,6 +38,7 @@ use realmlog_protocol::{RealmId, Rejection};
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::JoinSet;
 
+pub(crate) use self::archived_annotations::AnnotationListing;
 use crate::node::Node;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);

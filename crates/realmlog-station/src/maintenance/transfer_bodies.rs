@@ -43,7 +43,12 @@ impl Station {
             InvalidRequest,
             "the former station of realm {realm} answers, so no body needs to be skipped"
         );
-        self.write_annotations(vec![(compute_skip_key(&head), Bytes::new())]).await
+        self.write_annotations(vec![crate::Annotation {
+            key: compute_skip_key(&head),
+            previous_key: None,
+            value: Bytes::new(),
+        }])
+        .await
     }
 }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use realmlog_core::EvidenceCache;
 use realmlog_protocol::*;
+use realmlog_station::Annotation;
 use realmlog_station::{ClientId, MAX_CONTROL_EVENTS, StationConfig, StationKeys};
 
 use crate::harness::*;
@@ -62,10 +63,23 @@ async fn the_first_annotation_of_a_key_stays() {
     let cluster = Cluster::start(3).await;
     let station = &cluster.find_follower().station;
     for value in ["first", "second"] {
-        station.write_annotations(vec![(Hash::ZERO, value.into())]).await.unwrap();
+        station
+            .write_annotations(vec![Annotation {
+                key: Hash::ZERO,
+                previous_key: None,
+                value: value.into(),
+            }])
+            .await
+            .unwrap();
         assert_eq!(station.read_annotation(&Hash::ZERO), Ok(Some(Bytes::from("first"))));
     }
-    let oversized = station.write_annotations(vec![(Hash::ZERO, vec![0; 1025].into())]).await;
+    let oversized = station
+        .write_annotations(vec![Annotation {
+            key: Hash::ZERO,
+            previous_key: None,
+            value: vec![0; 1025].into(),
+        }])
+        .await;
     assert_eq!(oversized.unwrap_err().code, ErrorCode::RequestTooLarge);
 }
 

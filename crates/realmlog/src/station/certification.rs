@@ -135,7 +135,13 @@ async fn fetch_request(config: &NodeConfig, resumed_realms: Vec<RealmId>) -> Res
         );
     }
     let identity = node.get("/operator/station/identity").await?;
-    Ok(KeyRequest { identity, checkpoint, resumed_heads, needs_recovery, time: Some(get_current_time()) })
+    Ok(KeyRequest {
+        identity,
+        checkpoint,
+        resumed_heads,
+        needs_recovery,
+        time: Some(get_current_time()),
+    })
 }
 
 /// Builds the request of the organization that `root_key` belongs to. The new key epoch begins with
@@ -179,12 +185,13 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
     let is_key_lost = matches!(file, RequestFile::LostKey { .. });
     let (mut root_path, mut root_key) =
         (&arguments.root_key, load_offline_key(&arguments.root_key)?);
-    let KeyRequest { mut identity, checkpoint, resumed_heads, needs_recovery, time: request_time } = match file {
-        RequestFile::Station(request) => *request,
-        RequestFile::LostKey { identities, time } => {
-            build_lost_key_request(identities, time, &root_key.public_key())?
-        }
-    };
+    let KeyRequest { mut identity, checkpoint, resumed_heads, needs_recovery, time: request_time } =
+        match file {
+            RequestFile::Station(request) => *request,
+            RequestFile::LostKey { identities, time } => {
+                build_lost_key_request(identities, time, &root_key.public_key())?
+            }
+        };
     let previous = identity.verify()?;
     let next_root = arguments.rotate_root.as_ref().map(|path| (path, SigningKey::generate()));
     let mut successor = next_root.clone();
@@ -206,7 +213,10 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
         None => {
             check_clock(time, request_time, "the request")?;
             let is_same_root = root_generation == previous.key_epoch.root_generation;
-            select_counter(time, if is_same_root { previous.key_epoch.counter.saturating_add(1) } else { 0 })?
+            select_counter(
+                time,
+                if is_same_root { previous.key_epoch.counter.saturating_add(1) } else { 0 },
+            )?
         }
     };
     let key_epoch = KeyEpoch { root_generation, counter };

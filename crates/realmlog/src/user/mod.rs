@@ -23,6 +23,7 @@ mod record;
 mod record_access;
 mod redaction;
 mod renewed_keys;
+mod restored_state;
 mod seen_version;
 mod seen_versions;
 mod session;

@@ -16,6 +16,7 @@ use serde_json::json;
 use super::grant::{get_grant_id, load_root_key, print_issued, submit_grant, submit_revocations};
 use super::input::{check_new_file, create_new_file, parse_duration};
 use super::renewed_keys::revoke_remaining_keys;
+use super::restored_state::review_restored_state;
 use super::{Session, offboarding};
 use crate::output::{format_author, format_table};
 
@@ -36,6 +37,12 @@ pub enum Command {
     },
     /// List your labels
     Labels,
+    /// List the labels, display names and pending realms that a recovery may have reverted
+    Restored {
+        /// Put the listed labels and names into effect, and leave the listed realms pending
+        #[arg(long)]
+        confirm: bool,
+    },
     /// Show your name, next to your id and organization, to the members of a realm
     ShareName {
         /// A realm of which you are a member
@@ -96,6 +103,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 .output
                 .print(&json!({ "persons": views }), format_table(["LABEL", "IDENTITY"], rows))
         }
+        Command::Restored { confirm } => review_restored_state(confirm, &client, session).await,
         Command::ShareName { realm, name, .. } => {
             let realm = client.resolve_realm(&realm).await?;
             let view = client.share_name(realm, &name.unwrap_or_default()).await?;
