@@ -3,7 +3,7 @@
 //! A node runs its tasks on one thread, because a wake-up of another thread costs more than most of
 //! them. Once that thread is busy, each connection's task moves to an I/O thread at its next wake-up,
 //! with its system calls, TLS and parsing. Its socket and timers stay registered with the event loop.
-//! See `journal/cpu-per-delivery.md`.
+//! See `journal/main-job-speed.md`.
 
 use std::future::poll_fn;
 use std::pin::Pin;

@@ -60,7 +60,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     realmlog_server::process::raise_open_file_limit();
     let options = RunOptions { faults: arguments.fault_injection, is_restored: arguments.restored };
     // A work-stealing runtime would cost a fifth more CPU. Other threads take only what saturates
-    // this one: see `journal/cpu-per-delivery.md`.
+    // this one: see `journal/main-job-speed.md`.
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let exit = runtime.block_on(run_until_terminated(config, options));
     // The process ends or is replaced now. A shutdown would make other threads panic in its timers.

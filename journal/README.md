@@ -1,0 +1,100 @@
+# Journal
+
+Each note records one design decision: the problem, the options with their numbers, and what failed. Notes describe the code of their time; [docs/](../docs) describes today's.
+[bugs/](bugs) has one note per fixed or open bug, and [experiments/](experiments) the code of paths that were not taken.
+
+## Protocol and verification
+
+- [The signed format, and the holes closed in the validity rules](protocol-format.md)
+- [The Merkle map's shape](merkle-map.md)
+- [Signature verification](signature-verification.md)
+- [The speed of the check on one core](check-speed.md)
+- [Keeping event proofs at a few kilobytes](audit-proofs.md)
+- [One judgment of keys](key-judgment.md)
+- [What a retired key could still do](retired-key-review.md)
+- [Revoking and renewing agents](agent-revocation.md)
+- [Revocation logs in bounded memory](revocation-memory.md)
+
+## Station and replication
+
+- [The station's threads, queues and log bytes](station-pipeline.md)
+- [Station cycles: pacing, fairness and apply](station-cycles.md)
+- [A saturated station](station-throughput.md)
+- [The cost of a Raft round](raft-round-cost.md)
+- [The order of a repeated batch](batch-order.md)
+- [Failover after a leader's process ends](failover.md)
+- [Recovery from stale, empty and damaged disks](stale-disk-recovery.md)
+- [A running copy of a node](duplicated-nodes.md)
+- [Clock jumps, membership changes and openraft's contract](clock-jumps-and-membership.md)
+
+## Recovery and transfer
+
+- [Key rotation, transfer and recovery](transfer-and-recovery.md)
+- [Which keys a recovery trusts, and stopped realms at the read gate](recovery-key-bound.md)
+- [Silence confirms no transfer](transfer-confirmation.md)
+- [Tokens of a lost history](lost-history.md)
+- [Key epochs from the clock](unique-key-epochs.md)
+- [Labels, names and acceptances in a recovery](restored-annotations.md)
+
+## Federation
+
+- [Peer identity, gateway discovery and dead peers](peer-connections.md)
+- [Push once, pull what is missing](federation-streams.md)
+- [One state machine for catching up](catch-up-machine.md)
+- [What a gateway copies to its siblings](sibling-copies.md)
+- [Relays for wide realms](relays.md)
+- [A leader change without a storm of pulls](pull-storm.md)
+- [Replay of a long history](replay.md)
+- [Replay of a history with uneven commits](uneven-pages.md)
+- [Limits on a peer's input](peer-limits.md)
+- [Evidence, relays and idle cost with 300 organizations](many-organizations.md)
+
+## Storage and erasure
+
+- [Segment files, fjall or redb](storage-engine.md)
+- [When the ledgers' dirty pages reach the disk](write-back.md)
+- [The archive and the release of local history](archive.md)
+- [Dropping a mirror's history](mirror-dropping.md)
+- [Erasing bodies from append-only files](body-erasure.md)
+- [Erasing record values, closed realms and expired bodies](erasure-outside-the-log.md)
+- [Bodies that will never come](gone-bodies.md)
+
+## Reads and clients
+
+- [The gate for reads](read-gate.md)
+- [Indexes for reading](read-indexes.md)
+- [The client API](client-api.md)
+- [Safe defaults in the clients](client-defaults.md)
+- [Flow control in the SDKs](client-flow-control.md)
+- [Python and TypeScript SDKs: native code or bindings](sdk-design.md)
+- [One stream for all realms, and labels](one-stream-and-labels.md)
+- [Readers wait for bodies, and streams say when they are stale](late-bodies-and-stale-streams.md)
+- [What subscribers cost](subscriber-cost.md)
+- [Paused subscribers](subscriber-isolation.md)
+- [What clients may hold](stalled-clients.md)
+
+## Speed and overload
+
+- [The baseline](baseline.md)
+- [The speed of the main job](main-job-speed.md)
+- [One tick per node](tick.md)
+- [When to write to other organizations](flush-tick.md)
+- [Cache misses in the live path](cache-misses.md)
+- [The consortium on many machines](consortium-scale.md)
+- [A burst, a leader's death and slow receivers together](incident.md)
+- [A revocation that took 64 s under overload](overload-collapse.md)
+- [Other signers' latency beside a backlog](revocation-backlog.md)
+- [One realm's heavy operation and the other realms' writes](heavy-operations.md)
+- [The load generator](load-generator.md)
+- [What a benchmark run counts](benchmark-accounting.md)
+- [Benchmark runs through 0.3.0](past-runs.md)
+
+## Testing
+
+- [The fault check](fault-check.md)
+- [The simulation](simulation.md)
+- [Independent checks: reference verifier, mock peers, fuzzing, promise check](independent-checks.md)
+- [Review against library and kernel contracts](library-review.md)
+- [Loosened checks and unexplained failures](loosened-checks.md)
+- [Independent promise check of 0.2](promise-check-0.2.md)
+- [Independent promise check of the archive, the disk budget and pacing](promise-check-0.3.md)
