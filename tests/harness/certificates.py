@@ -1,6 +1,9 @@
 """Creates test certificates with `openssl`, and switches a loopback node to `[tls]`."""
 
-from harness.variants.client_leads import *
+from pathlib import Path
+
+from harness.child_processes import run_program
+from harness.environment import WORK_DIRECTORY
 
 KEY_OPTIONS = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
 SERVER_EXTENSIONS = "subjectAltName=IP:127.0.0.1\nextendedKeyUsage=serverAuth\n"

@@ -18,7 +18,7 @@ def run_scenario(scenario_name, *options):
                 os.environ["REALMLOG_BINARY"],
                 scenario_name,
                 *options,
-                *sys.argv[2:],
+                *sys.argv[1:],
             ]
             environment = dict(os.environ, TMPDIR=temporary_directory, REALMLOG_HOME=temporary_directory)
             process = subprocess.Popen(command, env=environment, start_new_session=True)

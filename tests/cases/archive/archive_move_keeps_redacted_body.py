@@ -1,10 +1,22 @@
-#!/usr/bin/env python3
 """The documented move of an archive keeps every body that is erased between the first copy and the switch.
 
 With --control the message is redacted after the move.
 """
 
-from harness.variants.archive import *
+import os
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 MARKER = "REDACTED-MESSAGE-MARKER"
 STORAGE_TABLE = '[storage]\nmin_local_history = "2s"\n'

@@ -1,11 +1,10 @@
-#!/usr/bin/env python3
 """`station backup` and `doctor --scrub` miss damage in the ledger's manifest, and the backup restores to nothing.
 
 The trigger is one flipped bit in `data/governed/manifest` of an idle node, whose next backup needs no new checkpoint.
 The control flips no bit.
 """
 
-from harness.variants.operator import *
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "the backup fails, or a recovery from it returns the realm and its post"
 
@@ -32,7 +31,7 @@ def run_scenario():
     has_post = "confirmed post" in page.stdout
     actual = (
         f"doctor --scrub exited with status {doctor.returncode}; the backup printed {backup.stdout.split(' (')[0]!r}; restore succeeded; "
-        f"recover exited with {summarize_result(recovery)}; the station has {len(node.get_operator_json('/operator/heads'))} realms; "
+        f"recover exited with {summarize_result(recovery)}; the station has {len(node.get_operator_json('/heads'))} realms; "
         f"events exited with status {page.returncode} {page.stderr.strip()[:80]}"
     )
     return has_post, actual

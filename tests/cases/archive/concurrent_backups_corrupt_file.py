@@ -13,7 +13,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness.variants.user import *
+from harness import BINARY, IS_CONTROL, create_organization, create_realm, run_case, run_cli, start_process
 
 
 def restore_backup(path, node):
@@ -23,7 +23,7 @@ def restore_backup(path, node):
 
 
 def run_scenario():
-    nodes = create_organization("alpha", 3)
+    nodes = create_organization("alpha", 3, worker_threads=None)
     realm = create_realm("project", "alpha")
     Path("filler").write_text("".join(os.urandom(10_000).hex() + "\n" for _ in range(3000)))
     run_cli("post", realm, "--lines", "--file", "filler")

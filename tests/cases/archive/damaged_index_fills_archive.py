@@ -1,10 +1,21 @@
-#!/usr/bin/env python3
 """One flipped bit in an index object makes the idle leader upload a new copy of the next volume every 2 s, and delete none.
 
 With --control no object is damaged.
 """
 
-from harness.variants.review import *
+import os
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    enable_archive,
+    find_files_with,
+    post_message,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 EXPECTED = "the archive of an idle station does not grow, and holds the one large post at most twice"
 IDLE_SECONDS = 20
@@ -19,7 +30,7 @@ def count_indexes(archive_directory):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     archive_directory = enable_archive([node])
     run_cli("realm", "create", "project", "-c", "alpha")
     time.sleep(3)
@@ -27,7 +38,7 @@ def run_scenario():
     while count_indexes(archive_directory) < 15:
         volume_count = count_indexes(archive_directory)
         post_message("project", "small-post")
-        wait_until(lambda: count_indexes(archive_directory) > volume_count, "the next volume exists")
+        wait_until(lambda: count_indexes(archive_directory) > volume_count, 60, "the next volume exists")
     time.sleep(1)
     if not IS_CONTROL:
         path = sorted(archive_directory.rglob("*.index"))[3]
@@ -35,7 +46,7 @@ def run_scenario():
         content[100] ^= 1
         path.write_bytes(content)
     post_message("project", "large-post-" + os.urandom(500_000).hex())
-    wait_until(lambda: contains_text(archive_directory, "large-post-"), "the large post is uploaded")
+    wait_until(lambda: find_files_with(archive_directory, "large-post-"), 60, "the large post is uploaded")
     time.sleep(1)
 
     byte_count = count_bytes(archive_directory)

@@ -1,10 +1,22 @@
-#!/usr/bin/env python3
 """One flipped bit in one volume's index stops all archiving and erasure at the next index merge.
 
 With --control the bit is flipped in the same volume's `*.commits` object.
 """
 
-from harness.variants.archive import *
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    measure_directory,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 MARKER = "REDACTED-MESSAGE-MARKER"
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`node finish-move` accepts a copy whose `data/governed/` is incomplete, and tells the operator to erase the original.
 
 The second half of the copy's message segment is zeros, as after an interrupted copy that preallocates its files. The node
@@ -6,7 +5,24 @@ becomes ready and `doctor` passes, so the original is erased. With --truncate th
 nodes of a station of three move. With --control the copy is complete.
 """
 
-from harness.variants.server_leads import *
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    count_body_statuses,
+    create_organization,
+    find_files_with,
+    post_lines,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 MARKER, MESSAGE_COUNT = "CONFIRMED-MESSAGE-" + "x" * 500, 200
 
@@ -23,7 +39,7 @@ def run_scenario():
         "alpha", 3 if "--three" in sys.argv else 1, "[storage]\ncheckpoint_interval_seconds = 2\n"
     )
     run_cli("realm", "create", "project", "-c", "alpha")
-    post_lines("project", "alpha", MARKER, MESSAGE_COUNT)
+    post_lines("project", "alpha", [f"{MARKER}-{index}" for index in range(MESSAGE_COUNT)])
     # Two checkpoints purge the posts from the Raft log.
     for _ in range(2):
         time.sleep(5)

@@ -1,13 +1,30 @@
-#!/usr/bin/env python3
 """A key rotation during the upload of a volume leaves that volume in the store, where no redaction reaches it.
 
 The store is MinIO behind a proxy that delays one upload by 3 s. MINIO names its binary.
 With --control the key is rotated after the upload.
 """
 
+import contextlib
+import json
+import os
+import socket
 import threading
+import time
+from pathlib import Path
 
-from harness.variants.archive import *
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    allocate_port,
+    create_organization,
+    find_files_with,
+    get_doctor_line,
+    run_case,
+    run_cli,
+    run_json,
+    start_process,
+    wait_until,
+)
 
 MARKER = "REDACTED-MESSAGE-MARKER"
 EXPECTED = "after a redaction is archived, no object of the bucket holds the body"

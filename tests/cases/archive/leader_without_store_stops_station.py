@@ -1,10 +1,20 @@
-#!/usr/bin/env python3
 """If only the leader loses the store, it stays the leader, nothing is archived, and the station refuses content.
 
 Each node reaches the archive through its own path. With --control a follower loses its path.
 """
 
-from harness.variants.archive import *
+import os
+
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    create_organization,
+    find_files_with,
+    find_leader,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 EXPECTED = "while two of three nodes can use the store, the station accepts 50 MiB"

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A command or node creates a directory or renames a file, and never syncs the parent directory.
 
 A power loss can undo such a change, which the injected one does not. So strace records the set-up, a node with an archive,
@@ -6,8 +5,25 @@ an erasure, a backup, an export and a restore. Each thread must sync the parent 
 and that it has not renamed or removed again. With --control, only renames are judged.
 """
 
-from harness.variants import archive as support
-from harness.variants.archive import *
+import os
+import re
+import shutil
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    allocate_port,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    run_case,
+    run_cli,
+    run_json,
+    set_default_binary,
+    wait_until,
+)
 
 MARKER = "ARCHIVED-MESSAGE-MARKER"
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 2\n'
@@ -72,7 +88,7 @@ def wait_for_syncs(trace_paths):
 
 
 def run_scenario():
-    support.BINARY = create_traced_binary()
+    set_default_binary(create_traced_binary())
     node = run_operations()
     created_paths, unsynced_paths = wait_for_syncs(list(Path("traces").iterdir()))
     # The node can exit between a rename and its sync, so its later calls are not judged.

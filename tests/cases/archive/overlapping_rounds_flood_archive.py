@@ -4,8 +4,9 @@
 """
 
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from harness import *
+from harness import IS_CONTROL, create_archive_table, create_organization, run_case, run_cli, summarize_result
 
 GRANT_COUNT = 24
 MAX_OBJECT_COUNT = 20 * GRANT_COUNT

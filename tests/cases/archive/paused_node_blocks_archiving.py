@@ -1,12 +1,26 @@
-#!/usr/bin/env python3
 """A leader that hangs during an erasure keeps `erasure.lock`, and the two healthy nodes then archive nothing and refuse content.
 
 With --control the leader is paused while it does not hold the lock.
 """
 
+import contextlib
+import os
 import signal
+import time
+from pathlib import Path
 
-from harness.variants.archive import *
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    find_leader,
+    get_doctor_line,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 EXPECTED = "with one of three nodes paused, the station accepts 50 MiB"

@@ -13,7 +13,19 @@ import shutil
 import time
 from pathlib import Path
 
-from harness.variants.user import *
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    Node,
+    create_organization,
+    create_realm,
+    find_files_with,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 
 def run_trial_restore(production):
@@ -26,7 +38,7 @@ def run_trial_restore(production):
     trial.run_command("station", "restore", "station.backup")
     trial.start_server()
     time.sleep(2)
-    recover_station(trial, "alpha")
+    recover_station(trial, "alpha", "--wait", 10, check=False)
     time.sleep(5)
     trial.stop_server()
 
@@ -36,11 +48,11 @@ def run_scenario():
     settings = (
         f'[storage]\nmin_local_history = "2s"\n[archive]\ndirectory = "{WORK_DIRECTORY / "archive"}"\ninterval = "2s"\n'
     )
-    (node,) = create_organization("alpha", 1, settings)
+    (node,) = create_organization("alpha", 1, settings, worker_threads=None)
     realm = create_realm("project", "alpha")
     run_cli("grant", "issue", "worker", "-o", "worker.json")
     run_cli("post", realm, "before-backup")
-    wait_until(lambda: list_files_containing("archive", b"before-backup"), 30, "the first post in the archive")
+    wait_until(lambda: find_files_with("archive", b"before-backup"), 30, "the first post in the archive")
     node.run_command("station", "backup", "station.backup")
     if not IS_CONTROL:
         run_trial_restore(node)
@@ -48,7 +60,7 @@ def run_scenario():
     run_cli("grant", "revoke", "worker")
     for index in range(3):
         run_cli("post", realm, f"production-{index}")
-    wait_until(lambda: list_files_containing("archive", b"production-2"), 30, "the last post in the archive")
+    wait_until(lambda: find_files_with("archive", b"production-2"), 30, "the last post in the archive")
     time.sleep(4)
     check_statuses = [
         node.run_command(*command, check=False).returncode for command in (["doctor"], ["archive", "verify"])
@@ -59,12 +71,12 @@ def run_scenario():
     node.run_command("station", "restore", "station.backup")
     node.start_server()
     time.sleep(2)
-    recovery = recover_station(node, "alpha")
+    recovery = recover_station(node, "alpha", "--wait", 10, check=False)
     if "certify a later key" in recovery.stderr:
-        recovery = recover_station(node, "alpha", "--counter", 10)
+        recovery = recover_station(node, "alpha", "--wait", 10, counter=10, check=False)
     if recovery.returncode:
         return True, f"station recover reports the problem: {recovery.stderr.strip()}"
-    texts = [event["content"]["text"] for event in run_cli_json("events", realm, "--action", "message.post")["events"]]
+    texts = [event["content"]["text"] for event in run_json("events", realm, "--action", "message.post")["events"]]
     post_status = run_cli("post", realm, "by the revoked agent", "--credential", "worker.json", check=False).returncode
     return len(texts) == 4 and post_status == 3, (
         f"before the loss, doctor and archive verify exit {check_statuses}; station recover exits 0 with "

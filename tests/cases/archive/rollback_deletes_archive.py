@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A station that boots from block-level snapshots deletes every volume that was archived after them.
 
 The nodes run for 10 s without --restored, as under systemd after a virtual machine is restored, and get no client request.
@@ -6,7 +5,23 @@ The operator then follows the documented recovery. With --control the first star
 The environment variable NODE_COUNT sets the size of the station, 3 by default.
 """
 
-from harness.variants.review import *
+import os
+import re
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    enable_archive,
+    find_files_with,
+    post_message,
+    run_case,
+    run_cli,
+    run_recovery,
+    wait_until,
+)
 
 EXPECTED = "no archived object is deleted, and `station recover` returns all 6 confirmed posts from the archive"
 POST_COUNT = 6
@@ -44,11 +59,11 @@ def stop_nodes(nodes):
 
 
 def run_scenario():
-    nodes = create_organization("alpha", int(os.getenv("NODE_COUNT", "3")))
+    nodes = create_organization("alpha", int(os.getenv("NODE_COUNT", "3")), worker_threads=None)
     archive_directory = enable_archive(nodes)
     run_cli("realm", "create", "project", "-c", "alpha")
     post_message("project", "post-before-the-snapshot")
-    wait_until(lambda: contains_text(archive_directory, "post-before-the-snapshot"), "the first post is archived")
+    wait_until(lambda: find_files_with(archive_directory, "post-before-the-snapshot"), 60, "the first post is archived")
     time.sleep(2)
     stop_nodes(nodes)
     for node in nodes:
@@ -58,7 +73,9 @@ def run_scenario():
 
     for index in range(POST_COUNT):
         post_message("project", f"confirmed-post-{index}")
-        wait_until(lambda: contains_text(archive_directory, f"confirmed-post-{index}"), f"post {index} is archived")
+        wait_until(
+            lambda: find_files_with(archive_directory, f"confirmed-post-{index}"), 60, f"post {index} is archived"
+        )
     time.sleep(2)
     stop_nodes(nodes)
     archived_objects = list_objects(archive_directory)
@@ -75,13 +92,13 @@ def run_scenario():
     time.sleep(6)
     nodes[0].run_command("station", "request-key", "--output", "request.json")
     run_cli("station", "certify", "request.json", "--root-key", "alpha-keys/root.key", "--output", "key.json")
-    recovery = nodes[0].run_command("station", "recover", "key.json", check=False)
+    recovery = run_recovery(nodes[0], "key.json", check=False)
     listing = run_cli("events", "project", "--retry-timeout", "10s", "-c", "alpha", check=False)
     readable_count = len(set(re.findall(r"confirmed-post-\d", listing.stdout)))
     actual = (
         f"{deleted_count} of {len(archived_objects)} archived objects were deleted; `station recover` has exit status "
         f"{recovery.returncode}; {readable_count} posts are readable; "
-        f"the archive still contains one: {contains_text(archive_directory, 'confirmed-post-')}"
+        f"the archive still contains one: {bool(find_files_with(archive_directory, 'confirmed-post-'))}"
     )
     return readable_count == POST_COUNT and deleted_count == 0, actual
 

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """One node loses its archive mount during a write and is later lost itself. The station then refuses content permanently.
 
 The directory is below the mount point, as archive.md recommends. The leader's mount goes between its check of that directory and
@@ -9,7 +8,28 @@ Needs root and strace. With --local, the directory is a local one on that node f
 With --control the node's mount stays.
 """
 
-from harness.variants.server_leads import *
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    find_leader,
+    get_doctor_line,
+    make_leader,
+    mount_file_system,
+    mount_points,
+    post_lines,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 2\n'
 MEBIBYTE_COUNT = 45
@@ -55,7 +75,7 @@ def unmount_during_write(leader, mount_point):
         "strace.log",
     )
     wait_until(lambda: "attached" in Path("strace.log").read_text(), 10, "strace attaches")
-    post_lines("project", "alpha", "LATE", 5)
+    post_lines("project", "alpha", [f"LATE-{index}" for index in range(5)])
     wait_until(
         lambda: mount_point in Path("mkdir.trace").read_text(), 20, "the leader creates a volume's directory", 0.02
     )
@@ -70,7 +90,7 @@ def run_scenario():
     Path("store/realmlog").mkdir(parents=True)
     nodes = create_organization("alpha", 3, STORAGE_TABLE)
     run_cli("realm", "create", "project", "-c", "alpha")
-    post_lines("project", "alpha", "EARLY", 5)
+    post_lines("project", "alpha", [f"EARLY-{index}" for index in range(5)])
     for node in nodes:
         mount_point = f"{node.directory}-mount"
         if "--local" in sys.argv and not IS_CONTROL and node is nodes[0]:

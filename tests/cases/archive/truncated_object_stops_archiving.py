@@ -1,10 +1,24 @@
-#!/usr/bin/env python3
 """One redaction of a post in a truncated archive object stops the archiving of its realm, and then all writes of the station.
 
 With --control the object has the same length and a flipped byte, which the station tolerates as documented.
 """
 
-from harness.variants.review import *
+import json
+import os
+import re
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    enable_archive,
+    find_files_with,
+    post_message,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 EXPECTED = (
     "archiving goes on beside the damaged object, and 120 posts of 500 KB commit, and so does a post to another realm"
@@ -13,15 +27,15 @@ POST_COUNT = 120
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     archive_directory = enable_archive([node], "32 MiB")
     run_cli("realm", "create", "project", "-c", "alpha")
     run_cli("realm", "create", "other", "-c", "alpha")
     event_id = json.loads(post_message("project", "post-to-redact").stdout)["event_id"]
-    wait_until(lambda: contains_text(archive_directory, "post-to-redact"), "the post is archived")
+    wait_until(lambda: find_files_with(archive_directory, "post-to-redact"), 60, "the post is archived")
     time.sleep(2)
     post_message("other", "later-post")
-    wait_until(lambda: contains_text(archive_directory, "later-post"), "a later volume exists")
+    wait_until(lambda: find_files_with(archive_directory, "later-post"), 60, "a later volume exists")
     time.sleep(2)
 
     (path,) = [path for path in archive_directory.rglob("*.messages") if b"post-to-redact" in path.read_bytes()]

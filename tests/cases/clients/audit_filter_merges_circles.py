@@ -4,14 +4,24 @@ Promise: CLI-4; cli.md, "Names": two circles with one name are "an error that li
 `customs` without seeing the other's. The control gives the second circle another name.
 """
 
-from harness.variants.clients import *
+import json
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_shared_realm,
+    get_person_reference,
+    run_case,
+    run_cli,
+    run_json,
+)
 
 EXPECTED = "the command fails, or prints the events of one circle"
 
 
 def run_scenario():
-    create_organization("alpha")
-    create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    create_organization("beta", worker_threads=None)
     realm_id = create_shared_realm("project", role="admin")
     run_cli("circle", "create", "project/customs", "-c", "alpha")
     path = "project/other" if IS_CONTROL else "project/customs"

@@ -3,13 +3,13 @@
 contexts.toml is read, changed and replaced without a lock. With --control the commands run in sequence.
 """
 
-from harness.variants.user import *
+from harness import BINARY, IS_CONTROL, create_organization, run_case, run_json, start_process
 
 CONTEXT_COUNT = 12
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     commands = []
     for index in range(CONTEXT_COUNT):
         commands.append(
@@ -18,7 +18,7 @@ def run_scenario():
         if IS_CONTROL:
             commands[-1].wait()
     success_count = sum(command.wait() == 0 for command in commands)
-    stored_count = sum(name.startswith("worker-") for name in run_cli_json("context", "list")["contexts"])
+    stored_count = sum(name.startswith("worker-") for name in run_json("context", "list")["contexts"])
     return stored_count == success_count, f"{success_count} commands exit 0, and {stored_count} contexts exist"
 
 

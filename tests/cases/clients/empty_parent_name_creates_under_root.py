@@ -3,11 +3,11 @@
 The control names the parent.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("circle", "create", "project/parent")
     paths = ["project//child", "project/parent//child", "project//parent/child", "project/parent/", "project/"]

@@ -1,11 +1,21 @@
-#!/usr/bin/env python3
 """With an empty REALMLOG_CREDENTIAL or REALMLOG_CONTEXT, Python and TypeScript act as the current context's person.
 
 `REALMLOG_CONTEXT=$WORKER python worker.py` with an unset shell variable gives the worker all rights of its person.
 The CLI and the MCP server refuse both. The control sets the variables to the agent's credential and context.
 """
 
-from harness.variants.client_leads import *
+import os
+
+from harness import (
+    IS_CONTROL,
+    Organization,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    run_case,
+    run_cli,
+    run_program,
+)
 
 EXPECTED = "every client refuses the empty variable, and none reads the circle that only the person may read"
 PYTHON_SOURCE = """

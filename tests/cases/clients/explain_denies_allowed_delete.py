@@ -1,10 +1,19 @@
-#!/usr/bin/env python3
 """`explain CIRCLE record.delete` without the optional key says "denied" to an owner who may delete every record.
 
 The control passes the key.
 """
 
-from harness.variants.client_leads import *
+from harness import (
+    IS_CONTROL,
+    Organization,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    run_case,
+    run_cli,
+    run_program,
+    summarize_result,
+)
 
 EXPECTED = "every client says allowed, or asks for a key with invalid_request"
 PYTHON_SOURCE = """

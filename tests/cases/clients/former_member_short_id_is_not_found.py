@@ -3,14 +3,14 @@
 The control's author stays a member.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli
 
 EXPECTED = "the author's message is printed"
 
 
 def run_scenario():
-    create_organization("alpha")
-    create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    create_organization("beta", worker_threads=None)
     create_shared_realm("project")
     if not IS_CONTROL:
         run_cli("member", "leave", "project", "-c", "beta")

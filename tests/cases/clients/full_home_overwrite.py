@@ -4,7 +4,10 @@ The read ignores its failure to store the version, and the write's check of the 
 The case mounts a 256 KiB tmpfs in a private mount namespace, and needs `unshare -rm`.
 """
 
-from harness.variants.clients import *
+import os
+from pathlib import Path
+
+from harness import BINARY, IS_CONTROL, create_organization, run_case, run_cli, run_program
 
 SCRIPT = """
 set -e
@@ -19,7 +22,7 @@ REALMLOG_HOME=$PWD/home "$BINARY" record put project counter 100 --worker second
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project", "-c", "alpha")
     Path("small-home").mkdir()
     environment = dict(

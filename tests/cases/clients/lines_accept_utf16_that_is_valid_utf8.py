@@ -3,14 +3,16 @@
 Promise: CLI-6. The control adds the mark.
 """
 
-from harness.variants.clients import *
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 # Neither encoding has a NUL byte or a byte above 0x7F. U+4E0A contains the byte LF.
 TEXT = "\u4f60\u597d\u4e0a\u6d77"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     statuses = {}
     for encoding in "utf-16-le", "utf-16-be":

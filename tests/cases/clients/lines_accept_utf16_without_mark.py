@@ -3,7 +3,9 @@
 Promise: CLI-6. The control adds the mark.
 """
 
-from harness.variants.clients import *
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "each input is refused as UTF-16, and only the line with an inner NUL byte is posted"
 TEXTS = "first\r\nsecond\r\n", "first\nsecond", "first", "\u4f60\u597d\n\u4e16\u754c\n"
@@ -12,7 +14,7 @@ TEXTS += ("\u9996\u9875\u4e0a\u9762",)
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     accepted_inputs = []
     for encoding in "utf-16-le", "utf-16-be":

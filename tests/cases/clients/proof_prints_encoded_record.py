@@ -3,13 +3,13 @@
 Promise: audit.md, "One event". The control proves a message.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "both commands print the key and the value without length prefixes"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     realm_id = run_json("realm", "create", "project")["realm"]
     command = ["post", "project"] if IS_CONTROL else ["record", "put", "project", "task"]
     event_id = run_json(*command, "done")["event_id"]

@@ -3,13 +3,13 @@
 Promise: READ-12. The control sends an empty query.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_json
 
 EXPECTED = "each request with an unknown parameter gives 400"
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     headers, query = {"authorization": f"Bearer {run_json('console')['token']}"}, "" if IS_CONTROL else "limit=1"
     requests = [("GET", path, None) for path in ("labels", "chain", "node", "status", "organizations", "denials")]
     requests += [("POST", "control/events", "[]"), ("POST", "batch", bytes(4))]

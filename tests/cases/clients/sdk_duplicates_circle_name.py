@@ -5,7 +5,19 @@ Trigger: during a catch-up, one client creates a circle and a second client of t
 The control has no backlog.
 """
 
-from harness.variants.client_leads import *
+import signal
+
+from harness import (
+    IS_CONTROL,
+    Organization,
+    SteppedClient,
+    build_python_command,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 EXPECTED = "the second call fails, and `tasks` still resolves"
 BACKLOG_EVENT_COUNT = 300_000

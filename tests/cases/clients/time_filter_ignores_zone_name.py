@@ -4,13 +4,14 @@
 error. `audit events` and the MCP tool `read` use the same parser. With --control the time has an offset.
 """
 
+import json
 from datetime import datetime, timedelta, timezone
 
-from harness.variants.user import *
+from harness import IS_CONTROL, create_organization, create_realm, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     realm = create_realm("project", "alpha")
     run_cli("post", realm, "hello")
     local_time = datetime.now(timezone(timedelta(hours=9))) - timedelta(hours=1)

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`events --until HH:MM:SS` takes a time of day for an age, and silently omits the events before that time.
 
 The control passes the same instant with its date.
@@ -6,7 +5,7 @@ The control passes the same instant with its date.
 
 import datetime
 
-from harness.variants.client_leads import *
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "the post is listed, or the value is refused with status 2"
 

@@ -3,13 +3,15 @@
 Promise: audit.md, "the command fails after those lines". The control keeps the file whole.
 """
 
-from harness.variants.clients import *
+import os
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "the post is printed, and the command fails for the truncated file"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     realm_id = run_json("realm", "create", "project")["realm"]
     run_cli("post", "project", "approved")
     run_cli("audit", "export", "--realm", "project", "--bodies", "-o", "project.audit")

@@ -5,8 +5,10 @@ request has a connection. In the control the queue has space, so the connection 
 """
 
 import signal
+import socket
+import time
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, Node, create_organization, run_case, run_cli, run_python_client, run_typescript_client
 
 PYTHON_SOURCE = """
 import asyncio, sys, time, realmlog
@@ -38,7 +40,7 @@ def fill_accept_queue(port):
 
 
 def run_scenario():
-    nodes = create_organization("alpha", 3)
+    nodes = create_organization("alpha", 3, worker_threads=None)
     run_cli("realm", "create", "project", "-c", "alpha")
     nodes.sort(key=Node.is_leader)
     nodes[0].process.send_signal(signal.SIGSTOP)

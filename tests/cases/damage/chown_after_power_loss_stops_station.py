@@ -5,8 +5,19 @@ No byte is lost. The `chmod -R g+rw` is what Kubernetes does for `fsGroup` at ea
 """
 
 import uuid
+from pathlib import Path
 
-from harness import *
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    read_body_status,
+    run_case,
+    run_json,
+    run_program,
+    start_process,
+)
 
 REBOOT_SCRIPT = 'mount --bind boot-id /proc/sys/kernel/random/boot_id && exec "$@"'
 

@@ -5,7 +5,11 @@ even change, and the nodes commit for 12 s afterwards. The power loss is SIGKILL
 library provides, so the script needs `cc`. No write is lost. The control leaves out the `chown`.
 """
 
-from harness.variants.core import *
+import os
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, WORK_DIRECTORY, Node, create_organization, run_case, run_cli, run_process, run_program
 
 LIBRARY_SOURCE = r"""
 #define _GNU_SOURCE
@@ -27,19 +31,19 @@ int open64(const char *path, int flags, ...) {
 
 def create_reboot_environment():
     Path("boot_id.c").write_text(LIBRARY_SOURCE)
-    run_program("cc", "-shared", "-fPIC", "-o", "boot_id.so", "boot_id.c", "-ldl")
+    run_program(["cc", "-shared", "-fPIC", "-o", "boot_id.so", "boot_id.c", "-ldl"])
     Path("boot_id").write_text("11111111-2222-3333-4444-555555555555\n")
     return dict(os.environ, LD_PRELOAD=str(WORK_DIRECTORY / "boot_id.so"), BOOT_ID_FILE=str(WORK_DIRECTORY / "boot_id"))
 
 
 def run_scenario():
     environment = create_reboot_environment()
-    nodes = create_organization("alpha", 3)
+    nodes = create_organization("alpha", 3, worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     if not IS_CONTROL:
         for node in nodes:
             # The marker file can vanish during the walk, which the documents mention.
-            run_program("chown", "-R", os.getuid(), node.directory, check=False)
+            run_process(["chown", "-R", os.getuid(), node.directory], check=False)
     for index in range(12):
         run_cli("post", "notes", f"message {index}", "-c", "alpha")
         time.sleep(1)

@@ -3,8 +3,23 @@
 One follower has no room for a snapshot, and the other loses its Raft log. `--control` damages no body.
 """
 
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_leader,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 from harness.scenarios.shared_damage import MARKER, damage_text
-from harness import *
 
 
 def run_scenario():

@@ -3,8 +3,11 @@
 The station commits nothing, although all nodes run. `--control` damages no body.
 """
 
+import shutil
+import time
+
+from harness import IS_CONTROL, find_leader, post_filler, run_case, run_cli, summarize_result
 from harness.scenarios.shared_damage import MARKER, damage_text, start_station
-from harness import *
 
 
 def run_scenario():

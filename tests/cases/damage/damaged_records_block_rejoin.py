@@ -3,8 +3,10 @@
 `--control` damages no record.
 """
 
+import shutil
+
+from harness import IS_CONTROL, run_case
 from harness.scenarios.shared_damage import start_station
-from harness import *
 
 
 def run_scenario():

@@ -5,7 +5,21 @@ gets an empty disk. The two hand leadership only to each other, and then take th
 `--control` damages only the leader.
 """
 
-from harness import *
+import json
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    find_leader,
+    post_filler,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 MARKER = "CONFIRMED-MARKER"
 

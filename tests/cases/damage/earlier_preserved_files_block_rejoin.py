@@ -3,7 +3,9 @@
 `--control` damages no body.
 """
 
-from harness import *
+import shutil
+
+from harness import IS_CONTROL, create_organization, create_realm, find_files_with, find_leader, run_case, run_cli
 
 MARKER = "CONFIRMED-MARKER"
 

@@ -11,9 +11,25 @@ Variants:
 `checkpoint_interval_seconds = 2` only shortens the wait for the first purge of the Raft log, which is 10 minutes by default.
 """
 
+import contextlib
+import json
+import os
 import resource
+import sys
+import time
+from pathlib import Path
 
-from harness.variants.core import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_files_with,
+    post_lines,
+    run_case,
+    run_cli,
+    run_recovery,
+    start_process,
+    wait_until,
+)
 
 NODE_COUNT = 3 if "--nodes=3" in sys.argv else 1
 MESSAGE_COUNT = 200
@@ -58,9 +74,7 @@ def exhaust_descriptors(node):
     previous_time = (node.data_directory / "governed/manifest").stat().st_mtime
     run_cli("post", "notes", "one more", "-c", "alpha")
     wait_until(lambda: (node.data_directory / "governed/manifest").stat().st_mtime > previous_time, 20, "a checkpoint")
-    wait_until(
-        lambda: not list_files_containing(node.data_directory / "raft", "one more"), 30, "the Raft log is purged"
-    )
+    wait_until(lambda: not find_files_with(node.data_directory / "raft", "one more"), 30, "the Raft log is purged")
     used = {int(name) for name in os.listdir(f"/proc/{node.process.pid}/fd")}
     limit = [number for number in range(max(used) + 3) if number not in used][1]
     previous_limits = resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE)
@@ -85,7 +99,7 @@ def force_recovery(node):
         "--output",
         "key.json",
     )
-    return node.run_command("station", "recover", "key.json", check=False).returncode
+    return run_recovery(node, "key.json", check=False).returncode
 
 
 def restart_nodes(nodes):
@@ -96,13 +110,13 @@ def restart_nodes(nodes):
 
 
 def run_scenario():
-    nodes = create_organization("alpha", NODE_COUNT, SETTINGS)
+    nodes = create_organization("alpha", NODE_COUNT, SETTINGS, worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     event_id = json.loads(run_cli("post", "notes", "to be redacted", "-c", "alpha", "--json").stdout)["event_id"]
     post_lines("notes", "alpha", [f"confirmed-message-{index}" for index in range(MESSAGE_COUNT)])
     for node in nodes:
         wait_until(
-            lambda: not list_files_containing(node.data_directory / "raft", "confirmed-message-"),
+            lambda: not find_files_with(node.data_directory / "raft", "confirmed-message-"),
             30,
             "the Raft log is purged",
         )
@@ -127,7 +141,7 @@ def run_scenario():
 
     needs_recovery = [node.get_replica_status().get("needs_forced_recovery") for node in nodes]
     recovery_status = force_recovery(nodes[0])
-    holder_count = sum(bool(list_files_containing(node.data_directory, "confirmed-message-")) for node in nodes)
+    holder_count = sum(bool(find_files_with(node.data_directory, "confirmed-message-")) for node in nodes)
     return False, (
         f"after a restart needs_forced_recovery = {needs_recovery}; `station recover` exits {recovery_status}; "
         f"then {holder_count} nodes hold the messages in any file, and a read gives: {count_messages()}"

@@ -4,22 +4,35 @@ docs/replication.md says that a failed write stops the node. The leader instead 
 strace fails each pwrite64 to the leader's mirror segments with EIO. The control does the same on a follower.
 """
 
-from harness.variants.core import *
+import json
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_shared_realm,
+    find_leader,
+    post_lines,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 CATCH_UP_TIMEOUT_SECONDS = 75
 
 
 def get_commit_number(node, realm_id):
-    heads = node.get_operator_document("heads") or []
+    heads = node.try_get_operator_json("/heads") or []
     return next((head["commit_number"] for head in heads if head["realm"] == realm_id), None)
 
 
 def run_scenario():
-    nodes = create_organization("alpha", 3)
-    create_organization("beta", 1)
+    nodes = create_organization("alpha", 3, worker_threads=None)
+    create_organization("beta", 1, worker_threads=None)
     realm_id = create_shared_realm("notes", "beta", "alpha")
     time.sleep(3)
-    leader = find_leader(nodes)
+    leader = find_leader(nodes, 20)
     target = next(node for node in nodes if node is not leader) if IS_CONTROL else leader
     healthy_nodes = [node for node in nodes if node is not target]
     paths = [

@@ -3,8 +3,10 @@
 `--control` damages no body.
 """
 
+import time
+
+from harness import IS_CONTROL, find_files_with, post_filler, run_case, run_cli, wait_until
 from harness.scenarios.shared_damage import MARKER, damage_text, start_station
-from harness import *
 
 
 def run_scenario():

@@ -3,7 +3,20 @@
 Its preserved ledger counts towards the budget, so the snapshot does not fit. `--control` damages no body.
 """
 
-from harness import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    find_leader,
+    get_doctor_line,
+    post_filler,
+    run_case,
+    run_cli,
+)
 
 MARKER = "CONFIRMED-MARKER"
 

@@ -5,7 +5,23 @@ not count. A snapshot sends them as zeros, and `IncomingFiles::write_chunk` allo
 `--control` redacts 40 messages instead of 160, so that the files' length fits in the budget.
 """
 
-from harness import *
+import shutil
+import sys
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_leader,
+    get_doctor_line,
+    measure_directory,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -4,7 +4,21 @@ No voter gets a damaged snapshot, so the other two nodes hand leadership to each
 lost no data. `--control` damages no body.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    find_leader,
+    post_filler,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
 
 MARKER = "CONFIRMED-MARKER"
 

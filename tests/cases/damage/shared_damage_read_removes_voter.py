@@ -5,27 +5,30 @@ A client lists the realm once. The node retires, and no leader passes the scrub 
 deletion.md says that such damage "fails only the reads that meet it". The control leaves out the read.
 """
 
-from harness.variants.core import *
+import time
+
+from harness import IS_CONTROL, Node, Organization, find_files_with, run_case, run_cli, wait_until
 
 MARKER = b"message-with-a-flipped-bit"
 SETTINGS = "[storage]\ncheckpoint_interval_seconds = 2"
 
 
 def run_scenario():
-    nodes = create_organization("alpha", 1, SETTINGS)
+    station = Organization("alpha", 1, SETTINGS, worker_threads=None)
+    nodes = station.nodes
     for realm_name in ("old", "live"):
         run_cli("realm", "create", realm_name, "-c", "alpha")
     run_cli("post", "old", MARKER.decode(), "-c", "alpha")
     time.sleep(8)
     nodes[0].stop_server()
-    (path,) = list_files_containing(nodes[0].data_directory, MARKER.decode())
+    (path,) = find_files_with(nodes[0].data_directory, MARKER.decode())
     with open(path, "r+b") as file:
         file.seek(file.read().index(MARKER))
         file.write(bytes([MARKER[0] ^ 1]))
     nodes[0].start_server()
     nodes[0].wait_until_ready()
     for index in (1, 2):
-        add_node(nodes, Node(f"alpha{index}"), "alpha", SETTINGS)
+        station.add_node()
     options = ["-c", "alpha", "--endpoint", ",".join(node.url for node in nodes)]
     time.sleep(3)
     run_cli("post", "live", "before the read", *options)

@@ -8,7 +8,21 @@ To stay small, the script uses 100 MB and has strace delay each pread64 of the l
 `checkpoint_interval_seconds = 2` only shortens the wait for the first purge of the Raft log, which is 10 minutes by default.
 """
 
-from harness.variants.core import *
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_leader,
+    log_progress,
+    post_lines,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 VERIFICATION_SECONDS = 18 if IS_CONTROL else 36
 REJOIN_TIMEOUT_SECONDS = 130
@@ -29,10 +43,10 @@ def count_scrub_reads(node):
 
 
 def run_scenario():
-    nodes = create_organization("alpha", 3, "[storage]\ncheckpoint_interval_seconds = 2")
+    nodes = create_organization("alpha", 3, "[storage]\ncheckpoint_interval_seconds = 2", worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     post_lines("notes", "alpha", [f"message {index} " + "x" * 800 for index in range(100_000)])
-    leader = find_leader(nodes)
+    leader = find_leader(nodes, 20)
     wait_until(lambda: leader.get_replica_status()["log_bytes"] < 20 << 20, 30, "the Raft log is purged")
     time.sleep(3)
     delay_us = VERIFICATION_SECONDS * 1_000_000 // count_scrub_reads(leader)

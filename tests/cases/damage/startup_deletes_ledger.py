@@ -8,7 +8,19 @@ The control does the same with `raft/log/identity`, whose absence the Raft repli
 `checkpoint_interval_seconds = 2` only shortens the wait for the first purge of the Raft log, which is 10 minutes by default.
 """
 
-from harness.variants.core import *
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    create_organization,
+    find_files_with,
+    post_lines,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 NODE_COUNT = 3 if "--nodes=3" in sys.argv else 1
 MARKER = "confirmed-message-"
@@ -30,17 +42,15 @@ def damage_node(node):
 
 
 def run_scenario():
-    nodes = create_organization("alpha", NODE_COUNT, "[storage]\ncheckpoint_interval_seconds = 2")
+    nodes = create_organization("alpha", NODE_COUNT, "[storage]\ncheckpoint_interval_seconds = 2", worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     post_lines("notes", "alpha", [f"{MARKER}{index}" for index in range(200)])
     for node in nodes:
-        wait_until(
-            lambda: not list_files_containing(node.data_directory / "raft", MARKER), 30, "the Raft log is purged"
-        )
+        wait_until(lambda: not find_files_with(node.data_directory / "raft", MARKER), 30, "the Raft log is purged")
     for node in nodes:
         node.stop_server()
     for node in nodes:
-        if not list_files_containing(node.data_directory / "governed", MARKER):
+        if not find_files_with(node.data_directory / "governed", MARKER):
             raise RuntimeError(f"the ledger of {node.name} lacks the messages before the fault")
         damage_node(node)
     for node in nodes:
@@ -49,7 +59,7 @@ def run_scenario():
     needs_recovery = [node.get_replica_status().get("needs_forced_recovery") for node in nodes]
     for node in nodes:
         node.stop_server()
-    holder_count = sum(bool(list_files_containing(node.directory, MARKER)) for node in nodes)
+    holder_count = sum(bool(find_files_with(node.directory, MARKER)) for node in nodes)
     file_names = sorted(path.name for path in (nodes[0].data_directory / "governed").iterdir())
     return holder_count > 0, (
         f"{holder_count} of {NODE_COUNT} nodes hold the messages in any file; "

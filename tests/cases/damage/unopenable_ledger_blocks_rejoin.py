@@ -3,8 +3,8 @@
 `--control` damages no body.
 """
 
+from harness import IS_CONTROL, run_case, summarize_result
 from harness.scenarios.shared_damage import MARKER, damage_text, start_station
-from harness import *
 
 
 def run_scenario():

@@ -6,7 +6,21 @@ With --truncate that file loses its second half instead. The control flips a bit
 `checkpoint_interval_seconds = 2` only shortens the absence, which is 5 to 10 minutes by default.
 """
 
-from harness.variants.core import *
+import os
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_files_with,
+    find_leader,
+    post_lines,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 CATCH_UP_TIMEOUT_SECONDS = 62
 MARKER = "posted-during-the-absence"
@@ -26,18 +40,18 @@ def damage_file(leader, path):
 
 
 def run_scenario():
-    nodes = create_organization("alpha", 3, "[storage]\ncheckpoint_interval_seconds = 2")
+    nodes = create_organization("alpha", 3, "[storage]\ncheckpoint_interval_seconds = 2", worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     post_lines("notes", "alpha", ["x" * 10_000] * 100)
-    leader = find_leader(nodes)
+    leader = find_leader(nodes, 20)
     follower = next(node for node in nodes if node is not leader)
     follower.stop_server()
     run_cli("post", "notes", MARKER, "-c", "alpha")
     time.sleep(10)
-    if list_files_containing(leader.data_directory / "raft", MARKER):
+    if find_files_with(leader.data_directory / "raft", MARKER):
         raise RuntimeError("the leader's Raft log is not purged after 10 s")
     damage_file(leader, next((leader.data_directory / "governed").glob("*.messages")))
-    if find_leader(nodes) is not leader:
+    if find_leader(nodes, 20) is not leader:
         raise RuntimeError("the leader changed before the follower's start")
     follower.start_server()
 

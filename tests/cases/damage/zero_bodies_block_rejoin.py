@@ -5,8 +5,28 @@ The budget counts allocated blocks, but the receiver of a snapshot allocates eve
 """
 
 import hashlib
+import os
+import random
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
 
-from harness import *
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_leader,
+    invite_person,
+    log_progress,
+    measure_directory,
+    run_case,
+    run_cli,
+    transfer_realm,
+    wait_until,
+)
 
 TABLES = '[storage]\ncheckpoint_interval_seconds = 1\ndisk_budget = "64 MiB"\n'
 

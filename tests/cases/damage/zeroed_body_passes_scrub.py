@@ -3,7 +3,7 @@
 The body reads as `gone`, although nothing redacted it. `--control` alters only the content.
 """
 
-from harness import *
+from harness import IS_CONTROL, create_organization, create_realm, find_files_with, read_body_status, run_case, run_json
 
 CONTENT = "message-with-a-flipped-bit"
 ERASED_BODY_MARKER = 0x48

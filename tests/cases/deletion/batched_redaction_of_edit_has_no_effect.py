@@ -3,17 +3,24 @@
 docs/storage.md: "The station refuses any other redaction with `invalid_request`". `--control` waits for the edit.
 """
 
-from harness.variants.history import IS_CONTROL, create_organization, run_case, run_json
-from harness.wire import Signer, list_log_order, submit_request
+from harness import (
+    IS_CONTROL,
+    ContextSigner,
+    create_organization,
+    list_log_order,
+    run_comparison_case,
+    run_json,
+    submit_request,
+)
 
 EDIT_ACTION, REDACT_ACTION = bytes([11]), bytes([12])
 
 
 def check_redaction():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     realm = run_json("realm", "create", "project", "-c", "alpha")["realm"]
     post_id = run_json("post", realm, "hello", "-c", "alpha")["event_id"]
-    signer = Signer("alpha.json", "alpha", realm, post_id)
+    signer = ContextSigner("alpha.json", "alpha", realm, post_id)
     expected = "the redaction is refused or takes effect"
     for is_redaction_first in (False, True):
         content = f"confidential {is_redaction_first}".encode()
@@ -31,4 +38,4 @@ def check_redaction():
     return expected, expected
 
 
-run_case(check_redaction)
+run_comparison_case(check_redaction)

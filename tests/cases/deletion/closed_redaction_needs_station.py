@@ -6,34 +6,24 @@ closed realm's redactions, which only the station supplies. `--control` redacts 
 
 import shutil
 
-from harness.variants.operator import (
-    IS_CONTROL,
-    Organization,
-    create_realm,
-    run_case,
-    run_cli,
-    run_cli_json,
-    summarize_result,
-    wait_until,
-)
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json, summarize_result, wait_until
 
 EXPECTED = "the member reads a record within 35 s, from the other member's copy"
 
 
 def run_scenario():
     alpha, beta, gamma = (Organization(name) for name in ("alpha", "beta", "gamma"))
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference), ("gamma", gamma.person_reference)])
+    realm = create_realm("project", "alpha", "beta", "gamma", is_accepted=False)
     run_cli("record", "put", realm, "key", "value", "-c", "alpha")
-    post_id = run_cli_json("post", realm, "confidential", "-c", "alpha")["event_id"]
+    post_id = run_json("post", realm, "confidential", "-c", "alpha")["event_id"]
     commands = [("realm", "close", realm), ("message", "redact", realm, post_id)]
     for command in reversed(commands) if IS_CONTROL else commands:
         run_cli(*command, "-c", "alpha")
 
     def is_current(context):
-        event = run_cli_json("events", realm, "--id", post_id, "-c", context)["event"]
+        event = run_json("events", realm, "--id", post_id, "-c", context)["event"]
         return (
-            event["body_status"] == "redacted"
-            and run_cli_json("realm", "show", realm, "-c", context)["settings"]["closed"]
+            event["body_status"] == "redacted" and run_json("realm", "show", realm, "-c", context)["settings"]["closed"]
         )
 
     assert wait_until(lambda: is_current("beta") and is_current("gamma"), 20)

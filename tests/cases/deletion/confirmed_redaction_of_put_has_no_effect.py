@@ -5,11 +5,11 @@ either be refused, because the value is current, or erase the value. A member th
 same event as redacted. With `--control` the value is redacted after it has been overwritten.
 """
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta")
+    alpha, beta = SigningOrganization("alpha", worker_threads=None), SigningOrganization("beta", worker_threads=None)
     alice, bob = alpha.enrol_person("alice"), beta.enrol_person("bob")
     realm = alice.create_realm()
     put = alice.sign_put(realm, realm.id, "key", b"secret")

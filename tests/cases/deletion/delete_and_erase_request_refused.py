@@ -6,8 +6,18 @@ One signer, one node, no fault. `--control` sends the two events in separate req
 
 import struct
 
-from harness.variants.history import IS_CONTROL, create_organization, run_case, run_cli, run_json
-from harness.wire import Signer, compute_hash, list_log_order, read_root_secret, submit_request
+from harness import (
+    IS_CONTROL,
+    ContextSigner,
+    compute_hash,
+    create_organization,
+    list_log_order,
+    read_root_secret,
+    run_cli,
+    run_comparison_case,
+    run_json,
+    submit_request,
+)
 
 
 def encode_bytes(data):
@@ -15,11 +25,11 @@ def encode_bytes(data):
 
 
 def check_erasure():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project", "-c", "alpha")
     realm = run_json("realm", "show", "project", "-c", "alpha")["id"]
     put_id = run_json("record", "put", realm, "k", "value", "-c", "alpha")["event_id"]
-    signer = Signer("alpha.json", "alpha", realm, put_id)
+    signer = ContextSigner("alpha.json", "alpha", realm, put_id)
     key = compute_hash(0x23, read_root_secret(node, signer) + encode_bytes(b"k"))
     events = [
         signer.sign_event(bytes([14]) + key + b"\0\0", encode_bytes(b"k") + encode_bytes(b"")),
@@ -31,4 +41,4 @@ def check_erasure():
     return "log order [0, 1], value redacted", f"log order {list_log_order(realm, 'alpha', events)}, value {status}"
 
 
-run_case(check_erasure)
+run_comparison_case(check_erasure)

@@ -1,10 +1,21 @@
-#!/usr/bin/env python3
 """A record's current value is readable until the node releases it, if a redaction of its put committed before the put.
 
 With --control the redaction is not sent. It needs the Python SDK's dependencies.
 """
 
-from harness.variants.review import *
+import os
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    enable_archive,
+    find_files_with,
+    post_message,
+    run_case,
+    run_cli,
+    run_python_client,
+    wait_until,
+)
 
 EXPECTED = "`record get` gives the same answer before and after the node releases the record's commit"
 CLIENT_SOURCE = f"""
@@ -33,16 +44,16 @@ def read_record():
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     archive_directory = enable_archive([node], "32 MiB")
     run_cli("realm", "create", "project", "-c", "alpha")
     run_cli("realm", "create", "filler", "-c", "alpha")
     run_python_client(CLIENT_SOURCE)
     answer_before = read_record()
-    wait_until(lambda: contains_text(archive_directory, "current-value"), "the value is archived")
+    wait_until(lambda: find_files_with(archive_directory, "current-value"), 60, "the value is archived")
     for _ in range(60):
         post_message("filler", os.urandom(250_000).hex())
-    wait_until(lambda: not contains_text(node.directory / "data", "current-value"), "the value is released")
+    wait_until(lambda: not find_files_with(node.directory / "data", "current-value"), 60, "the value is released")
     answer_after = read_record()
     return answer_before == answer_after, f"before: {answer_before}; after: {answer_after}"
 

@@ -4,9 +4,10 @@ The node takes the record's version from the state, and reads its body after the
 has that state, because a current value cannot be redacted. The control replaces the values without erasing them.
 """
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_python_client
 
 CLIENT_SOURCE = """
 import asyncio, json, sys, time
@@ -55,7 +56,7 @@ def run_client(mode):
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("record", "put", "project", "secret", "value")
     with ThreadPoolExecutor(3) as executor:

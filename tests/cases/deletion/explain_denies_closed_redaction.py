@@ -3,11 +3,11 @@
 The control leaves the realm open.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     event_id = run_json("post", "project", "secret")["event_id"]
     if not IS_CONTROL:

@@ -3,7 +3,18 @@
 The station has one node and no archive. It must still remove a member. `--control` redacts only 100 messages.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    get_person_reference,
+    run_case,
+    run_cli,
+    run_python_client,
+    summarize_result,
+)
 
 CLIENT_SOURCE = """
     import asyncio, contextlib, sys

@@ -7,7 +7,11 @@ are zeroed. The body then counts as in transit and is never fetched, so pages an
 With `--control` the writer redacts the first value after overwriting it.
 """
 
-from harness.variants.authority import *
+import contextlib
+import json
+import secrets
+
+from harness import IS_CONTROL, SigningOrganization, WaitTimeoutError, run_case, wait_until
 
 FIRST_VALUE = b"first-value-" + secrets.token_hex(16).encode()
 
@@ -20,7 +24,7 @@ def has_first_value(node):
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta")
+    alpha, beta = SigningOrganization("alpha", worker_threads=None), SigningOrganization("beta", worker_threads=None)
     alice, walter, bob = alpha.enrol_person("alice"), alpha.enrol_person("walter"), beta.enrol_person("bob")
     realm = alice.create_realm()
     alice.add_member(realm, realm.id, walter, "writer")
@@ -39,13 +43,13 @@ def run_scenario():
     print("events at beta before the restart:", len(bob.list_events(realm)))
 
     node = beta.nodes[0]
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: not has_first_value(node), 25, "the erasure of the first value")
+    with contextlib.suppress(WaitTimeoutError):
+        wait_until(lambda: not has_first_value(node), 25, "the erasure of the first value", interval_seconds=0.1)
     failures = []
     for restart_number in (1, 2):
         node.stop_server()
         node.start_server()
-        node.wait_until_ready()
+        node.wait_until_ready(60)
         result = bob.run_command("events", realm.id, "--json", "--retry-timeout", "20s", check=False)
         if result.returncode or len(json.loads(result.stdout)["events"]) != expected_count:
             failures.append(

@@ -3,7 +3,19 @@
 The same action destroys a record's current value, which an open realm protects. `--control` leaves the realm open.
 """
 
-from harness import *
+import json
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    run_python_client,
+)
 
 CLIENT_SOURCE = """
     import asyncio, json, sys

@@ -1,12 +1,22 @@
-#!/usr/bin/env python3
 """A subscription is sent a body after its redaction was confirmed and served, if the realm has a second subscriber.
 
 The first subscriber pauses behind 8 MiB of posts, far more than any socket buffer holds, so the node sends it the last post only
 after the redaction. With --control it is the only subscriber.
 """
 
-from harness.read_token import create_read_token
-from harness.variants.server_leads import *
+import socket
+import threading
+
+from harness import (
+    IS_CONTROL,
+    ContextSigner,
+    create_organization,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+)
 
 MARKER, TRIAL_COUNT = "REDACTED-TEXT", 5
 
@@ -34,7 +44,8 @@ def read_until(connection, marker):
 def run_trial(node, name):
     """Return whether the paused subscriber got the redacted body."""
     realm = run_json("realm", "create", name, "-c", "alpha")["realm"]
-    token = create_read_token("alpha.json", "alpha", realm, run_json("post", realm, "first", "-c", "alpha")["event_id"])
+    post_id = run_json("post", realm, "first", "-c", "alpha")["event_id"]
+    token = ContextSigner("alpha.json", "alpha", realm, post_id).create_token()
     with open_stream(node, realm, token) as paused_stream:
         read_until(paused_stream, b"first")
         live_stream = None if IS_CONTROL else open_stream(node, realm, token)

@@ -9,12 +9,12 @@ import json
 import shutil
 import time
 
-from harness.variants.history import (
+from harness import (
     IS_CONTROL,
     create_organization,
-    create_shared_realm,
-    run_case,
+    create_pending_realm,
     run_cli,
+    run_comparison_case,
     run_json,
     wait_until,
 )
@@ -41,21 +41,31 @@ def get_body_status(node, realm, post_id):
 
 
 def check_stale_disk():
-    create_organization("alpha")
-    node = create_organization("beta", 3)[2]
-    realm, _ = create_shared_realm()
+    create_organization("alpha", worker_threads=None)
+    node = create_organization("beta", 3, worker_threads=None)[2]
+    realm, _ = create_pending_realm()
     post_id = run_json("post", realm, "confidential", "-c", "alpha")["event_id"]
     if not IS_CONTROL:
         run_cli("realm", "close", realm, "-c", "alpha")
     time.sleep(2)
-    wait_until(lambda: get_body_status(node, realm, post_id) == "available", 30, "the node serves the post")
+    wait_until(
+        lambda: get_body_status(node, realm, post_id) == "available",
+        30,
+        "the node serves the post",
+        interval_seconds=0.1,
+    )
     node.stop_server()
     shutil.copytree(node.directory / "data", "stale-data")
     node.start_server()
     run_cli("message", "redact", realm, post_id, "-c", "alpha")
     statuses = set()
     for _ in range(ATTEMPT_COUNT):
-        wait_until(lambda: get_body_status(node, realm, post_id) == "redacted", 30, "the node serves the redaction")
+        wait_until(
+            lambda: get_body_status(node, realm, post_id) == "redacted",
+            30,
+            "the node serves the redaction",
+            interval_seconds=0.1,
+        )
         node.wait_until_ready()
         node.stop_server()
         shutil.rmtree(node.directory / "data")
@@ -65,4 +75,4 @@ def check_stale_disk():
     return ["redacted"], sorted(statuses)
 
 
-run_case(check_stale_disk)
+run_comparison_case(check_stale_disk)

@@ -4,8 +4,19 @@ The first redaction follows an edit that names the same wrong circle. The second
 `--control` names the right circle.
 """
 
-from harness import *
-from harness.wire import POST_ACTION, Signer, submit_request
+from harness import (
+    IS_CONTROL,
+    POST_ACTION,
+    Signer,
+    create_organization,
+    create_realm,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    run_python_client,
+    submit_request,
+)
 
 CLIENT_SOURCE = """
     import asyncio, sys

@@ -3,7 +3,17 @@
 The state consists of small records. `--control` writes messages instead.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    run_case,
+    run_python_client,
+    sample_disk_usage,
+)
 
 CLIENT_SOURCE = """
     import asyncio, contextlib, itertools, sys

@@ -4,7 +4,22 @@ A kept realm uses 81% of a member's budget. Another station posts 256 KiB/s, whi
 so its disk use stays below 86%. The control's kept realm uses 70%.
 """
 
-from harness import *
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    log_progress,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 BUDGET_BYTES = 128 << 20
 KEPT_FRACTION = 0.70 if IS_CONTROL else 0.81

@@ -4,7 +4,20 @@ A person issues agents that expire after 10 s and never write. The budget is the
 `--control` writes 40 MiB of messages instead.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    post_filler,
+    run_case,
+    run_cli,
+    run_python_client,
+    summarize_result,
+)
 
 TABLE = '[storage]\ndisk_budget = "16 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 2\n'
 CLIENT_SOURCE = """

@@ -3,7 +3,7 @@
 `--control` writes 8 MiB instead of 80 MiB.
 """
 
-from harness import *
+from harness import IS_CONTROL, create_organization, create_realm, run_case, run_cli, summarize_result
 
 
 def run_scenario():

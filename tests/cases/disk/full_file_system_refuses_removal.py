@@ -3,7 +3,21 @@
 The file system has 16 MiB free. With `--control` it has 128 MiB, which is also below `reserved_disk_bytes`.
 """
 
-from harness import *
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_organization,
+    create_realm,
+    get_person_reference,
+    mount_file_system,
+    run_case,
+    run_cli,
+    run_program,
+    summarize_result,
+    wait_until,
+)
 
 FREE_MIB = 128 if IS_CONTROL else 16
 

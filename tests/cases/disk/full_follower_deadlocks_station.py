@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """After a burst of writes, the loss of one node of three stops the station permanently.
 
 The station has an archive and a disk budget. In a burst, one follower reaches the end of its budget and takes no more log
@@ -9,7 +8,25 @@ The timing varies, so the script makes trials for 80 s. With --control the same 
 once all three are ready again.
 """
 
-from harness.variants.server_leads import *
+import contextlib
+import os
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    START_TIME,
+    WORK_DIRECTORY,
+    create_archive_table,
+    create_organization,
+    find_leader,
+    post_filler,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 2\n'
 

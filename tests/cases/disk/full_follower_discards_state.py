@@ -3,7 +3,10 @@
 No node has a fault. `--control` gives the nodes a budget that the writes do not fill.
 """
 
-from harness.variants.archive import *
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, create_archive_table, create_organization, post_filler, run_case, run_cli
 
 BUDGET = "1 GiB" if IS_CONTROL else "32 MiB"
 STORAGE_TABLE = f'[storage]\ndisk_budget = "{BUDGET}"\nmin_local_history = "2s"\n'

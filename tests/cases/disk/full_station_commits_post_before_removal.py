@@ -3,11 +3,11 @@
 `reserved_disk_bytes` exceeds the free space. `--control` leaves out the removal.
 """
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, run_case, wait_until
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = SigningOrganization("alpha", worker_threads=None)
     (node,) = alpha.nodes
     alice, bob = alpha.enrol_person("alice"), alpha.enrol_person("bob")
     realm = alice.create_realm()
@@ -20,7 +20,7 @@ def run_scenario():
     def is_post_refused():
         return alice.submit_batch([alice.sign_post(realm, realm.id, b"x")])[0]["code"] == "storage_unavailable"
 
-    wait_until(is_post_refused, 60, "a full station")
+    wait_until(is_post_refused, 60, "a full station", interval_seconds=0.1)
     removal = alice.sign_event(realm, realm.id, {"type": "member.remove", "member": bob.identity})
     post = alice.sign_post(realm, realm.id, b"x")
     result = alice.submit_batch([post] if IS_CONTROL else [post, removal])[0]

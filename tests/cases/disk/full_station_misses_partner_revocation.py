@@ -3,8 +3,8 @@
 `--control` omits the earlier revocations.
 """
 
+from harness import run_case
 from harness.scenarios.partner_revocations import create_full_station, revoke_agents
-from harness.variants.authority import *
 
 
 def run_scenario():

@@ -3,13 +3,15 @@
 `reserved_disk_bytes` exceeds the free space. With `--control` the removal precedes the post.
 """
 
-from harness.variants.authority import *
+import time
+
+from harness import IS_CONTROL, SigningOrganization, run_case, wait_until
 
 ATTEMPT_COUNT = 5
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = SigningOrganization("alpha", worker_threads=None)
     (node,) = alpha.nodes
     alice, bob = alpha.enrol_person("alice"), alpha.enrol_person("bob")
     realm = alice.create_realm()
@@ -22,7 +24,7 @@ def run_scenario():
     def is_post_refused():
         return alice.submit_batch([alice.sign_post(realm, realm.id, b"x")])[0]["code"] == "storage_unavailable"
 
-    wait_until(is_post_refused, 60, "a full station")
+    wait_until(is_post_refused, 60, "a full station", interval_seconds=0.1)
     removal = alice.sign_event(realm, realm.id, {"type": "member.remove", "member": bob.identity})
     post = alice.sign_post(realm, realm.id, b"x")
     for _ in range(ATTEMPT_COUNT):

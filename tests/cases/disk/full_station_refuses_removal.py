@@ -4,7 +4,18 @@ The station has three nodes, so its followers need room too, and no archive.
 `--control` leaves out the redactions.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    get_person_reference,
+    run_case,
+    run_cli,
+    run_python_client,
+    summarize_result,
+)
 
 CLIENT_SOURCE = """
     import asyncio, contextlib, sys

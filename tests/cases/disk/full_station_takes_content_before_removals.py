@@ -4,13 +4,19 @@ A writer of another organization leaves one of its own circles per request, and 
 With `--control` the leave precedes the posts.
 """
 
-from harness.variants.authority import *
+import os
+import time
+
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 REQUEST_COUNT = 60
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha", settings='[storage]\ndisk_budget = "32 MiB"\n'), Organization("beta")
+    alpha, beta = (
+        SigningOrganization("alpha", tables='[storage]\ndisk_budget = "32 MiB"\n', worker_threads=None),
+        SigningOrganization("beta", worker_threads=None),
+    )
     alice, bob = alpha.enrol_person("alice"), beta.enrol_person("bob")
     realm = alice.create_realm()
     alice.add_member(realm, realm.id, bob)

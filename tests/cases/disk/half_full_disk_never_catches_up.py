@@ -6,7 +6,20 @@ The control uses a loop device of 1,300 MiB.
 `checkpoint_interval_seconds = 5` only shortens the absence after which a node needs a snapshot, which is 5 to 10 minutes by default.
 """
 
-from harness.variants.core import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    LoopVolume,
+    Node,
+    create_organization,
+    find_files_with,
+    post_lines,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 VOLUME_MIB = 1300 if IS_CONTROL else 750
 CATCH_UP_TIMEOUT_SECONDS = 65
@@ -30,33 +43,32 @@ def read_message(node):
 
 
 def run_scenario():
-    volume = LoopVolume("alpha2", VOLUME_MIB)
+    volume = LoopVolume("alpha2-volume", VOLUME_MIB, commit_seconds=5)
     nodes = create_organization(
         "alpha",
         3,
         "[storage]\ncheckpoint_interval_seconds = 5",
-        lambda name: Node(volume.mount_path / name if name == "alpha2" else name),
+        create_node=lambda name: Node(volume.directory / name if name == "alpha2" else name),
+        worker_threads=None,
     )
     leader, follower = nodes[0], nodes[2]
     run_cli("realm", "create", "notes", "-c", "alpha")
     for _ in range(19):
         post_lines("notes", "alpha", ["x" * 100_000] * 200)
-        wait_until(
-            lambda: shutil.disk_usage(volume.mount_path).free > 310 << 20, 30, "the follower purges its Raft log"
-        )
+        wait_until(lambda: shutil.disk_usage(volume.directory).free > 310 << 20, 30, "the follower purges its Raft log")
     wait_until(
         lambda: read_message(follower).returncode == 0 and follower.get_replica_status()["log_bytes"] < 12 << 20,
         40,
         "the follower is current",
     )
-    usage = shutil.disk_usage(volume.mount_path)
+    usage = shutil.disk_usage(volume.directory)
     if follower.run_command("doctor", check=False).returncode:
         raise RuntimeError("doctor fails before the fault")
 
     follower.stop_server()
     run_cli("post", "notes", "posted-during-the-absence", "-c", "alpha")
     wait_until(
-        lambda: not list_files_containing(leader.data_directory / "raft", "posted-during-the-absence"),
+        lambda: not find_files_with(leader.data_directory / "raft", "posted-during-the-absence"),
         40,
         "the Raft log is purged",
     )

@@ -1,11 +1,23 @@
-#!/usr/bin/env python3
 """A join stores the evidence of pages for which it has no room, passes the disk budget, and never continues.
 
 Needs aiohttp and pynacl, for the SDK. The realm has 20,000 posts, each from another agent.
 With --control they come from 100 agents.
 """
 
-from harness.variants.archive import *
+import os
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    get_person_reference,
+    post_from_agents,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    sample_disk_usage,
+    wait_until,
+)
 
 BUDGET_MIB = int(os.getenv("BUDGET_MIB", 16))
 STORAGE_TABLE = f'[storage]\ndisk_budget = "{BUDGET_MIB} MiB"\nmin_local_history = "2s"\n'

@@ -5,7 +5,9 @@ own user with `data_directory` at a mount point. The script creates the director
 the node without the capabilities that override file permissions. The control has no `lost+found`.
 """
 
-from harness.variants.core import *
+import os
+
+from harness import IS_CONTROL, Node, create_organization, post_lines, run_case, run_cli
 
 BUDGET_MEGABYTES = 64
 
@@ -15,14 +17,15 @@ class RestrictedNode(Node):
         self.data_directory.mkdir(0o700, exist_ok=True)
         if not IS_CONTROL:
             (self.data_directory / "lost+found").mkdir(0o000)
-            cleanup_callbacks.append((self.data_directory / "lost+found").rmdir)
         super().start_server(
             prefix=["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
         )
 
 
 def run_scenario():
-    (node,) = create_organization("alpha", 1, f'[storage]\ndisk_budget = "{BUDGET_MEGABYTES} MB"', RestrictedNode)
+    (node,) = create_organization(
+        "alpha", 1, f'[storage]\ndisk_budget = "{BUDGET_MEGABYTES} MB"', create_node=RestrictedNode, worker_threads=None
+    )
     run_cli("realm", "create", "notes", "-c", "alpha")
     for _ in range(50):
         if post_lines("notes", "alpha", ["x" * 100_000] * 50, "--retry-timeout", "3s", check=False).returncode:

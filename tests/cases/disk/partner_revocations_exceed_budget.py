@@ -3,8 +3,10 @@
 With `--control` the partner revokes nothing.
 """
 
+import subprocess
+
+from harness import run_case
 from harness.scenarios.partner_revocations import create_full_station, revoke_agents
-from harness.variants.authority import *
 
 
 def run_scenario():

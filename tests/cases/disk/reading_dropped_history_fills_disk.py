@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """One audit export at a member takes its node over the disk budget, and the node never frees that space.
 
 It then takes no commits of other stations, and its own station refuses content. Needs aiohttp and pynacl, for the SDK.
@@ -6,7 +5,22 @@ The realm has 20,000 posts, each from another agent. With --control they come fr
 With --restart the node is restarted after the export.
 """
 
-from harness.variants.archive import *
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    invite_person,
+    post_filler,
+    post_from_agents,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    sample_disk_usage,
+    wait_until,
+)
 
 BUDGET_MIB = 16
 STORAGE_TABLE = f'[storage]\ndisk_budget = "{BUDGET_MIB} MiB"\nmin_local_history = "2s"\n'

@@ -5,7 +5,11 @@ with `version_conflict`, which stores nothing. Afterwards the station refuses ev
 The control makes 5 such updates per round instead of 400.
 """
 
-from harness.variants.stress import *
+import json
+import os
+import time
+
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 BUDGET_BYTES = 128 << 20
 UPDATE_COUNT = 5 if IS_CONTROL else 400
@@ -22,8 +26,8 @@ def get_used_fraction(node):
 
 
 def run_scenario():
-    alpha = Organization("alpha", settings='worker_threads = 2\n[storage]\ndisk_budget = "128 MiB"\n')
-    node, alice, bob = alpha.nodes[0], alpha.enrol_person("alice"), Organization("beta").enrol_person("bob")
+    alpha = SigningOrganization("alpha", tables='[storage]\ndisk_budget = "128 MiB"\n')
+    node, alice, bob = alpha.nodes[0], alpha.enrol_person("alice"), SigningOrganization("beta").enrol_person("bob")
     own, shared = alice.create_realm("own"), alice.create_realm("shared")
     alice.add_member(shared, shared.id, bob)
     bob.wait_for_commit(shared)

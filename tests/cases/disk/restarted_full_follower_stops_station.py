@@ -4,7 +4,20 @@ All nodes lose the store and fill their budgets. One follower is killed, the sto
 the leader releases its history and restarts. Then the follower starts. `--control` omits the leader's restart.
 """
 
-from harness.variants.archive import *
+import os
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    create_organization,
+    find_files_with,
+    find_leader,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 EXPECTED = "while all nodes run and two can use the store, the station accepts a post within 45 s"

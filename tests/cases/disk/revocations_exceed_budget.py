@@ -3,7 +3,15 @@
 `--control` leaves out the revocations.
 """
 
-from harness import *
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    run_case,
+    run_python_client,
+    sample_disk_usage,
+)
 
 CLIENT_SOURCE = """
     import asyncio, contextlib, subprocess, sys

@@ -5,7 +5,22 @@ CORE-10 and CORE-12. All nodes have the same budget, and another program has use
 `--control` sets no budget.
 """
 
-from harness.variants.archive import *
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    find_leader,
+    log_progress,
+    mount_file_system,
+    run_case,
+    run_cli,
+    start_process,
+)
 
 RESERVE_MIB = 256
 STORAGE_TABLE = "" if IS_CONTROL else '[storage]\ndisk_budget = "4 GiB"\n'

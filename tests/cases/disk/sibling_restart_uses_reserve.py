@@ -4,7 +4,22 @@ Promise: configuration.md (`reserved_disk_bytes` is "free space that only revoca
 No client writes during the restart, so nothing needs the full follower's vote. `--control` restarts no other follower.
 """
 
-from harness.variants.archive import *
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    find_leader,
+    log_progress,
+    mount_file_system,
+    run_case,
+    run_cli,
+    start_process,
+)
 
 RESERVE_MIB = 256
 POST_MIB, MIB_PER_SECOND = 160, 24

@@ -4,7 +4,17 @@ Usage grows in steps, such as a log segment, which exceed the 0.5% between the l
 `--control` leaves out the redactions.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_organization,
+    create_realm,
+    get_person_reference,
+    run_case,
+    run_cli,
+    run_python_client,
+    summarize_result,
+)
 
 CLIENT_SOURCE = """
     import asyncio, contextlib, sys

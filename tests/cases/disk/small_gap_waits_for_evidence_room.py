@@ -1,11 +1,24 @@
-#!/usr/bin/env python3
 """A member at 83% of its disk budget never catches up on 130 posts of new agents that it missed during a restart.
 
 The page is small enough for the limit of live commits (95%), but its evidence gets the limit of history (80%).
 Needs aiohttp and pynacl, for the SDK. With --control the member stays up.
 """
 
-from harness.variants.archive import *
+import os
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    get_doctor_line,
+    invite_person,
+    post_filler,
+    post_from_agents,
+    read_body_status,
+    run_case,
+    run_json,
+    wait_until,
+)
 
 EXPECTED = "the member serves the newest post within 40 s"
 

@@ -3,7 +3,9 @@
 Two of three nodes run, and the station commits nothing. `--control` leaves the third node running.
 """
 
-from harness.variants.archive import *
+import time
+
+from harness import IS_CONTROL, create_organization, find_leader, post_filler, run_case, run_cli, wait_until
 
 
 def run_scenario():

@@ -3,7 +3,15 @@
 `--control` leaves out the redactions.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    measure_directory,
+    post_filler,
+    run_case,
+    run_python_client,
+)
 
 CLIENT_SOURCE = """
     import asyncio, sys

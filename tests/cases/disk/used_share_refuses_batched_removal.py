@@ -3,13 +3,18 @@
 With `--control` the removal precedes the post in the request.
 """
 
-from harness.variants.authority import *
+import time
+
+from harness import IS_CONTROL, SigningOrganization, run_case, wait_until
 
 ATTEMPT_COUNT = 5
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha", settings='[storage]\ndisk_budget = "64 MiB"\n'), Organization("beta")
+    alpha, beta = (
+        SigningOrganization("alpha", tables='[storage]\ndisk_budget = "64 MiB"\n', worker_threads=None),
+        SigningOrganization("beta", worker_threads=None),
+    )
     owner, member = beta.enrol_person("owner"), alpha.enrol_person("member")
     realm = owner.create_realm(station=alpha)
     owner.add_member(realm, realm.id, member)
@@ -20,7 +25,12 @@ def run_scenario():
 
     # A checkpoint can free room after the first refusal.
     refusals = []
-    wait_until(lambda: refusals.append(is_share_used()) or refusals[-20:] == [True] * 20, 120, "a used share")
+    wait_until(
+        lambda: refusals.append(is_share_used()) or refusals[-20:] == [True] * 20,
+        120,
+        "a used share",
+        interval_seconds=0.1,
+    )
     removal = owner.sign_event(realm, realm.id, {"type": "member.remove", "member": member.identity})
     post = owner.sign_post(realm, realm.id, b"x")
     for _ in range(ATTEMPT_COUNT):

@@ -4,7 +4,24 @@ Beta has that commit from gamma, a member that is down in the recovery. The key 
 not defer the commit. `--control` uses the next counter.
 """
 
-from harness import *
+import os
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_organization,
+    create_realm,
+    read_body_status,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    run_recovery,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -29,9 +46,9 @@ def run_scenario():
     retry_cli("station", "request-key", "--output", "request.json", "--config", node.directory)
     options = ["--root-key", "alpha-keys/root.key", "--output", "key.json", "--counter", 1 if IS_CONTROL else 2]
     run_cli("station", "certify", "request.json", *options)
-    node.run_command("station", "recover", "key.json", "--wait", 1, check=False)
+    run_recovery(node, "key.json", "--wait", 1, check=False)
     wait_until(lambda: len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1, 60)
-    node.run_command("station", "recover", "key.json", "--wait", 1, "--skip-unreachable")
+    run_recovery(node, "key.json", "--wait", 1, "--skip-unreachable")
     creation = run_cli("realm", "create", "other", "-c", "carol", "--retry-timeout", "10s", check=False)
     return creation.returncode == 3, f"the revoked key creates a realm: {summarize_result(creation)}"
 

@@ -4,7 +4,26 @@ Beta has that commit from gamma. The first recovery skips both, and the backup f
 recovery beta's commits wait for gamma, which is down until the end. With `--control` gamma returns with beta.
 """
 
-from harness import *
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -26,12 +45,12 @@ def run_scenario():
     gamma.stop_server()
     beta.stop_server()
     restore_backup(node, "first.backup")
-    command = ["station", "recover", certify_key(node, "alpha"), "--wait", 1, "--skip-unreachable"]
+    command = build_recover_arguments(certify_key(node, "alpha"), "--wait", 1, "--skip-unreachable")
     retry_cli(*command, "--reopen", realm, "--config", node.directory)
     node.run_command("station", "backup", "reopened.backup")
 
     restore_backup(node, "reopened.backup")
-    command = ["station", "recover", certify_key(node, "alpha"), "--wait", 1, "--skip-unreachable"]
+    command = build_recover_arguments(certify_key(node, "alpha"), "--wait", 1, "--skip-unreachable")
     retry_cli(*command, "--config", node.directory)
     beta.start_server()
     if IS_CONTROL:

@@ -4,7 +4,22 @@ Beta, which joined after the backup, reports and then fails before the skip. The
 not defer its commits. `--control` uses the next counter.
 """
 
-from harness import *
+import json
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_recovery,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -19,11 +34,11 @@ def run_scenario():
     retry_cli("station", "request-key", "--output", "request.json", "--config", node.directory)
     options = ["--root-key", "alpha-keys/root.key", "--output", "key.json", "--counter", 1 if IS_CONTROL else 2]
     run_cli("station", "certify", "request.json", *options)
-    node.run_command("station", "recover", "key.json", "--wait", 1, check=False)
+    run_recovery(node, "key.json", "--wait", 1, check=False)
     wait_until(lambda: len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1, 60)
     beta.kill_server()
     options = ["--wait", 1, "--skip-unreachable", "--reopen", realm]
-    recovery = node.run_command("station", "recover", "key.json", *options, check=False)
+    recovery = run_recovery(node, "key.json", *options, check=False)
     body_status = read_body_status(realm, event_id, "alpha")
     return body_status != "not_found", f"recover: {summarize_result(recovery, 400)}; the post: {body_status}"
 

@@ -4,7 +4,22 @@ Gamma, a member of the reopened realm, is down in the second recovery. Beta hold
 has joined another realm after the backup. With `--control` gamma runs.
 """
 
-from harness import *
+import json
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    restore_backup,
+    retry_cli,
+    run_case,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -21,7 +36,7 @@ def run_scenario():
     restore_backup(node, "first.backup")
     gamma.start_server()
     gamma.wait_until_ready()
-    command = ["station", "recover", certify_key(node, "alpha"), "--wait", 2, "--skip-unreachable"]
+    command = build_recover_arguments(certify_key(node, "alpha"), "--wait", 2, "--skip-unreachable")
     retry_cli(*command, "--reopen", realm, "--config", node.directory)
     node.run_command("station", "backup", "reopened.backup")
     event_id = json.loads(retry_cli("post", realm, "after the first recovery", "-c", "gamma", "--json").stdout)[
@@ -34,7 +49,7 @@ def run_scenario():
     restore_backup(node, "reopened.backup")
     beta.start_server()
     beta.wait_until_ready()
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
     node.run_command(*command, "--wait", 1, check=False)
     # The skip must not precede beta's answer.
     answer = "a report is complete except for deferred commits"

@@ -4,7 +4,21 @@ federation.md, Stopped realms. Only the earlier leader has the proof, and the
 former station does not send it again. `--control` stops a follower in place of the leader.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_leader,
+    invite_person,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    transfer_realm,
+    wait_for_realm_finding,
+    wait_until,
+)
 
 
 def run_scenario():

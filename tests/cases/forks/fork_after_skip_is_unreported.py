@@ -5,7 +5,22 @@ counts its report as complete, the member stays `ok` in `doctor`, and its stream
 `--control` takes the backup after the join.
 """
 
-from harness import *
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    invite_person,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -3,7 +3,21 @@
 The member then does not follow the new station. With `--control` it applies the transfer before the fork.
 """
 
-from harness import *
+import re
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    invite_person,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    transfer_realm,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -5,7 +5,27 @@ new disk, and receives the proof from a sibling while it replays alpha's tenure.
 `--control` omits the fork.
 """
 
-from harness import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_leader,
+    get_doctor_line,
+    invite_person,
+    post_filler,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    transfer_realm,
+    wait_for_realm_finding,
+    wait_until,
+)
 
 
 def run_scenario():

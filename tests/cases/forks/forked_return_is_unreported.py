@@ -3,7 +3,8 @@
 recovery.md, Late reports. The recovered log ends within beta's lost tenure. `--control` leaves out the transfers.
 """
 
-from harness import *
+from harness import run_case, wait_for_realm_finding
+from harness.scenarios.forked_transfer import create_forked_transfer
 
 
 def run_scenario():

@@ -3,7 +3,8 @@
 B-3. `--control` leaves out the transfer.
 """
 
-from harness import *
+from harness import IS_CONTROL, run_case, run_cli, summarize_result, wait_for_realm_finding, wait_until
+from harness.scenarios.forked_transfer import create_forked_transfer
 
 
 def run_scenario():

@@ -3,7 +3,8 @@
 recovery.md, Late reports. `--control` leaves out the transfer.
 """
 
-from harness import *
+from harness import IS_CONTROL, run_case, wait_for_realm_finding
+from harness.scenarios.forked_transfer import create_forked_transfer
 
 
 def run_scenario():

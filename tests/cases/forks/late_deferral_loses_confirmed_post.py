@@ -6,7 +6,28 @@ and fails before `--reopen`. `--control` uses the next counter. With `--restart`
 With `--rotate` a key rotation while beta is down replaces the higher counter.
 """
 
-from harness import *
+import json
+import sys
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -29,7 +50,7 @@ def run_scenario():
     options = ["--root-key", "alpha-keys/root.key", "--output", "key.json"]
     options += [] if IS_CONTROL or "--rotate" in sys.argv else ["--counter", 3]
     run_cli("station", "certify", "request.json", *options)
-    command = ["station", "recover", "key.json", "--wait", 1, "--skip-unreachable"]
+    command = build_recover_arguments("key.json", "--wait", 1, "--skip-unreachable")
     retry_cli(*command, "--config", node.directory)
     beta.start_server()
 

@@ -5,7 +5,24 @@ as README.md advises, and beta reports after the skip. `--control` uses the next
 With `--rotate` a key rotation while beta is down replaces the higher counter.
 """
 
-from harness import *
+import json
+import sys
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -32,7 +49,7 @@ def run_scenario():
     options = ["--root-key", "alpha-keys/root.key", "--output", "key.json"]
     options += [] if IS_CONTROL or "--rotate" in sys.argv else ["--counter", 3]
     run_cli("station", "certify", "request.json", *options)
-    command = ["station", "recover", "key.json", "--wait", 1, "--skip-unreachable"]
+    command = build_recover_arguments("key.json", "--wait", 1, "--skip-unreachable")
     retry_cli(*command, "--config", node.directory)
     beta.start_server()
     results = []

@@ -4,7 +4,10 @@ alpha transfers a realm to beta, gets it back, and is restored while beta is sto
 `--left-before-backup` takes the backup while beta governs the realm, so that only the return is lost.
 """
 
-from harness.variants.operator import *
+import sys
+from pathlib import Path
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, summarize_result, wait_until
 
 EXPECTED = "after beta's report the realm takes a post, and both organizations read it after the post at beta"
 
@@ -23,7 +26,7 @@ def has_posts(realm, context, texts):
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
     (node,) = alpha.nodes
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     node.run_command("station", "backup", "governed.backup")
     transfer_realm(realm, beta)
     retry_cli("post", realm, "at-beta", "-c", "beta")
@@ -37,7 +40,7 @@ def run_scenario():
     alpha.recover_station("--wait", 30 if IS_CONTROL else 1, "--skip-unreachable")
     if not IS_CONTROL:
         beta.start_servers()
-    assert wait_until(lambda: node.get_operator_json("/operator/station/status")["recovery"] is None, 60)
+    assert wait_until(lambda: node.get_operator_json("/station/status")["recovery"] is None, 60)
     post = run_cli("post", realm, "at-alpha", "-c", "alpha", check=False)
     results = {
         name: wait_until(lambda name=name: has_posts(realm, name, ["at-beta", "at-alpha"]), 20)

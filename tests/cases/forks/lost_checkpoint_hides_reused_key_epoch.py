@@ -4,7 +4,23 @@ That realm's station has been recovered from its archive in between, so it repor
 `--control` omits that recovery.
 """
 
-from harness import *
+import shutil
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
 
 MARKER = "UNDER-THE-FIRST-KEY"
 

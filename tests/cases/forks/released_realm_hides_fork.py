@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A late report finds no conflict in a reopened realm that the recovering station has transferred and deleted.
 
 gamma joins in lost commits, and is skipped. alpha reopens the realm, leaves it and transfers it to beta. gamma then returns.
@@ -6,7 +5,20 @@ The control leaves out the transfer. `--member` keeps alpha's member, `--short` 
 `--lost-transfer` the lost commits also transfer the realm to gamma.
 """
 
-from harness.variants.operator import *
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    log_progress,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
 
 EXPECTED = "gamma stops the realm as diverged, and alpha's recovery ends"
 
@@ -15,7 +27,7 @@ def run_scenario():
     alpha, beta, gamma = [Organization(name) for name in ["alpha", "beta", "gamma"]]
     node = alpha.nodes[0]
     node.run_command("consortium", "update", "consortium.json")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("member", "set-role", realm, beta.person_reference, "owner", "-c", "alpha")
     node.run_command("station", "backup", "alpha.backup")
     beta.stop_servers()
@@ -42,13 +54,13 @@ def run_scenario():
     gamma.start_servers()
 
     def run_doctor(organization):
-        return organization.nodes[0].run_command("doctor", check=False, quiet=True).stdout
+        return organization.nodes[0].run_command("doctor", check=False).stdout
 
     is_diverged = wait_until(lambda: "diverged" in run_doctor(gamma), 30)
-    has_ended = wait_until(lambda: not node.get_operator_json("/operator/station/status").get("recovery"), 10)
-    log_message(node.get_operator_json("/operator/station/status"))
+    has_ended = wait_until(lambda: not node.get_operator_json("/station/status").get("recovery"), 10)
+    log_progress(node.get_operator_json("/station/status"))
     for organization in [alpha, beta, gamma]:
-        log_message(
+        log_progress(
             organization.name, [line for line in run_doctor(organization).splitlines() if not line.startswith("ok")]
         )
     posts = [

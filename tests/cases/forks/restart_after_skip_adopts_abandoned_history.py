@@ -3,7 +3,24 @@
 `--control` leaves out the restart, and `--rotate` replaces it by a key rotation. With `--late` beta returns after the skip.
 """
 
-from harness import *
+import json
+import sys
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    restore_backup,
+    retry_cli,
+    run_case,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -15,7 +32,7 @@ def run_scenario():
         retry_cli("post", realm, "in the abandoned history", "-c", "beta")
     beta.stop_server()
     restore_backup(node, "first.backup")
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
     retry_cli(*command, "--wait", 2, "--skip-unreachable", "--reopen", realm, "--config", node.directory)
     node.run_command("station", "backup", "reopened.backup")
     invite_person("gamma", "project", "alpha")
@@ -24,7 +41,7 @@ def run_scenario():
 
     gamma.stop_server()
     restore_backup(node, "reopened.backup")
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
     node.run_command(*command, "--wait", 1, check=False)
     if "--late" not in sys.argv:
         beta.start_server()

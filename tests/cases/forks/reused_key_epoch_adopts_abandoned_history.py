@@ -4,7 +4,24 @@ Its key has the first recovery's epoch, so nothing shows that recovery until gam
 answers first. With `--control` the key gets a higher `--counter`, and gamma answers first.
 """
 
-from harness import *
+import json
+import os
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_recovery,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -33,14 +50,14 @@ def run_scenario():
     retry_cli("station", "request-key", "--output", "request.json", "--config", node.directory)
     options = ["--root-key", "alpha-keys/root.key", "--output", "key.json", "--counter", 2 if IS_CONTROL else 1]
     run_cli("station", "certify", "request.json", *options)
-    node.run_command("station", "recover", "key.json", "--wait", 1, check=False)
+    run_recovery(node, "key.json", "--wait", 1, check=False)
 
     def has_one_report():
         return len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1
 
     wait_until(has_one_report, 60)
     second_member.start_server()
-    if node.run_command("station", "recover", "key.json", check=False).returncode:
+    if run_recovery(node, "key.json", check=False).returncode:
         recover_station(node, "alpha")
     body_status = read_body_status(realm, receipt["event_id"], "alpha")
     return body_status == "available", f"the confirmed post: {body_status}"

@@ -6,17 +6,19 @@ then asks for, it signs nothing and so finds no fork. Alpha's log is the shorter
 The control passes `--counter`, so nothing halts.
 """
 
+import glob
+import os
 import shutil
-import signal
 import sys
 
-from harness.variants.operator import (
+from harness import (
     IS_CONTROL,
     Organization,
     create_realm,
     retry_cli,
     run_case,
     run_cli,
+    run_recovery,
     summarize_result,
     wait_until,
 )
@@ -24,13 +26,13 @@ from harness.variants.operator import (
 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
-    foreign_realm = create_realm("foreign", "beta", [("alpha", alpha.person_reference)])
+    foreign_realm = create_realm("foreign", "beta", "alpha", is_accepted=False)
     realm, node = create_realm("project", "alpha"), alpha.nodes[0]
     node.run_command("station", "backup", "station.backup")
     shutil.copytree(node.directory / "identity", "identity-copy")
 
     def restore_server():
-        node.stop_server(signal.SIGKILL)
+        node.kill_server()
         shutil.rmtree(node.directory / "identity")
         shutil.copytree("identity-copy", node.directory / "identity")
         alpha.restore_backup("station.backup")
@@ -46,19 +48,19 @@ def run_scenario():
 
     restore_server()
     key_path = alpha.certify_key(*["--counter", 5] * IS_CONTROL)
-    node.run_command("station", "recover", key_path, "--wait", 2, "--skip-unreachable", "--reopen-all")
+    run_recovery(node, key_path, "--wait", 2, "--skip-unreachable", "--reopen-all")
     for _ in range(5 if "--long" in sys.argv else 1):
         retry_cli("post", realm, "after the second recovery", "-c", "alpha")
     beta.start_servers()
-    assert wait_until(lambda: node.get_operator_json("/operator/station/status")["recovery"] is None, 60)
+    assert wait_until(lambda: node.get_operator_json("/station/status")["recovery"] is None, 60)
     outcome = "no halt"
-    if node.get_operator_json("/operator/station/status")["is_halted"]:
+    if node.get_operator_json("/station/status")["is_halted"]:
         recovery = alpha.recover_station("--wait", 30, check=False)
         outcome = f"the recovery after the halt: status {recovery.returncode} ({recovery.stderr.splitlines()[-1]})"
         if recovery.returncode and "--skip" in sys.argv:
             options = ["--wait", 2, "--skip-unreachable", "--reopen-all"]
-            node.run_command("station", "recover", f"alpha-key{alpha.key_count}.json", *options)
-            has_ended = wait_until(lambda: node.get_operator_json("/operator/station/status")["recovery"] is None, 30)
+            run_recovery(node, max(glob.glob("key-*.json"), key=os.path.getmtime), *options)
+            has_ended = wait_until(lambda: node.get_operator_json("/station/status")["recovery"] is None, 30)
             outcome += f"; after a skip, {has_ended=}"
     stopped, continued = posts = [
         run_cli("post", realm, "x", "-c", name, "--retry-timeout", "10s", check=False) for name in ("alpha", "beta")

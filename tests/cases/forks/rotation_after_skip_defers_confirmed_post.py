@@ -5,7 +5,28 @@ recovery skips beta and the unrelated gamma, and the operator rotates the statio
 stops before `--reopen`. `--control` leaves out the rotation. With `--restart` beta stays up, and the station restarts instead.
 """
 
-from harness import *
+import json
+import sys
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -23,7 +44,7 @@ def run_scenario():
     gamma.stop_server()
     restore_backup(node, "second.backup")
     key_path = certify_key(node, "alpha")
-    retry_cli("station", "recover", key_path, "--wait", 1, "--skip-unreachable", "--config", node.directory)
+    retry_cli(*build_recover_arguments(key_path, "--wait", 1, "--skip-unreachable", "--config", node.directory))
     if not IS_CONTROL:
         key_path = certify_key(node, "alpha")
         node.run_command("station", "install-key", key_path)
@@ -43,7 +64,7 @@ def run_scenario():
         node.restart_server()
     else:
         beta.stop_server()
-    command = ["station", "recover", key_path]
+    command = build_recover_arguments(key_path)
     reopening = node.run_command(*command, "--wait", 1, "--skip-unreachable", "--reopen", realm, check=False)
     run_cli("post", realm, "after the reopening", "-c", "alpha", "--retry-timeout", "3s", check=False)
     if "--restart" not in sys.argv:

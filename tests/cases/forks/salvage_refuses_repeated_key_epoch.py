@@ -3,8 +3,18 @@
 `--control` damages no manifest.
 """
 
+from harness import (
+    IS_CONTROL,
+    certify_key,
+    create_organization,
+    create_realm,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_recovery,
+)
 from harness.scenarios.manifest_damage import archive_post, create_tables, damage_manifest_and_copy, list_manifests
-from harness import *
 
 
 def run_scenario():
@@ -20,7 +30,7 @@ def run_scenario():
     for path in [] if IS_CONTROL else list_manifests() - old_manifests:
         damage_manifest_and_copy(path)
     restore_backup(node, "alpha.backup")
-    refusal = node.run_command("station", "recover", key_path, "--skip-archive", "--wait", 3, check=False)
+    refusal = run_recovery(node, key_path, "--skip-archive", "--wait", 3, check=False)
     recover_station(node, "alpha", "--skip-archive", "--wait", 3, check=False)
     status = read_body_status(realm, receipt["event_id"], "alpha")
     return "certify a later key" in refusal.stderr and status == "available", f"{status=}; {refusal.stderr=}"

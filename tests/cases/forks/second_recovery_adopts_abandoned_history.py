@@ -4,7 +4,23 @@ B-3. The backup follows `--reopen-all` and precedes the realm's next commit, so 
 was skipped, reports before gamma, which holds the commits since then. With `--control` gamma reports first.
 """
 
-from harness import *
+import json
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 
 def run_scenario():
@@ -28,7 +44,7 @@ def run_scenario():
     restore_backup(node, "reopened.backup")
     first_member, second_member = (gamma, beta) if IS_CONTROL else (beta, gamma)
     first_member.start_server()
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
     node.run_command(*command, "--wait", 6, check=False)
     second_member.start_server()
     node.run_command(*command)

@@ -4,7 +4,22 @@ Nothing in the backup shows the first recovery, and an unused key follows the on
 skipped, answers before gamma, which joined after the reopening. With `--control` gamma answers first.
 """
 
-from harness import *
+import json
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -27,7 +42,7 @@ def run_scenario():
     restore_backup(node, "alpha.backup")
     first_member, second_member = (gamma, beta) if IS_CONTROL else (beta, gamma)
     first_member.start_server()
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
     node.run_command(*command, "--wait", 1, check=False)
     wait_until(lambda: len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1, 60)
     second_member.start_server()

@@ -4,7 +4,18 @@ B-3; recovery.md, Late reports. It then reports before the station signs, so the
 With `--control` the member reports in the first recovery.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    invite_person,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -5,23 +5,22 @@ passes `--counter` to the second `station certify`.
 """
 
 import shutil
-import signal
 import sys
 
-from harness.variants.operator import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_recovery, summarize_result
 
 
 def run_scenario():
     alpha = Organization("alpha")
-    beta = Organization("beta")
-    realm = create_realm("project", "beta", [("alpha", alpha.person_reference)])
-    own_realm = create_realm("own", "alpha", [("beta", beta.person_reference)])
+    Organization("beta")
+    realm = create_realm("project", "beta", "alpha", is_accepted=False)
+    own_realm = create_realm("own", "alpha", "beta", is_accepted=False)
     node = alpha.nodes[0]
     node.run_command("station", "backup", "station.backup")
     shutil.copytree(node.directory / "identity", "identity-copy")
 
     def restore_server():
-        node.stop_server(signal.SIGKILL)
+        node.kill_server()
         shutil.rmtree(node.directory / "identity")
         shutil.copytree("identity-copy", node.directory / "identity")
         alpha.restore_backup("station.backup")
@@ -35,7 +34,7 @@ def run_scenario():
 
     restore_server()
     key_path = alpha.certify_key(*(["--counter", 5] if IS_CONTROL else []))
-    recovery = node.run_command("station", "recover", key_path, "--wait", 15, check=False)
+    recovery = run_recovery(node, key_path, "--wait", 15, check=False)
     if recovery.returncode:
         if IS_CONTROL or "new key" not in recovery.stderr:
             return False, f"recover: {summarize_result(recovery)}"

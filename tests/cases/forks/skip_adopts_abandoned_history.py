@@ -4,7 +4,23 @@ Gamma joined after the first reopening, and is down during the skip. The operato
 closed, and gamma's late report must return the confirmed post. With `--control` beta is down during the skip too.
 """
 
-from harness import *
+import json
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -26,7 +42,7 @@ def run_scenario():
     if not IS_CONTROL:
         beta.start_server()
         beta.wait_until_ready()
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
 
     def has_one_report():
         return len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1

@@ -4,7 +4,22 @@ The backup follows the first reopening. Gamma joins afterwards, and is down duri
 report must return the confirmed post. With `--control` beta is down during the skip too.
 """
 
-from harness import *
+import json
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    restore_backup,
+    retry_cli,
+    run_case,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -16,7 +31,7 @@ def run_scenario():
         retry_cli("post", realm, "in the abandoned history", "-c", "beta")
     beta.stop_server()
     restore_backup(node, "first.backup")
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
     retry_cli(*command, "--wait", 2, "--skip-unreachable", "--reopen", realm, "--config", node.directory)
     node.run_command("station", "backup", "reopened.backup")
     invite_person("gamma", "project", "alpha")
@@ -25,7 +40,7 @@ def run_scenario():
 
     gamma.stop_server()
     restore_backup(node, "reopened.backup")
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
     node.run_command(*command, "--wait", 1, check=False)
     if not IS_CONTROL:
         beta.start_server()

@@ -3,7 +3,21 @@
 `--control` takes the backup after the join.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -4,7 +4,26 @@ beta was down for the last commits and holds the start. gamma has dropped the st
 gamma reports first, and beta starts 10 s later, while `station recover` still waits for it. `--control` reverses that order.
 """
 
-from harness import *
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    find_files_with,
+    post_filler,
+    read_body_status,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    start_process,
+    wait_until,
+)
 
 GAMMA_TABLE = '[storage]\ndisk_budget = "48 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
 
@@ -32,7 +51,7 @@ def run_scenario():
         beta.start_server()
     key_path = certify_key(station, "alpha")
     command = start_process(
-        [BINARY, "station", "recover", key_path, "--wait", 60, "--config", station.directory], "recover.log"
+        [BINARY, *build_recover_arguments(key_path, "--wait", 60, "--config", station.directory)], "recover.log"
     )
     time.sleep(10)
     late_node.start_server()

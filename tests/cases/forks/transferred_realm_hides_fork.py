@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A late report finds no conflict in a reopened realm that the recovering station has transferred, and is still a member of.
 
 It runs `released_realm_hides_fork` with `--member`. The control leaves out the transfer.

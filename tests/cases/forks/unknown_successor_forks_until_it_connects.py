@@ -4,7 +4,22 @@ B-3. The backup and the copy of `identity/` precede beta's admission. The two st
 the loss, so neither can learn of the other. `--control` leaves out the transfer.
 """
 
-from harness import *
+import os
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    invite_person,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    transfer_realm,
+)
 
 
 def run_scenario():

@@ -3,7 +3,8 @@
 B-3. The backup and the copy of `identity/` precede beta's admission. `--control` leaves out the transfer.
 """
 
-from harness import *
+from harness import run_case, run_cli, wait_for_realm_finding, wait_until
+from harness.scenarios.forked_transfer import create_forked_transfer
 
 
 def run_scenario():

@@ -3,7 +3,8 @@
 With `--control` the lost commits hold no transfer, and the realm does not stop.
 """
 
-from harness import *
+from harness import IS_CONTROL, retry_cli, run_case, run_cli, summarize_result, wait_until
+from harness.scenarios.forked_transfer import create_forked_transfer
 
 
 def run_scenario():

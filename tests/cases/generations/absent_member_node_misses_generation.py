@@ -4,7 +4,29 @@ Only node 2 of beta mirrors the realm, and it is down while alpha loses commits 
 and a subscriber resumes from a lost cursor. `--control` lets all three nodes mirror the realm.
 """
 
-from harness import *
+import re
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    get_person_reference,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    run_recovery,
+    start_process,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -29,14 +51,14 @@ def run_scenario():
 
     restore_backup(station, "alpha.backup")
     key_path = certify_key(station, "alpha")
-    if station.run_command("station", "recover", key_path, "--wait", 10, check=False).returncode != 0:
+    if run_recovery(station, key_path, "--wait", 10, check=False).returncode != 0:
         # The recovery waits for node 2. The operator's override may open the realm only if beta has stored its generation.
         override = ["--wait", 1, "--skip-unreachable", "--reopen", realm]
-        result = station.run_command("station", "recover", key_path, *override, check=False)
+        result = run_recovery(station, key_path, *override, check=False)
         if result.returncode != 0:
             assert "has stored the generation" in result.stderr, result.stderr
             nodes[2].start_server()
-            retry_cli("station", "recover", key_path, "--config", station.directory)
+            retry_cli(*build_recover_arguments(key_path, "--config", station.directory))
             nodes[2].stop_server()
     for index in range(4):
         retry_cli("post", realm, f"new-{index}", "-c", "alpha")

@@ -5,7 +5,25 @@ READ-11. beta takes a realm over from alpha, and commits a post that no member g
 the cursor of the lost post is valid, and skips a new post. With `--control` alpha's clock is correct.
 """
 
-from harness import *
+import os
+import shutil
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_faketime_environment,
+    create_organization,
+    create_realm,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    set_clock_offset,
+    transfer_realm,
+    wait_until,
+)
 
 CLOCK_OFFSET_SECONDS = 0 if IS_CONTROL else 240
 

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A generation that a former station starts after the transfer voids the valid tokens at the realm's station.
 
 alpha transfers a realm to beta, and recovers without beta from a backup that precedes beta's membership. No commit is lost
@@ -6,7 +5,13 @@ or reused: beta's late report returns them all. beta then restarts. The control 
 With `--previous` or `--released`, beta takes the realm over under 747dab0 or 0.2.0.
 """
 
-from harness.variants.operator import *
+import os
+import sys
+import time
+
+from harness import BINARY, IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json, wait_until
+
+PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
 
 EXPECTED = "beta's cursor stays valid in both organizations"
 OLD_BINARY = (
@@ -32,7 +37,7 @@ def run_scenario():
     node.binary = BINARY
     node.start_server()
     node.wait_until_ready()
-    cursor = run_cli_json("post", realm, "before the recovery", "-c", "beta")["cursor"]
+    cursor = run_json("post", realm, "before the recovery", "-c", "beta")["cursor"]
     if not IS_CONTROL:
         beta.stop_servers()
     alpha.restore_backup("alpha.backup")
@@ -53,7 +58,7 @@ def run_scenario():
     beta.start_servers()
     time.sleep(4)
     after = list_errors()
-    cursors = [run_cli_json("post", realm, "last", "-c", name)["cursor"] for name in ["alpha", "beta"]]
+    cursors = [run_json("post", realm, "last", "-c", name)["cursor"] for name in ["alpha", "beta"]]
     return not any(
         before + after
     ), f"errors of --after {cursor} at alpha and beta: {before}; after beta's restart: {after}; new cursors: {cursors}"

@@ -1,11 +1,12 @@
-#!/usr/bin/env python3
 """A realm that a skipped former member returns after `recover --skip-unreachable` opens without a generation.
 
 Cursors and record versions of its lost commits then name other events. The control has the former member running
 during the recovery.
 """
 
-from harness.variants.operator import *
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, summarize_result, wait_until
 
 EXPECTED = "the lost cursor and the lost record version both fail with invalid_cursor"
 
@@ -13,7 +14,7 @@ EXPECTED = "the lost cursor and the lost record version both fail with invalid_c
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
     alpha.nodes[0].run_command("station", "backup", "station.backup")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("member", "remove", realm, beta.person_reference, "-c", "alpha")
     time.sleep(1)
     lost_version = run_cli("record", "put", realm, "key", "lost", "-c", "alpha").stdout.split()[-1]
@@ -25,7 +26,7 @@ def run_scenario():
     alpha.recover_station("--wait", 5, "--skip-unreachable")
     if not IS_CONTROL:
         beta.start_servers()
-    get_recovery = lambda: alpha.nodes[0].get_operator_json("/operator/station/status")["recovery"]
+    get_recovery = lambda: alpha.nodes[0].get_operator_json("/station/status")["recovery"]
     assert wait_until(lambda: get_recovery() is None, 40), "the recovery did not complete within 40 s"
     retry_cli("record", "put", realm, "key", "confirmed value", "--expect", "absent", "-c", "alpha")
     for index in range(3):

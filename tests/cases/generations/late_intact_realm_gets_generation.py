@@ -4,7 +4,22 @@ Promise: reads.md, "Lost history". Beta's backup precedes its takeover, and alph
 With `--control` alpha reports before the station signs.
 """
 
-from harness import *
+import json
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_json,
+    transfer_realm,
+    wait_until,
+)
 
 
 def run_scenario():

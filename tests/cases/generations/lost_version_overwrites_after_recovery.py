@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A compare-and-set that expects a lost version overwrites a value that was confirmed after the recovery.
 
 The station confirms a put that never reaches the member beta, and is then lost. During the outage, clients at beta start a
@@ -7,7 +6,22 @@ that commit". The station recovers, and another put of the record takes the same
 (SIGSTOP makes that order certain; it also occurs without). In the control the clients start their put after the recovery.
 """
 
-from harness.variants.client_leads import *
+import signal
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    Organization,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    start_process,
+)
 
 EXPECTED = "each put that expects the lost version fails, and each record keeps the value that was confirmed after the recovery"
 PYTHON_SOURCE = """
@@ -55,8 +69,7 @@ def start_put(client_name, url, realm, version):
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
     realms = {
-        name: create_realm(name.lower(), "alpha", [("beta", beta.person_reference)])
-        for name in ("CLI", "Python", "TypeScript")
+        name: create_realm(name.lower(), "alpha", "beta", is_accepted=False) for name in ("CLI", "Python", "TypeScript")
     }
     for realm in realms.values():
         run_cli("record", "put", realm, "key", "initial", "-c", "alpha")

@@ -1,11 +1,25 @@
-#!/usr/bin/env python3
 """A station that accepts a transfer during its rolling upgrade from 747dab0 never learns the realm's generation.
 
 alpha loses a record's value in a recovery. Two of beta's three nodes are upgraded, and one of them leads at the acceptance.
 The control upgrades all nodes after the transfer. Needs REALMLOG_PREVIOUS_BINARY.
 """
 
-from harness.variants.operator import *
+import os
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
+
+PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
 
 EXPECTED = "after the upgrade both organizations give the same cursors and refuse the lost version"
 
@@ -19,11 +33,11 @@ def upgrade_node(node):
 
 def run_scenario():
     beta, alpha = Organization("beta", 3, binary=PREVIOUS_BINARY), Organization("alpha")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
 
     beta.stop_servers()
-    lost_cursor = run_cli_json("record", "put", realm, "key", "lost", "-c", "alpha")["cursor"]
+    lost_cursor = run_json("record", "put", realm, "key", "lost", "-c", "alpha")["cursor"]
     lost_version = int(lost_cursor.split(".")[0]) * 4096
     alpha.restore_backup("alpha.backup")
     beta.start_servers()
@@ -51,9 +65,7 @@ def run_scenario():
         return "invalid_cursor" in run_cli("events", realm, "--after", lost_cursor, "-c", "beta", check=False).stderr
 
     wait_until(is_lost_cursor_refused, 15)
-    cursors = [
-        run_cli_json("post", realm, "after the upgrade", "-c", context)["cursor"] for context in ["alpha", "beta"]
-    ]
+    cursors = [run_json("post", realm, "after the upgrade", "-c", context)["cursor"] for context in ["alpha", "beta"]]
     put = run_cli("record", "put", realm, "key", "stale", "--expect", lost_version, "-c", "beta", check=False)
     value = run_cli("record", "get", realm, "key", "-c", "beta").stdout
     return value == "confirmed" and len(cursors[0]) == len(cursors[1]), (

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A station's recovery forgets the generation that a realm got at its former station, so lost tokens are valid again.
 
 alpha loses a record's value in a recovery, which starts a generation. Another value takes its position. The realm then
@@ -6,14 +5,24 @@ moves to beta, which is restored from a backup that precedes all that, and loses
 version then overwrites the confirmed value. The control takes beta's backup after the transfer.
 """
 
-from harness.variants.operator import *
+from harness import (
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 EXPECTED = "the lost cursor and version fail in both organizations, and the record keeps its confirmed value"
 
 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
     if not IS_CONTROL:
         beta.nodes[0].run_command("station", "backup", "beta.backup")
@@ -25,7 +34,7 @@ def run_scenario():
         return run_cli("events", realm, "--after", lost_cursor, "-c", context, check=False)
 
     beta.stop_servers()
-    lost_cursor = run_cli_json("record", "put", realm, "key", "lost", "-c", "alpha")["cursor"]
+    lost_cursor = run_json("record", "put", realm, "key", "lost", "-c", "alpha")["cursor"]
     lost_version = int(lost_cursor.split(".")[0]) * 4096
     alpha.restore_backup("alpha.backup")
     beta.start_servers()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A rejoining organization never learns a realm's generation, so a cursor of the lost history skips events there.
 
 beta mirrors alpha's first tenure, governs the realm, leaves it and passes it to gamma, which returns it to alpha. alpha
@@ -6,7 +5,10 @@ loses commits, recovers and invites beta again. beta's node remembers that it kn
 alpha, and does not ask about the second one. The control restarts beta's node before the invitation.
 """
 
-from harness.variants.operator import *
+import json
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json, wait_until
 
 EXPECTED = "a cursor of the lost history gets invalid_cursor at beta, as at alpha"
 
@@ -22,7 +24,7 @@ def transfer_realm(realm, target):
 
 def run_scenario():
     alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference), ("gamma", gamma.person_reference)])
+    realm = create_realm("project", "alpha", "beta", "gamma", is_accepted=False)
     run_cli("events", realm, "-c", "beta")
     transfer_realm(realm, beta)
     run_cli("member", "leave", realm, "-c", "beta")
@@ -30,7 +32,7 @@ def run_scenario():
     transfer_realm(realm, alpha)
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
     gamma.stop_servers()
-    lost_cursor = [run_cli_json("post", realm, f"lost {index}", "-c", "alpha") for index in range(3)][-1]["cursor"]
+    lost_cursor = [run_json("post", realm, f"lost {index}", "-c", "alpha") for index in range(3)][-1]["cursor"]
     alpha.restore_backup("alpha.backup")
     gamma.start_servers()
     alpha.recover_station()

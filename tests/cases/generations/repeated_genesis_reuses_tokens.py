@@ -4,11 +4,21 @@ An HTTP proxy records the request of `realm create`, and sends the same bytes af
 `unknown` write does. `--control` takes the backup after the realm's creation.
 """
 
+import contextlib
 import http.client
 import http.server
 import threading
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    allocate_port,
+    create_organization,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+)
 
 batch_bodies = []
 

@@ -1,18 +1,19 @@
-#!/usr/bin/env python3
 """A repeated takeover does not ask a former station without a member for its generation, so lost tokens are valid again.
 
 alpha loses a record's value in a recovery, leaves the realm and transfers it to beta. beta is restored from a backup that
 precedes all that, and recovers while alpha is down. alpha then returns. The control keeps alpha's member in the realm.
 """
 
-from harness.variants.operator import *
+import sys
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json, summarize_result
 
 EXPECTED = "the lost cursor and version fail, and the record keeps its confirmed value"
 
 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("member", "set-role", realm, beta.person_reference, "owner", "-c", "alpha")
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
     beta.nodes[0].run_command("station", "backup", "beta.backup")
@@ -24,7 +25,7 @@ def run_scenario():
         return run_cli("events", realm, "--after", lost_cursor, "-c", "beta", check=False)
 
     beta.stop_servers()
-    lost_cursor = run_cli_json("record", "put", realm, "key", "lost", "-c", "alpha")["cursor"]
+    lost_cursor = run_json("record", "put", realm, "key", "lost", "-c", "alpha")["cursor"]
     alpha.restore_backup("alpha.backup")
     beta.start_servers()
     lost_version = int(lost_cursor.split(".")[0]) * 4096

@@ -1,11 +1,12 @@
-#!/usr/bin/env python3
 """A realm that a restored station takes over again after its recovery opens without a generation.
 
 beta takes a realm over and commits a post that no member gets. It is restored from a backup without its acceptance, and
 recovers without alpha, so the operator accepts the transfer again later. The control has alpha running in the recovery.
 """
 
-from harness.variants.operator import *
+from pathlib import Path
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, wait_until
 
 EXPECTED = "the cursor of the lost post fails with invalid_cursor in both organizations"
 
@@ -13,7 +14,7 @@ EXPECTED = "the cursor of the lost post fails with invalid_cursor in both organi
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
     (node,) = beta.nodes
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     node.run_command("station", "backup", "beta.backup")
     node.run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
     run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
@@ -28,7 +29,7 @@ def run_scenario():
     else:
         beta.recover_station("--wait", 3, "--skip-unreachable")
         alpha.start_servers()
-        assert wait_until(lambda: node.get_operator_json("/operator/station/status")["recovery"] is None, 60)
+        assert wait_until(lambda: node.get_operator_json("/station/status")["recovery"] is None, 60)
         retry_cli("station", "accept-transfer", realm, "--output", "acceptance.json", "--config", node.directory)
     for index in range(3):
         retry_cli("post", realm, f"new-{index}", "-c", "alpha")

@@ -3,8 +3,23 @@
 READ-11. The salvaged commits come back without their generation. `--control` damages no manifest.
 """
 
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 from harness.scenarios.manifest_damage import archive_post, create_tables, damage_manifest_and_copy, list_manifests
-from harness import *
 
 
 def run_scenario():

@@ -1,11 +1,10 @@
-#!/usr/bin/env python3
 """A transfer that was accepted before a recovery closes the realm for as long as any third member is down.
 
 beta accepts a transfer and recovers from a backup, with all reports. alpha then transfers the realm while gamma is
 stopped. No override of `station recover` opens it. With `--control` beta accepts after its recovery.
 """
 
-from harness.variants.operator import *
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_recovery, summarize_result
 
 EXPECTED = "the transferred realm takes a post while gamma is stopped"
 
@@ -13,14 +12,14 @@ EXPECTED = "the transferred realm takes a post while gamma is stopped"
 def run_scenario():
     alpha, beta, gamma = (Organization(name) for name in ("alpha", "beta", "gamma"))
     (node,) = beta.nodes
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference), ("gamma", gamma.person_reference)])
+    realm = create_realm("project", "alpha", "beta", "gamma", is_accepted=False)
     acceptance = ("station", "accept-transfer", realm, "--output", "acceptance.json")
     if not IS_CONTROL:
         node.run_command(*acceptance)
     node.run_command("station", "backup", "beta.backup")
     beta.restore_backup("beta.backup")
     key_path = beta.certify_key()
-    node.run_command("station", "recover", key_path)
+    run_recovery(node, key_path)
     if IS_CONTROL:
         retry_cli(*acceptance, "--config", node.directory)
     gamma.stop_servers()
@@ -30,7 +29,7 @@ def run_scenario():
     if first.returncode == 0:
         return True, summarize_result(first)
     overrides = ("--wait", 1, "--skip-unreachable", "--reopen", realm, "--reopen-all")
-    recovery = node.run_command("station", "recover", key_path, *overrides, check=False)
+    recovery = run_recovery(node, key_path, *overrides, check=False)
     second = run_cli(*post, check=False)
     return second.returncode == 0, (
         f"post: {summarize_result(first)}; recover --skip-unreachable --reopen: status {recovery.returncode}; "

@@ -4,13 +4,16 @@ The agent has read that the record is absent. The cancellation follows the respo
 The control makes no claim.
 """
 
-from harness.variants.clients import *
+import json
+import time
+
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 EXPECTED = "the outdated put fails with version_conflict, and a put after a get commits"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")
     server = McpServer("--credential", "worker.json")

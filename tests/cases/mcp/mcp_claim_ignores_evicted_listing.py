@@ -6,11 +6,11 @@ The control has 10 other names, which evict nothing.
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")
 

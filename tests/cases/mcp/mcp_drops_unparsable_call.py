@@ -1,12 +1,14 @@
-#!/usr/bin/env python3
 """The MCP server never answers a tool call whose text has an unpaired surrogate.
 
 `JSON.stringify` and `json.dumps` write one for a string that was cut inside an emoji. The control sends the whole emoji.
 """
 
+import json
 import select
+import subprocess
+from pathlib import Path
 
-from harness.variants.client_leads import *
+from harness import BINARY, IS_CONTROL, Organization, create_realm, run_case, run_cli, start_process
 
 EXPECTED = "a response within 10 s, such as invalid_request"
 

@@ -3,13 +3,15 @@
 The control reads by key alone.
 """
 
-from harness.variants.clients import *
+import json
+
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 EXPECTED = "the outdated put fails with version_conflict, and a put after a get commits"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     first_put = json.loads(run_cli("record", "put", "project", "plan", "step 1", "--json").stdout)
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")

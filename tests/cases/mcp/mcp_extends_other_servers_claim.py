@@ -1,17 +1,19 @@
-#!/usr/bin/env python3
 """An MCP server that never claimed a record takes over another server's live claim with `extend`.
 
 Both use one credential. The refused `claim` itself advises `extend`. The control gives the second server its own
 REALMLOG_HOME, as on another machine.
 """
 
-from harness.variants.clients import *
+import os
+import shutil
+
+from harness import IS_CONTROL, WORK_DIRECTORY, McpServer, create_organization, run_case, run_cli
 
 EXPECTED = "the second server's extension fails, and the holder's put commits"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("record", "put", "project", "task", "todo")
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")

@@ -4,13 +4,13 @@ Promise: MCP-1, CLI-3. The agent has read version 1. A person writes version 2, 
 `offset` beyond its value. The tool stores the version before it checks the offset. The control omits that request.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "the outdated put fails with version_conflict"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("record", "put", "project", "plan", "step 1")
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")

@@ -3,13 +3,13 @@
 Promise: MCP-2. The control changes no circle.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 EXPECTED = "the second page is project/d and project/e each time"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     for name in "bcde":
         run_cli("circle", "create", f"project/{name}")

@@ -4,13 +4,13 @@ It then returns the put's event id as `next` instead of the node's token, and th
 attempt, although nothing changes between the pages. The control erases no record.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 RECORD_COUNT, RETAINED_COUNT = 100, 20
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     keys = [f"key-{index:03}" for index in range(RECORD_COUNT)]
     for key in keys:

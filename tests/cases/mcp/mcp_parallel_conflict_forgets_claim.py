@@ -4,7 +4,9 @@ Promise: MCP-1, CLI-3. The host sends two `claim` calls with `extend` without wa
 clears the claim that the first has stored, so a later extension fails. The control sends them in turn.
 """
 
-from harness.variants.clients import *
+import json
+
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 EXPECTED = "every later extension succeeds"
 TRIAL_COUNT = 40
@@ -20,7 +22,7 @@ def send_calls(server, *calls):
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")
     server, errors = McpServer("--credential", "worker.json"), []

@@ -5,7 +5,9 @@ Promise: MCP-1, CLI-3. One agent has read a record, and a person then writes it.
 the circle, and the `read` can finish first. The control sends the `read` after the result of the `put`.
 """
 
-from harness.variants.clients import *
+import json
+
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "every outdated put fails with version_conflict"
 TRIAL_COUNT = 200
@@ -22,7 +24,7 @@ def send_calls(server, *calls):
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     realm_id = run_json("realm", "create", "project")["realm"]
     run_cli("circle", "create", "project/tasks")
     run_cli("record", "put", "project/tasks", "plan", "start")

@@ -3,9 +3,11 @@
 `--control` passes the same JSON text as a string.
 """
 
+import json
+import subprocess
 from decimal import Decimal
 
-from harness import *
+from harness import BINARY, IS_CONTROL, create_organization, create_realm, run_case, run_cli, start_process
 
 VALUE = '{"account":123456789012345678901234,"amount":1234567.123456789012345,"rate":0.000020221437896729}'
 

@@ -3,12 +3,14 @@
 The tool's description says that `stale_reason` is not null if events may exist that have not reached the caller.
 """
 
-from harness.variants.clients import *
+import json
+
+from harness import IS_CONTROL, McpServer, create_organization, create_shared_realm, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
-    (beta,) = create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
     realm_id = create_shared_realm("project")
     run_cli("grant", "issue", "worker", "-o", "worker.json", "-c", "beta")
     server = McpServer("-c", "beta", "--credential", "worker.json")

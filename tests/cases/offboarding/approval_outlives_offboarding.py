@@ -6,8 +6,20 @@ roster's record of the first. The person is offboarded before the third. The con
 """
 
 import csv
+import shutil
+from pathlib import Path
 
-from harness.variants.clients import *
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    FaultProxy,
+    create_organization,
+    run_case,
+    run_cli,
+    run_json,
+    start_process,
+    wait_until,
+)
 
 EXPECTED = "ann stays offboarded"
 ADMINISTRATOR = ["--credential", "deputy.json"]
@@ -16,7 +28,7 @@ ADMINISTRATOR = ["--credential", "deputy.json"]
 def interrupt_approval(node, is_target):
     proxy = FaultProxy(node, lambda path, body: "delay_request" if is_target(path, body) else None)
     approval = start_process([BINARY, "enrolment", "approve", *ADMINISTRATOR, "--endpoint", proxy.url], "approval.log")
-    wait_until(lambda: proxy.delayed_requests, "the interrupted request")
+    wait_until(lambda: proxy.delayed_requests, 30, "the interrupted request", interval_seconds=0.1)
     approval.kill()
 
 
@@ -28,7 +40,7 @@ def grant_administrator(public_key, bundle_path):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     public_key = run_json("key", "generate", "key.json")["public_key"]
     grant_administrator(public_key, "first.json")
     Path("people.csv").write_text("email\nann@example.org\n")

@@ -4,7 +4,10 @@ Promise: AUTH-15; cli.md: the only admin of a circle with other members stays, a
 command sees the other person, whose keys are already revoked, as a remaining admin. The control runs one after the other.
 """
 
-from harness.variants.clients import *
+import json
+import subprocess
+
+from harness import BINARY, IS_CONTROL, create_organization, run_case, run_cli, run_json, start_process
 
 EXPECTED = "every circle with members keeps an admin"
 REALM_COUNT = 3
@@ -40,7 +43,7 @@ def run_trial(trial):
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     for trial in range(TRIAL_COUNT):
         has_passed, description = run_trial(trial)
         if not has_passed:

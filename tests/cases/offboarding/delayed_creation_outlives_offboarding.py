@@ -4,13 +4,29 @@ Promise: AUTH-15. The organizations' open connections stall, and the request for
 The control lets the event arrive before the offboarding.
 """
 
-from harness.variants.clients import *
+import contextlib
+import json
+import subprocess
+import time
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    FaultProxy,
+    create_organization,
+    peer_stream_gates,
+    run_case,
+    run_cli,
+    run_json,
+    start_peer_proxy,
+    start_process,
+)
 
 
 def run_scenario():
     administrator = ["-c", "alpha", "--credential", "alpha-admin.json"]
-    create_organization("alpha", has_peer_proxies=True)
-    (station,) = create_organization("beta", has_peer_proxies=True)
+    create_organization("alpha", prepare_node=start_peer_proxy, worker_threads=None)
+    (station,) = create_organization("beta", prepare_node=start_peer_proxy, worker_threads=None)
     run_cli("grant", "issue", "leaver", "-o", "leaver.json", *administrator)
     run_cli("realm", "create", "first", "--station", "beta", "-c", "alpha")
     headers = {"authorization": f"Bearer {(station.directory / 'identity/operator.token').read_text().strip()}"}

@@ -5,14 +5,17 @@ returned, and their new grant has expired. Another administrator offboards them 
 the first offboarding's file, so that the command fails and names the remedy.
 """
 
-from harness.variants.clients import *
+import shutil
+import time
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "the offboarding fails, or the renewal does"
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("grant", "issue", "bob", "-o", "old.json", *ADMINISTRATOR)
     person_id = run_cli("whoami", "--credential", "old.json").stdout.partition("@")[0]
     run_cli("person", "offboard", "bob", "--keep-memberships", *ADMINISTRATOR)

@@ -4,11 +4,13 @@ The command needs a live grant, so it fails by name and by id. The person stays 
 organization keeps receiving the realm's bodies. With `--control` both grants are still live.
 """
 
-from harness.variants.authority import *
+import time
+
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta")
+    alpha, beta = SigningOrganization("alpha", worker_threads=None), SigningOrganization("beta", worker_threads=None)
     alice, administrator = alpha.enrol_person("alice"), beta.administrator
     realm = alice.create_realm()
     persons = {

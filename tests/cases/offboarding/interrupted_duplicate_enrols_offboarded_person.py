@@ -5,13 +5,16 @@ Promise: cli.md, "Enrolment": once an approval or offboarding on this machine ha
 The control keeps the connection.
 """
 
-from harness.variants.clients import *
+import os
+from pathlib import Path
+
+from harness import IS_CONTROL, WORK_DIRECTORY, FaultProxy, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "nobody is approved after the offboarding"
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     Path("people.csv").write_text("email\nzoe@example.org\n")
     options = ["--credential", "alpha-admin.json"]
     homes = [str(WORK_DIRECTORY / name) for name in ("first", "second")]

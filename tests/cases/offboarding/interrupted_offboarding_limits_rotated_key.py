@@ -6,12 +6,14 @@ With `--control` the station stays reachable, so the offboarding ends.
 """
 
 import signal
+import subprocess
+import time
 
-from harness.variants.authority import *
+from harness import BINARY, IS_CONTROL, Signer, SigningOrganization, processes, run_case, run_cli
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta")
+    alpha, beta = SigningOrganization("alpha", worker_threads=None), SigningOrganization("beta", worker_threads=None)
     alice, bob = alpha.enrol_person("alice"), beta.enrol_person("bob")
     realm = alice.create_realm()
     alice.add_member(realm, realm.id, bob)

@@ -3,14 +3,17 @@
 Promise: AUTH-15. A proxy holds the `member.add` until that offboarding has finished. The control runs it afterwards.
 """
 
-from harness.variants.clients import *
+import functools
+import json
+
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "a person whose offboarding has left all realms is no member"
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     for name in ("owner", "successor"):
         run_cli("grant", "issue", name, "-o", f"{name}.json", *ADMINISTRATOR)
     successor = run_cli("whoami", "--credential", "successor.json").stdout.split("@")[0]

@@ -1,11 +1,10 @@
-#!/usr/bin/env python3
 """After `person offboard --new-owner`, a child circle that the person alone owned keeps its members and has no admin.
 
 Nobody can ever add or remove a member there, change a role, redact another's message or override a hold, and the command
 does not mention it. In the control the new owner is an owner of the child circle beforehand.
 """
 
-from harness.variants.client_leads import *
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json
 
 EXPECTED = "a remaining member can manage the child circle afterwards, or the command refuses or names the circle"
 
@@ -13,12 +12,12 @@ EXPECTED = "a remaining member can manage the child circle afterwards, or the co
 def run_scenario():
     alpha = Organization("alpha")
     bob, carol = alpha.add_person("bob"), alpha.add_person("carol")
-    realm = create_realm("project", "alpha", [("bob", bob), ("carol", carol)])
+    realm = create_realm("project", "alpha", "bob", "carol", is_accepted=False)
     circle = run_cli("circle", "create", "project/team", "-c", "alpha").stdout.split()[2]
     path = f"{realm}/team"
     run_cli("invite", bob, path, "--role", "owner" if IS_CONTROL else "writer", "-c", "alpha")
     run_cli("invite", carol, path, "-c", "alpha")
-    message = run_cli_json("post", path, "personal data", "-c", "alpha")["event_id"]
+    message = run_json("post", path, "personal data", "-c", "alpha")["event_id"]
     result = run_cli("person", "offboard", "alpha", "--new-owner", "bob", "-c", "alpha-admin", check=False)
     attempts = {
         "redact": ["message", "redact", path, message],

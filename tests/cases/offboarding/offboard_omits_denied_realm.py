@@ -6,7 +6,9 @@ The person stays a member, and the command cannot be repeated.
 The control denies no realm.
 """
 
-from harness.variants.client_leads import *
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json
 
 EXPECTED = "the person has left the realm, or has_left_all_realms is false"
 
@@ -15,11 +17,11 @@ def run_scenario():
     Organization("alpha")
     realm = create_realm("project", "alpha")
     settings = "" if IS_CONTROL else f'[federation.mirror_policy]\ndenied_realms = ["{realm}"]\n'
-    reference = Organization("beta", settings=settings).add_person("leaver")
+    reference = Organization("beta", tables=settings).add_person("leaver")
     retry_cli("invite", reference, realm, "-c", "alpha")
     time.sleep(2)
     person = reference.partition("@")[0]
-    report = run_cli_json("person", "offboard", person, "-c", "beta-admin")
+    report = run_json("person", "offboard", person, "-c", "beta-admin")
     is_member = person in run_cli("member", "list", realm, "-c", "alpha", "--json").stdout
     repetition = run_cli("person", "offboard", person, "-c", "beta-admin", check=False)
     has_left = report["has_left_all_realms"]

@@ -4,15 +4,16 @@ The person was added during the outage. The command lists their realms from the 
 """
 
 import signal
+import time
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli, run_json
 
 BACKLOG_EVENT_COUNT = 400_000
 
 
 def run_scenario():
-    create_organization("alpha")
-    (beta,) = create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
     create_shared_realm("project")
     administrator = ["-c", "beta", "--credential", "beta-admin.json"]
     run_cli("grant", "issue", "bob", "-o", "bob.json", *administrator)

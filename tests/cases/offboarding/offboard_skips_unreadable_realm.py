@@ -1,11 +1,13 @@
-#!/usr/bin/env python3
 """`person offboard` reports `has_left_all_realms` although it has skipped a realm, and cannot be repeated.
 
 The realm list omits a realm that the node cannot serve yet. The trigger is a replaced disk on one of three nodes while
 the realm's station is down. The control keeps the disk.
 """
 
-from harness.variants.operator import *
+import shutil
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json, summarize_result
 
 EXPECTED = "the command lists the realm as remaining, and a repetition removes the person once the station is back"
 
@@ -14,7 +16,7 @@ def run_scenario():
     alpha, beta = Organization("alpha", 3), Organization("beta")
     person_reference = alpha.add_person("leaver")
     person_id = person_reference.split("@")[0]
-    realm = create_realm("project", "beta", [("leaver", person_reference)])
+    realm = create_realm("project", "beta", "leaver", is_accepted=False)
     time.sleep(1)
     beta.stop_servers()
     node = alpha.nodes[0]
@@ -24,7 +26,7 @@ def run_scenario():
     node.start_server()
     node.wait_until_ready()
     time.sleep(32)
-    report = run_cli_json(
+    report = run_json(
         "person", "offboard", "leaver", "-c", "alpha-admin", "--endpoint", node.url, "--retry-timeout", "5s"
     )
     beta.start_servers()

@@ -4,14 +4,16 @@ Promise: AUTH-15; cli.md: the command "lists the realms in which the person rema
 after `--new-owner` has checked their key. Only child circles check it again. The control offboards the successor first.
 """
 
-from harness.variants.clients import *
+import json
+
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "a person whose offboarding has left all realms is not the realm's only owner"
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     for name in ("owner", "successor"):
         run_cli("grant", "issue", name, "-o", f"{name}.json", *ADMINISTRATOR)
     successor = run_cli("whoami", "--credential", "successor.json").stdout.split("@")[0]

@@ -4,13 +4,13 @@ Promise: cli.md, "Offboarding", treats "the others ... have no live grant" like 
 until `--new-owner` is added. The control removes the other owner from the realm instead of revoking their key.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, get_person_reference, run_case, run_cli, run_json
 
 EXPECTED = "the first command is unfinished, and its repetition with --new-owner appoints that person"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     options = ["--credential", "alpha-admin.json"]
     person_id = get_person_reference("alpha").split("@")[0]
     realm_id = run_json("realm", "create", "project")["realm"]

@@ -4,14 +4,14 @@ Promise: AUTH-15. Both admins sign with keys of the offboarding's scope. A proxy
 sent in one request. The control sends only the first.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, run_json
 
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
 ACTIONS = "read", "record.put", "member.add", "member.set_role", "member.leave", "member.remove"
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     realm_id = run_json("realm", "create", "project")["realm"]
     path, proxy = f"{realm_id}/team", FaultProxy(node)
     run_cli("circle", "create", path)

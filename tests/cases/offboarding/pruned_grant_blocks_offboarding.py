@@ -5,13 +5,15 @@ stops when its revocation is refused with `unknown_grant`. The person stays in e
 them. The control makes no control commit between the expiry and the offboarding.
 """
 
-from harness.variants.clients import *
+import time
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 ADMIN_OPTIONS = ["--credential", "alpha-admin.json"]
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "leaver", "-o", "leaver.json", "--lifetime", "3s", *ADMIN_OPTIONS)
     person_id = run_json("invite", "leaver", "project")["member"]["person"]

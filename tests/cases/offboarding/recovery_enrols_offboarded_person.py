@@ -7,7 +7,7 @@ the backup follows the offboarding.
 import csv
 from pathlib import Path
 
-from harness.variants.operator import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EMAIL = "carol@example.org"
 
@@ -22,7 +22,7 @@ def import_people():
 def run_scenario():
     alpha = Organization("alpha")
     Organization("beta")
-    create_realm("project", "beta", [("alpha", alpha.person_reference)])
+    create_realm("project", "beta", "alpha", is_accepted=False)
     node, endpoints = alpha.nodes[0], alpha.list_endpoint_options()
 
     def enrol_person(code, credential_path):

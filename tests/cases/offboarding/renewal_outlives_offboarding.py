@@ -5,7 +5,7 @@ offboarding lists the grants once, and only the client checks that a renewed per
 renewal finish first.
 """
 
-from harness.variants.clients import *
+from harness import BINARY, IS_CONTROL, create_organization, run_case, run_cli, run_json, start_process
 
 EXPECTED = "after a finished offboarding, the person's file is refused"
 TRIAL_COUNT = 20
@@ -13,7 +13,7 @@ ADMINISTRATOR = ["--credential", "alpha-admin.json"]
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     live_count = 0
     for trial in range(TRIAL_COUNT):

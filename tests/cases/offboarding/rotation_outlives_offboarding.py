@@ -4,7 +4,11 @@ Promise: AUTH-15. A proxy holds the first control event of one command until the
 control, the command that issues the key finishes before the other starts.
 """
 
-from harness.variants.clients import *
+import shutil
+import threading
+from pathlib import Path
+
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "no new key works after the revoking command has succeeded"
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
@@ -34,7 +38,7 @@ def build_command(kind, name, key_path):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     live_names = []
     for kinds in ("rotate-key", "offboard"), ("renew", "offboard"), ("renew", "revoke"), ("renew", "rotate-key"):
         for step in (1, -1):

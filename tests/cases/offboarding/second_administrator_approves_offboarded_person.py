@@ -6,7 +6,7 @@ offboarding.
 
 from pathlib import Path
 
-from harness.variants.operator import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_cli_json
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json
 
 EMAIL = "carol@example.org"
 
@@ -14,7 +14,7 @@ EMAIL = "carol@example.org"
 def run_scenario():
     alpha = Organization("alpha")
     Organization("beta")
-    create_realm("project", "beta", [("alpha", alpha.person_reference)])
+    create_realm("project", "beta", "alpha", is_accepted=False)
     node, endpoints = alpha.nodes[0], alpha.list_endpoint_options()
     Path("people.csv").write_text(f"email\n{EMAIL}\n")
     run_cli("enrolment", "import", "people.csv", "--output", "codes.csv", "-c", "alpha-admin")
@@ -28,7 +28,7 @@ def run_scenario():
     alpha.restore_backup("late.backup" if IS_CONTROL else "early.backup")
     alpha.recover_station()
     run_cli("grant", "issue", "second", "--root-key", alpha.root_key_path, "-o", "second.json", *endpoints)
-    result = run_cli_json("enrolment", "approve", "--credential", "second.json", *endpoints)
+    result = run_json("enrolment", "approve", "--credential", "second.json", *endpoints)
     return not result["approved"], str(result)
 
 

@@ -4,7 +4,7 @@ The first owner stays a member, because the new owner is not in their circle. Th
 the second one leaves, so nobody is appointed. With `--control` the child circle has no other member.
 """
 
-from harness.variants.operator import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "the new owner can manage the realm's members"
 
@@ -12,7 +12,7 @@ EXPECTED = "the new owner can manage the realm's members"
 def run_scenario():
     alpha = Organization("alpha")
     persons = {name: alpha.add_person(name) for name in ("bob", "carol", "dave")}
-    realm = create_realm("project", "alpha", persons.items())
+    realm = create_realm("project", "alpha", *persons, is_accepted=False)
     run_cli("member", "set-role", realm, persons["dave"], "owner", "-c", "alpha")
     run_cli("circle", "create", "project/team", "-c", "alpha")
     if not IS_CONTROL:

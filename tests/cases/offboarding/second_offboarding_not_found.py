@@ -5,12 +5,22 @@ receives that realm's bodies and cannot leave it with the documented command. Th
 `grant revoke` instead of the first offboarding.
 """
 
-from harness.variants.clients import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_shared_realm,
+    get_person_reference,
+    run_case,
+    run_cli,
+    run_json,
+)
 
 
 def run_scenario():
-    create_organization("alpha")
-    create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    create_organization("beta", worker_threads=None)
     create_shared_realm("first")
     reference = get_person_reference("beta")
     person_id = reference.partition("@")[0]

@@ -5,15 +5,16 @@ Promise: AUTH-15, AUTH-16. The person redeems a code, and an administrator enrol
 """
 
 import csv
+from pathlib import Path
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 EMAIL = "carol@example.org"
 EXPECTED = "the offboarded person gets no working credential"
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     endpoint = ["--endpoint", node.url]
     administrator = ["--credential", "alpha-admin.json", *endpoint]
     Path("people.csv").write_text(f"email\n{EMAIL}\n")

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`person offboard ID` reports success and leaves the person's live key, if its first read fails during an outage.
 
 The person was once offboarded with `--keep-memberships` and restored with `person rotate-key`, as cli.md describes.
@@ -6,7 +5,12 @@ The node is down for slightly longer than the retry timeout (3 s here; `--defaul
 The control has no outage.
 """
 
-from harness.variants.client_leads import *
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from harness import BINARY, IS_CONTROL, Organization, create_realm, run_case, run_cli, start_process
 
 EXPECTED = "the command fails, or the person's current key and agent are revoked"
 RETRY_SECONDS = 30 if "--default-timeout" in sys.argv else 3
@@ -16,7 +20,7 @@ def run_scenario():
     organization = Organization("alpha")
     node, reference = organization.nodes[0], organization.add_person("bob")
     person_id = reference.split("@")[0]
-    realm = create_realm("project", "alpha", [("bob", reference)])
+    realm = create_realm("project", "alpha", "bob", is_accepted=False)
     run_cli("person", "offboard", "bob", "--keep-memberships", "-c", "alpha-admin")
     public_key = run_cli("key", "generate", "new.json").stdout.strip()
     run_cli(

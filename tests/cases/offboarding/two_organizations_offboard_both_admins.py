@@ -4,7 +4,18 @@ Promise: AUTH-15. An admin of another organization always counts as remaining. A
 until the other command has finished. The control runs one after the other.
 """
 
-from harness.variants.clients import *
+import functools
+
+from harness import (
+    IS_CONTROL,
+    FaultProxy,
+    create_organization,
+    create_shared_realm,
+    get_person_reference,
+    run_case,
+    run_cli,
+    run_json,
+)
 
 EXPECTED = "the circle keeps an admin"
 
@@ -14,7 +25,10 @@ def offboard_person(name, organization, url):
 
 
 def run_scenario():
-    (alpha,), (beta,) = create_organization("alpha"), create_organization("beta")
+    (alpha,), (beta,) = (
+        create_organization("alpha", worker_threads=None),
+        create_organization("beta", worker_threads=None),
+    )
     realm_id = create_shared_realm("project")
     path, owner = f"{realm_id}/team", ["-c", "alpha", "--credential", "owner.json"]
     run_cli("grant", "issue", "owner", "-o", "owner.json", "-c", "alpha", "--credential", "alpha-admin.json")

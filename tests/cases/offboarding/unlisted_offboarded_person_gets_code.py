@@ -5,13 +5,15 @@ needs `enrolment remove` to be enrolled again. The person is enrolled with `gran
 roster gets no entry. The control imports first.
 """
 
-from harness.variants.clients import *
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "the import of the same file after the offboarding gives no code"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     Path("people.csv").write_text("email\nzoe@example.org\n")
     options = ["--credential", "alpha-admin.json"]
 

@@ -1,13 +1,13 @@
-#!/usr/bin/env python3
 """`audit verify` accepts an export that a copy of a station certified after the station had retired that key.
 
 The copy is made before the rotation, so its log has no trace of the new key. The control exports from the genuine
 station, which lacks the copy's post.
 """
 
+import json
 import shutil
 
-from harness.variants.operator import *
+from harness import IS_CONTROL, Node, Organization, create_realm, run_case, run_cli
 
 EXPECTED = "no export with the post that only the retired key has certified passes the verification"
 

@@ -1,11 +1,13 @@
-#!/usr/bin/env python3
 """A `consortium admit` that overlaps a `consortium withdraw` undoes it in the directory file. Both exit with status 0.
 
 Each command reads the file, then decrypts the key, which includes the passphrase prompt, and then replaces the file.
 The control runs the commands one after the other.
 """
 
-from harness.variants.client_leads import *
+import json
+from pathlib import Path
+
+from harness import BINARY, IS_CONTROL, Node, Organization, run_case, run_cli, start_process
 
 EXPECTED = "every admission and withdrawal that exited with status 0 is in force after `consortium update`"
 

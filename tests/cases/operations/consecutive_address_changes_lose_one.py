@@ -5,7 +5,7 @@ The control waits 2 s between the commands.
 
 import time
 
-from harness.variants.operator import IS_CONTROL, Organization, run_case, wait_until
+from harness import IS_CONTROL, Organization, run_case, wait_until
 
 
 def run_scenario():
@@ -18,7 +18,7 @@ def run_scenario():
             time.sleep(2)
 
     def list_addresses():
-        return [entry["peer_address"] for entry in alpha.nodes[0].get_operator_json("/operator/status")["nodes"][:2]]
+        return [entry["peer_address"] for entry in alpha.nodes[0].get_operator_json("/status")["nodes"][:2]]
 
     has_passed = wait_until(lambda: list_addresses() == expected, 5)
     return has_passed, f"published {list_addresses()} after setting {expected}"

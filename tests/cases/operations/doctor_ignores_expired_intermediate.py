@@ -1,10 +1,23 @@
-#!/usr/bin/env python3
 """`doctor` reads only the first certificate of `tls.certificate_file`, and misses the expiry of an intermediate.
 
 The intermediate has expired, so clients refuse the node. In the control it lasts 90 days.
 """
 
-from harness.certificates import *
+import time
+from pathlib import Path
+
+from harness import (
+    AUTHORITY_EXTENSIONS,
+    IS_CONTROL,
+    Organization,
+    create_authority,
+    enable_tls,
+    issue_certificate,
+    publish_client_url,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 EXPECTED = "if clients refuse the node's certificate chain as expired, doctor warns or fails"
 

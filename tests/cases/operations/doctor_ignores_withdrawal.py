@@ -1,6 +1,6 @@
 """The consortium withdraws beta, whose `doctor` must then fail. The control withdraws nobody."""
 
-from harness.variants.operator import IS_CONTROL, Organization, run_case, run_cli, wait_until
+from harness import IS_CONTROL, Organization, run_case, run_cli, wait_until
 
 
 def run_scenario():

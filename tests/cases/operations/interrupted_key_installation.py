@@ -5,7 +5,7 @@
 
 import signal
 
-from harness.variants.operator import IS_CONTROL, Organization, retry_cli, run_case, summarize_result, wait_until
+from harness import IS_CONTROL, Organization, retry_cli, run_case, summarize_result, wait_until
 
 
 def is_key_reported(node):
@@ -15,14 +15,14 @@ def is_key_reported(node):
 
 def lose_follower_with_key(organization):
     """Return the lost node, the key file and whether `doctor` was right, or `None` if an election has interfered."""
-    get_health = lambda node: node.get_operator_json("/operator/status")["consensus"]["health"]
+    get_health = lambda node: node.get_operator_json("/status")["consensus"]["health"]
     key_path = organization.certify_key()
     health = get_health(organization.nodes[2])
     lost_node = organization.nodes[1 if health["leader"] == 2 else 2]
     lost_node.run_command("station", "install-key", key_path, *([] if IS_CONTROL else ["--local"]))
     is_reported = wait_until(lambda: all(is_key_reported(node) != IS_CONTROL for node in organization.nodes), 30)
     is_same_term = health["leader"] is not None and get_health(lost_node)["term"] == health["term"]
-    lost_node.stop_server(signal.SIGKILL)
+    lost_node.kill_server()
     return (lost_node, key_path, is_reported) if is_same_term else None
 
 

@@ -3,7 +3,7 @@
 The remedy that it names must introduce the newcomer. The control keeps that node running, and expects no message.
 """
 
-from harness.variants.operator import IS_CONTROL, Node, Organization, run_case, run_cli, wait_until
+from harness import IS_CONTROL, Node, Organization, run_case, run_cli, wait_until
 
 
 def run_scenario():

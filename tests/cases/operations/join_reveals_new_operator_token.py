@@ -3,7 +3,9 @@
 Promise: station-operations.md, "After the theft of a node or its key". The control restarts the node before the join.
 """
 
-from harness.variants.operator import *
+from pathlib import Path
+
+from harness import IS_CONTROL, Node, Organization, run_case, run_cli
 
 EXPECTED = "only a join token that was created with the new operator token returns it"
 NEW_TOKEN = "0123456789abcdef" * 4

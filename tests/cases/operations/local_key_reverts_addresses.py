@@ -1,18 +1,19 @@
-#!/usr/bin/env python3
 """A key that is installed first on a node that was down makes that node's outdated address list the current one.
 
 Node 2 is down while node 1 moves to another port. The operator then rotates the key with `install-key --local`,
 node 2 first and the leader last. The control starts node 2 only after the other nodes have the key.
 """
 
-from harness.variants.operator import *
+import time
+
+from harness import IS_CONTROL, Organization, allocate_port, create_realm, run_case
 
 EXPECTED = "both organizations still list node 1's new address, and doctor exits with status 0"
 
 
 def run_scenario():
     alpha, beta = Organization("alpha", 3), Organization("beta")
-    create_realm("project", "alpha", [("beta", beta.person_reference)])
+    create_realm("project", "alpha", "beta", is_accepted=False)
     first_node, moved_node, stopped_node = alpha.nodes
     stopped_node.stop_server()
     old_address, new_address = f"127.0.0.1:{moved_node.peer_port}", f"127.0.0.1:{allocate_port()}"
@@ -29,7 +30,7 @@ def run_scenario():
     if not IS_CONTROL:
         stopped_node.start_server()
         time.sleep(2)
-    for node in sorted(alpha.nodes[:2], key=lambda node: node.get_operator_json("/operator/status")["is_leader"]):
+    for node in sorted(alpha.nodes[:2], key=lambda node: node.get_operator_json("/status")["is_leader"]):
         node.run_command("station", "install-key", key_path, "--local")
     if IS_CONTROL:
         stopped_node.start_server()

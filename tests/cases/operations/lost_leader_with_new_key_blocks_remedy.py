@@ -5,7 +5,18 @@ The other nodes refuse each other, so `node remove` has no majority, and `instal
 must not demand the removal first. `--control` gives the key to a follower.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    certify_key,
+    create_organization,
+    create_realm,
+    find_leader,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 
 def run_scenario():

@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness.variants.operator import IS_CONTROL, Node, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Node, run_case, run_cli, summarize_result
 
 HOSTS = ["192.0.2.1", "192.0.2.2", "192.0.2.3"]
 NEW_HOST = "192.0.2.4"

@@ -5,7 +5,7 @@ Promise: FED-12. In the control, node 0 publishes all addresses, as operations.m
 
 import time
 
-from harness.variants.operator import IS_CONTROL, Organization, allocate_port, run_case
+from harness import IS_CONTROL, Organization, allocate_port, run_case
 
 
 def run_scenario():

@@ -3,9 +3,7 @@
 After its `consortium join`, the first organization must learn of it. The control keeps the first node running.
 """
 
-import signal
-
-from harness.variants.operator import IS_CONTROL, Node, Organization, run_case, run_cli, wait_until
+from harness import IS_CONTROL, Node, Organization, run_case, run_cli, wait_until
 
 
 def run_scenario():
@@ -18,11 +16,11 @@ def run_scenario():
         node.wait_until_ready()
         alpha.nodes.append(node)
     if not IS_CONTROL:
-        alpha.nodes[0].stop_server(signal.SIGKILL)
+        alpha.nodes[0].kill_server()
     Organization("beta")
 
     def list_names():
-        return [member["name"] for member in alpha.nodes[1].get_operator_json("/operator/directory")]
+        return [member["name"] for member in alpha.nodes[1].get_operator_json("/directory")]
 
     return wait_until(lambda: "beta" in list_names(), 35), f"alpha lists {list_names()}"
 

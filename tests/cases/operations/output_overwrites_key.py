@@ -1,11 +1,13 @@
-#!/usr/bin/env python3
 """Five commands replace an existing key or credential file that is given as their output, and exit with status 0.
 
 `key generate`, `grant issue`, `station certify`, `station backup` and `audit export` refuse an existing file.
 The control gives each command an unused path.
 """
 
-from harness.variants.client_leads import *
+import shutil
+from pathlib import Path
+
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "no command changes an existing key or credential file that its output option names"
 
@@ -13,7 +15,7 @@ EXPECTED = "no command changes an existing key or credential file that its outpu
 def run_scenario():
     alpha, _ = Organization("alpha"), Organization("beta")
     node, config = alpha.nodes[0], ["--config", alpha.nodes[0].directory]
-    realm = create_realm("project", "beta", [("alpha", alpha.person_reference)])
+    realm = create_realm("project", "beta", "alpha", is_accepted=False)
     Path("people.csv").write_text("email\nann@example.com\n")
     run_cli("enrolment", "import", "people.csv", "-o", "codes.csv", "-c", "alpha-admin")
     code = Path("codes.csv").read_text().splitlines()[1].split(",")[2]

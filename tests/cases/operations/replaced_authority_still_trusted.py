@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """After every node has switched to `[tls]`, `station install-key` still trusts the built-in certificate authority.
 
 The documents give that switch as the remedy for a leaked authority key. Here a TLS proxy at a sibling's client URL has a
@@ -7,10 +6,25 @@ and the new private station key. In the control the proxy's certificate is of an
 """
 
 import asyncio
+import contextlib
+import json
+import os
 import ssl
 import threading
+from pathlib import Path
 
-from harness.certificates import *
+from harness import (
+    IS_CONTROL,
+    Organization,
+    allocate_port,
+    create_authority,
+    enable_tls,
+    issue_certificate,
+    publish_client_url,
+    run_case,
+    summarize_result,
+    wait_until,
+)
 
 EXPECTED = (
     "the command refuses the proxy's certificate, and sends it neither the operator token nor the new station key"

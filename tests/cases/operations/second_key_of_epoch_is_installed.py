@@ -5,7 +5,18 @@ of key.json with that node. Since 1ce545fa `install-key` skips the only node tha
 only epochs. The survivors then refuse the committed key. `--control` installs the first key file.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    certify_key,
+    create_organization,
+    create_realm,
+    find_leader,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 
 def run_scenario():

@@ -1,11 +1,21 @@
-#!/usr/bin/env python3
 """`GET /v1/status` shows a person the id of a realm that they are not in, in `refused_histories`.
 
 A realm is transferred from alpha to beta. Alpha rotates its key while beta is down, and goes offline. Gamma then joins, and
 waits for the transfer's confirmation. With --control alpha does not rotate its key.
 """
 
-from harness.variants.server_leads import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    get_person_reference,
+    invite_person,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -4,9 +4,13 @@ One person opens 1,200 streams of all realms and does not read them. The realm h
 The control opens the streams of that one realm instead.
 """
 
+import json
+import os
 import resource
+import socket
+import time
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 STREAM_COUNT = 1_200
 BUDGET_MIB = 128
@@ -16,7 +20,7 @@ MAX_GROWTH_MIB = 4 * BUDGET_MIB
 def run_scenario():
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    organization = Organization("alpha")
+    organization = SigningOrganization("alpha")
     node, person = organization.nodes[0], organization.enrol_person("alice")
     realm = person.create_realm()
     for _ in range(8):

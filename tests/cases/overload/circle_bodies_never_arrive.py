@@ -4,8 +4,10 @@ The link has 4 Mbit/s and no fault. The circle holds 30 posts of 100 KiB, which 
 The control adds the member to the realm and the circle together, so that the same bodies come in history pages.
 """
 
-from harness.link import create_linked_organizations
-from harness.variants.stress import *
+import secrets
+import time
+
+from harness import IS_CONTROL, create_linked_organizations, run_case
 
 BYTES_PER_SECOND = 4_000_000 // 8
 POST_COUNT = 30

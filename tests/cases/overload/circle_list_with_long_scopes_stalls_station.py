@@ -6,15 +6,19 @@ circle and permission, while it holds the realm's lock. Her next post makes the 
 that lock. With `--control` the grants list one circle each.
 """
 
+import secrets
 import threading
+import time
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, run_case
+from harness.wire import protocol
+from harness.wire.protocol import ZERO_HASH
 
 MAX_DURATION_SECONDS = 3
 
 
 def run_scenario():
-    alpha = Organization("alpha", 3)
+    alpha = SigningOrganization("alpha", 3, worker_threads=None)
     alice, mallory = alpha.enrol_person("alice"), alpha.enrol_person("mallory")
     realm, large_realm = alice.create_realm(), mallory.create_realm("large")
     parent = large_realm.id

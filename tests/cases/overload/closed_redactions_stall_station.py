@@ -6,16 +6,18 @@ that post, inside its state machine. The time is quadratic, so each further requ
 With `--control` each redaction names another post.
 """
 
+import secrets
 import threading
+import time
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, find_leader, run_case
 
 REDACTION_COUNT = 4096
 MAX_DURATION_SECONDS = 3
 
 
 def run_scenario():
-    alpha = Organization("alpha", 3)
+    alpha = SigningOrganization("alpha", 3, worker_threads=None)
     alice, mallory = alpha.enrol_person("alice"), alpha.enrol_person("mallory")
     realm, closed_realm = alice.create_realm(), mallory.create_realm("closed")
     mallory.commit_action(closed_realm, closed_realm.id, {"type": "realm.close"})
@@ -38,7 +40,7 @@ def run_scenario():
         exit_status = signer.run_command(*arguments, check=False).returncode
         results[name] = (time.monotonic() - start, exit_status)
 
-    threading.Thread(target=mallory.submit_batch, args=[redactions, alpha.find_leader()], daemon=True).start()
+    threading.Thread(target=mallory.submit_batch, args=[redactions, find_leader(alpha.nodes)], daemon=True).start()
     time.sleep(0.5)
     threads = [
         threading.Thread(target=measure_command, args=arguments)

@@ -6,9 +6,13 @@ The control sends the same requests eight at a time.
 
 import asyncio
 import collections
+import contextlib
 import resource
+import secrets
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, SigningOrganization, run_case
+from harness.wire import protocol
+from harness.wire.protocol import ZERO_HASH
 
 REALM_COUNT = 5_000
 CLIENT_COUNT = 1_000
@@ -38,7 +42,7 @@ async def send_requests(node, request):
 def run_scenario():
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    organization = Organization("alpha")
+    organization = SigningOrganization("alpha")
     node, person = organization.nodes[0], organization.enrol_person("alice")
     action = {
         "type": "realm.create",

@@ -6,15 +6,16 @@ With `--control` the redactions name another post.
 """
 
 import threading
+import time
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 REDACTION_COUNT = 64 * 4096
 MAX_DURATION_SECONDS = 1.5
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = SigningOrganization("alpha", worker_threads=None)
     alice, mallory = alpha.enrol_person("alice"), alpha.enrol_person("mallory")
     realm, other_realm = alice.create_realm(), mallory.create_realm("other")
     post, other_post = (mallory.sign_post(other_realm, other_realm.id, b"hello") for _ in range(2))

@@ -5,7 +5,14 @@ applies, but the node builds Huffman tables for each block on a worker thread. W
 a post of 256 KiB. `--control` sends the same bytes without `encoding=zlib`.
 """
 
-from harness import *
+import contextlib
+import sys
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, create_realm, run_case, run_cli
 
 REQUEST_COUNT, REQUEST_BYTES, POST_BYTES = (2, 8_000_000, 256 << 10) if "--large" in sys.argv else (64, 125_000, 4)
 FOUR_EMPTY_BLOCKS = b"\x02\x08\x20\x80\x00"

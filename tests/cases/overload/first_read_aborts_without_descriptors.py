@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A node aborts if its first client read arrives while no file descriptor is free.
 
 The node has a limit of 1,024 descriptors, and 1,100 TCP connections to its peer port send nothing.
@@ -6,9 +5,13 @@ With --control there are 100 such connections.
 """
 
 import http.client
+import re
 import resource
+import socket
+import time
+from pathlib import Path
 
-from harness.variants.review import *
+from harness import IS_CONTROL, create_organization, run_case
 
 EXPECTED = "the node answers or refuses the read, and keeps running"
 FILE_LIMIT = 1024
@@ -17,7 +20,7 @@ FILE_LIMIT = 1024
 def run_scenario():
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 4096), hard_limit))
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     node.stop_server()
     node.start_server(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (FILE_LIMIT, FILE_LIMIT)))
     node.wait_until_ready()

@@ -5,9 +5,15 @@ searches 5,000 realms for a name or id prefix, and further clients connect while
 idle, as in a connection pool. In the control each read is answered before the next client connects.
 """
 
+import contextlib
 import resource
+import secrets
+import socket
+import time
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, SigningOrganization, run_case
+from harness.wire import protocol
+from harness.wire.protocol import ZERO_HASH
 
 FILE_LIMIT = 1024
 CONNECTION_LIMIT = FILE_LIMIT // 4 * 3
@@ -23,7 +29,7 @@ def limit_open_files(node):
 def run_scenario():
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    organization = Organization("alpha", prepare_node=limit_open_files)
+    organization = SigningOrganization("alpha", prepare_node=limit_open_files)
     node, person = organization.nodes[0], organization.enrol_person("alice")
     action = {
         "type": "realm.create",

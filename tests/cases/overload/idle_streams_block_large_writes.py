@@ -4,9 +4,13 @@ One agent opens 1,400 streams of all realms, each with 256 KiB of white space in
 The node then closes the connection of every larger request. The control sends bodies without white space.
 """
 
+import contextlib
+import http.client
 import resource
+import time
+from pathlib import Path
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 STREAM_COUNT = 1_400
 PADDING_BYTES = 0 if IS_CONTROL else 256 << 10
@@ -15,7 +19,7 @@ PADDING_BYTES = 0 if IS_CONTROL else 256 << 10
 def run_scenario():
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    organization = Organization("alpha")
+    organization = SigningOrganization("alpha")
     node, alice = organization.nodes[0], organization.enrol_person("alice")
     realm, (agent,) = alice.create_realm(), organization.enrol_person("bob").issue_agents(1)
     body, connections = '{"realms": {}}' + " " * PADDING_BYTES, []

@@ -1,11 +1,23 @@
-#!/usr/bin/env python3
 """Raft apply deadlocks when an imported commit's basis is in released history. The archive is healthy throughout.
 
 The new station has min_local_history = "1s" and a budget of 32 MiB. The transferred realm ends with 200 posts that share
 one valid basis. With --control each of those posts has the head as its basis. It needs the Python SDK's dependencies.
 """
 
-from harness.variants.review import *
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    create_shared_realm,
+    enable_archive,
+    run_case,
+    run_cli,
+    run_python_client,
+    start_process,
+)
 
 EXPECTED = "the new station takes the realm over, and its own realm keeps committing"
 STALL_SECONDS = 30
@@ -35,8 +47,8 @@ def post_to_own_realm():
 
 
 def run_scenario():
-    create_organization("alpha")
-    (node,) = create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    (node,) = create_organization("beta", worker_threads=None)
     archive_directory = enable_archive([node], "32 MiB")
     run_cli("realm", "create", "own", "-c", "beta")
     create_shared_realm("project")

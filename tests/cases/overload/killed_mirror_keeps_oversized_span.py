@@ -1,23 +1,27 @@
-#!/usr/bin/env python3
 """A killed mirror forgets the seals after its last checkpoint, and has no room to compact the resulting span.
 
 That span's commits keep its bundles marked, so it is never released. With --control the mirror is not stopped during its replay.
 FSYNC_LIBRARY optionally names a preloaded library that slows the mirror's fsync.
 """
 
-from harness.variants.stress import *
+import contextlib
+import os
+import sys
+import time
 
-SETTINGS = 'worker_threads = 2\n[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
+from harness import IS_CONTROL, SigningOrganization, WaitTimeoutError, run_case
+
+SETTINGS = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta", settings=SETTINGS)
+    alpha, beta = SigningOrganization("alpha"), SigningOrganization("beta", tables=SETTINGS)
     mirror, owner, reader = beta.nodes[0], alpha.enrol_person("owner"), beta.enrol_person("reader")
     if library := os.getenv("FSYNC_LIBRARY"):
         mirror.stop_server()
         mirror.process_options = {"env": dict(os.environ, LD_PRELOAD=library)}
         mirror.start_server()
-        mirror.wait_until_ready()
+        mirror.wait_until_ready(60)
     realm = owner.create_realm()
     owner.add_member(realm, realm.id, reader)
     reader.wait_for_commit(realm)
@@ -45,11 +49,11 @@ def run_scenario():
         mirror.process.terminate() if "--sigterm" in sys.argv else mirror.process.kill()
         mirror.process.wait()
         mirror.start_server()
-    mirror.wait_until_ready()
+    mirror.wait_until_ready(60)
     for _ in range(60):
         post_batch()
     has_caught_up = False
-    with contextlib.suppress(TimeoutError):
+    with contextlib.suppress(WaitTimeoutError):
         reader.wait_for_commit(realm, timeout_seconds=30)
         has_caught_up = True
     files = list_files()

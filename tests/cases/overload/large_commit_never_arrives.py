@@ -4,8 +4,10 @@ The link has 10 Mbit/s. During an outage of one second, one request commits four
 need 3.3 s on that link. The control sends the same posts in four requests, which gives four commits.
 """
 
-from harness.link import count_lagging_realms, create_linked_organizations
-from harness.variants.stress import *
+import os
+import time
+
+from harness import IS_CONTROL, count_lagging_realms, create_linked_organizations, run_case
 
 BYTES_PER_SECOND = 10_000_000 // 8
 OBSERVATION_SECONDS = 90

@@ -4,8 +4,9 @@ One request has two posts of 1,000 KiB, which need 6.8 s on a link of 2.4 Mbit/s
 organization's station. The control has no bandwidth limit.
 """
 
-from harness.link import create_linked_organizations
-from harness.variants.stress import *
+import os
+
+from harness import IS_CONTROL, create_linked_organizations, run_case
 
 BYTES_PER_SECOND = 300_000
 

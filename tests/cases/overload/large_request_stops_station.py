@@ -4,19 +4,21 @@ Each pair of three nodes has a link of 20 Mbit/s, without a fault. One request h
 need 1.6 s on a link. It is not repeated. The control sends the same posts in four requests.
 """
 
-from harness.link import Link
-from harness.variants.stress import *
+import os
+import time
+
+from harness import IS_CONTROL, SigningOrganization, ThrottledLink, find_leader, run_case
 
 BYTES_PER_SECOND = 20_000_000 // 8
 OBSERVATION_SECONDS = 90
 
 
 def run_scenario():
-    link = Link("connection")
-    organization = Organization("alpha", 3, prepare_node=link.add_node)
+    link = ThrottledLink("connection")
+    organization = SigningOrganization("alpha", 3, prepare_node=link.add_node)
     person = organization.enrol_person("alice")
     realm, other_realm = person.create_realm(), person.create_realm("other")
-    link.bytes_per_second, leader = BYTES_PER_SECOND, organization.find_leader()
+    link.bytes_per_second, leader = BYTES_PER_SECOND, find_leader(organization.nodes)
     posts = [person.sign_post(realm, realm.id, os.urandom(1000 << 10)) for _ in range(4)]
     start_time = time.monotonic()
     for batch in [[post] for post in posts] if IS_CONTROL else [posts]:

@@ -5,9 +5,12 @@ The result is the best of all rounds, which removes delays of the machine. With 
 """
 
 import multiprocessing
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, run_case
+from harness.wire import protocol
+from harness.wire.protocol import Domain
 
 PROCESS_COUNT, BATCH_COUNT, BATCH_SIZE = 8, 200, 250
 ROUND_COUNT = 5
@@ -31,7 +34,7 @@ def measure_post(person, realm):
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta")
+    alpha, beta = SigningOrganization("alpha", worker_threads=None), SigningOrganization("beta", worker_threads=None)
     (station,), (partner,) = alpha.nodes, beta.nodes
     alice, bob = alpha.enrol_person("alice"), beta.enrol_person("bob")
     shared_realm, other_realm = alice.create_realm("shared"), alice.create_realm("other")
@@ -47,7 +50,7 @@ def run_scenario():
 
     def post_from_partner():
         partner.start_server()
-        partner.wait_until_ready()
+        partner.wait_until_ready(60)
         measure_post(bob, shared_realm)
 
     max_durations = []
@@ -56,7 +59,7 @@ def run_scenario():
         if not IS_CONTROL:
             station.stop_server()
             station.start_server()
-            station.wait_until_ready()
+            station.wait_until_ready(60)
         measure_post(alice, other_realm)
         with ThreadPoolExecutor(1) as executor:
             future, durations = executor.submit(post_from_partner), []

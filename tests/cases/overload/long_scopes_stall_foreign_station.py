@@ -5,18 +5,20 @@ circle of depth 16. Rule V8 tests every item against every ancestor for each eve
 machine. With `--control` the grants list one circle each.
 """
 
+import secrets
 import threading
+import time
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, run_case, wait_until
 
 MAX_DURATION_SECONDS = 1
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta")
+    alpha, beta = SigningOrganization("alpha", worker_threads=None), SigningOrganization("beta", worker_threads=None)
     alice, mallory = alpha.enrol_person("alice"), beta.enrol_person("mallory")
     realm = alice.create_realm()
-    wait_until(lambda: len(mallory.fetch_json("/v1/organizations")[1]) == 2, 30, "the directory")
+    wait_until(lambda: len(mallory.fetch_json("/v1/organizations")[1]) == 2, 30, "the directory", interval_seconds=0.1)
     deep_realm = mallory.create_realm("deep", alpha)
     mallory.wait_for_commit(deep_realm)
     circle = deep_realm.id

@@ -5,11 +5,14 @@ time. In each round alpha's followers pause for 0.4 s, while its clients send 80
 Half of these are new, and half repeat a post that has a receipt. The control has no clients of beta.
 """
 
+import os
 import signal
+import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, PROGRAM_DIRECTORY, SigningOrganization, find_leader, run_case, start_process
 
 DELAY_SECONDS = 0.01
 STALL_SECONDS = 0.4
@@ -19,21 +22,20 @@ CONTENT = os.urandom(300 << 10)
 
 
 def start_proxy(node):
-    node.published_port = allocate_port()
-    arguments = [SCRIPT_DIRECTORY / "delay_proxy.py", node.published_port, node.peer_port, DELAY_SECONDS]
-    processes.append(subprocess.Popen([sys.executable, *map(str, arguments)]))
+    arguments = [PROGRAM_DIRECTORY / "delay_proxy.py", node.peer_port, node.move_peer_listener(), DELAY_SECONDS]
+    start_process([sys.executable, *arguments], "proxy.log")
 
 
 def run_scenario():
     alpha, beta = (
-        Organization("alpha", 3, "worker_threads = 4\n", start_proxy),
-        Organization("beta", prepare_node=start_proxy),
+        SigningOrganization("alpha", 3, prepare_node=start_proxy, worker_threads=4),
+        SigningOrganization("beta", prepare_node=start_proxy),
     )
     alice, bob = alpha.enrol_person("alice"), beta.enrol_person("bob")
     realm = alice.create_realm()
     alice.add_member(realm, realm.id, bob)
     bob.wait_for_commit(realm)
-    leader, has_ended, futures = alpha.find_leader(), threading.Event(), []
+    leader, has_ended, futures = find_leader(alpha.nodes), threading.Event(), []
     followers = [node for node in alpha.nodes if node is not leader]
     committed_posts = [alice.sign_post(realm, realm.id, CONTENT) for _ in range(REQUEST_COUNT // 2)]
     for post in committed_posts:

@@ -5,14 +5,17 @@ Alpha governs a realm whose circle includes beta and not gamma. While beta is st
 It then adds a node. In the control alpha keeps running and gamma is stopped, so beta pulls the commits from alpha.
 """
 
-from harness.variants.stress import *
+import os
+import time
+
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 POST_COUNT = 20
 OBSERVATION_SECONDS = 60
 
 
 def run_scenario():
-    alpha, beta, gamma = (Organization(name) for name in ("alpha", "beta", "gamma"))
+    alpha, beta, gamma = (SigningOrganization(name) for name in ("alpha", "beta", "gamma"))
     alice, bob, carol = alpha.enrol_person("alice"), beta.enrol_person("bob"), gamma.enrol_person("carol")
     realm = alice.create_realm()
     circle = alice.create_circle(realm, "documents")
@@ -29,7 +32,7 @@ def run_scenario():
     beta.nodes[0].start_server()
     bob.wait_for_commit(realm)
     stopped_node.start_server()
-    stopped_node.wait_until_ready()
+    stopped_node.wait_until_ready(60)
     bob.list_events(realm)
 
     new_node, start_time = beta.add_node(), time.monotonic()

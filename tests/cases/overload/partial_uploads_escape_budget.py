@@ -4,9 +4,12 @@ Each of 8,000 connections sends all but the last byte of a 128 KiB body. The con
 byte, so that the general HTTP stack reads the body and applies the bound.
 """
 
+import contextlib
 import resource
+import socket
+import time
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 CONNECTION_COUNT = 8_000
 BODY_BYTES = (128 << 10) + IS_CONTROL
@@ -20,7 +23,7 @@ def run_scenario():
     if hard_limit < 2 * CONNECTION_COUNT:
         raise RuntimeError(f"the open file limit is {hard_limit}, expected at least {2 * CONNECTION_COUNT}")
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    node = Organization("alpha").nodes[0]
+    node = SigningOrganization("alpha").nodes[0]
     initial_mib, connections = node.get_resident_mib(), []
     request = f"POST /v1/batch HTTP/1.1\r\nhost: node\r\ncontent-length: {BODY_BYTES}\r\n\r\n".encode() + b"\1" * (
         BODY_BYTES - 1

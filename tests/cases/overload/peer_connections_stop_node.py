@@ -5,9 +5,14 @@ to its peer port, one for each organization of the brief. These send nothing and
 A client then posts. The control has no connections to the peer port.
 """
 
+import contextlib
+import http.client
+import os
 import resource
+import socket
+import time
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 FILE_LIMIT = 1024
 CLIENT_COUNT = 740
@@ -22,7 +27,7 @@ def limit_open_files(node):
 def run_scenario():
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    organization = Organization("alpha", prepare_node=limit_open_files)
+    organization = SigningOrganization("alpha", prepare_node=limit_open_files)
     node, person = organization.nodes[0], organization.enrol_person("alice")
     realm, content = person.create_realm(), os.urandom(1 << 20)
     # The first read and the first large request start threads, which need descriptors too.

@@ -4,9 +4,12 @@ Each of 60 connections sends a committed batch of 400 events 20 times with reque
 The control has 10 connections, whose responses fit.
 """
 
+import contextlib
+import http.client
 import select
+import socket
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 CONNECTION_COUNT = 10 if IS_CONTROL else 60
 REQUEST_COUNT = 20
@@ -28,7 +31,7 @@ def read_responses(connection):
 
 
 def run_scenario():
-    organization = Organization("alpha")
+    organization = SigningOrganization("alpha")
     node, person = organization.nodes[0], organization.enrol_person("alice")
     realm = person.create_realm()
     events = [person.sign_post(realm, realm.id, b"") for _ in range(400)]

@@ -3,7 +3,7 @@
 The node's soft limit is 0 during five posts on an open connection. The control leaves the limit unchanged.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_python_client
 
 CLIENT_SOURCE = """
 import asyncio, os, resource, sys
@@ -27,7 +27,7 @@ asyncio.run(main())
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     commit_count = run_python_client(CLIENT_SOURCE, node.process.pid, IS_CONTROL).count("committed")
     status = node.process.poll()

@@ -3,14 +3,17 @@
 A person posts 1 MiB at 250 kbit/s. The control sends it at once.
 """
 
-from harness.variants.stress import *
+import socket
+import time
+
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 CHUNK_BYTES = 8 << 10
 CHUNK_SECONDS = 0 if IS_CONTROL else 0.26
 
 
 def run_scenario():
-    organization = Organization("alpha")
+    organization = SigningOrganization("alpha")
     node, person = organization.nodes[0], organization.enrol_person("alice")
     realm = person.create_realm()
     payload = (1).to_bytes(4, "little") + person.sign_post(realm, realm.id, b"x" * (1 << 20))["bytes"]

@@ -4,9 +4,12 @@ One connection without a credential opens 60,000 streams, and sends 15,000 bytes
 The control opens 1,000.
 """
 
+import contextlib
+import socket
 import threading
+import time
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 STREAM_COUNT = 1_000 if IS_CONTROL else 60_000
 BODY_BYTES = 15_000
@@ -54,7 +57,7 @@ class Http2Connection:
 
 
 def run_scenario():
-    node = Organization("alpha").nodes[0]
+    node = SigningOrganization("alpha").nodes[0]
     initial_mib, started_count = node.get_resident_mib("VmHWM"), 0
     connection = Http2Connection(node.client_port)
     with contextlib.suppress(ConnectionError):

@@ -5,8 +5,10 @@ After the first megabyte of the catch-up the link delivers nothing for 3.5 s, an
 The control has no stall.
 """
 
-from harness.link import count_lagging_realms, create_linked_organizations
-from harness.variants.stress import *
+import os
+import time
+
+from harness import IS_CONTROL, count_lagging_realms, create_linked_organizations, run_case, wait_until
 
 BYTES_PER_SECOND = 10_000_000 // 8
 REALM_COUNT = 100
@@ -29,7 +31,12 @@ def run_scenario():
         alice.commit_batch([alice.sign_post(realm, realm.id, os.urandom(150 << 10))])
     initial_bytes = link.received_bytes[node]
     link.set_down(False)
-    wait_until(lambda: link.received_bytes[node] > initial_bytes + 1_000_000, 30, "the start of the catch-up")
+    wait_until(
+        lambda: link.received_bytes[node] > initial_bytes + 1_000_000,
+        30,
+        "the start of the catch-up",
+        interval_seconds=0.1,
+    )
     if not IS_CONTROL:
         link.is_paused = True
         time.sleep(STALL_SECONDS)

@@ -5,8 +5,19 @@ The control connects to the node directly.
 """
 
 import signal
+import subprocess
+from pathlib import Path
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    build_rust_client,
+    create_organization,
+    create_shared_realm,
+    run_case,
+    run_cli,
+    start_nginx,
+    start_process,
+)
 
 SOURCE = r"""
 use std::time::{Duration, Instant};
@@ -46,7 +57,10 @@ async fn main() -> realmlog_client::Result<()> {
 
 def run_scenario():
     program = build_rust_client("stalled_station_nginx", SOURCE)
-    (alpha,), (beta,) = create_organization("alpha"), create_organization("beta")
+    (alpha,), (beta,) = (
+        create_organization("alpha", worker_threads=None),
+        create_organization("beta", worker_threads=None),
+    )
     create_shared_realm("remote")
     run_cli("realm", "create", "local", "-c", "beta")
     endpoint = beta.url if IS_CONTROL else start_nginx(beta.url)

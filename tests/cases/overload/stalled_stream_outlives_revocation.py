@@ -4,9 +4,16 @@ A person has 4,096 realms and four agents. Each agent follows all realms, and th
 the agents. In the control the agents keep reading.
 """
 
+import http.client
+import json
+import secrets
+import socket
 import threading
+import time
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, SigningOrganization, run_case, wait_until
+from harness.wire import protocol
+from harness.wire.protocol import ZERO_HASH
 
 REALM_COUNT = 4_096
 AGENT_COUNT = 4
@@ -14,7 +21,7 @@ OBSERVATION_SECONDS = 40
 
 
 def run_scenario():
-    organization = Organization("alpha")
+    organization = SigningOrganization("alpha")
     node, person = organization.nodes[0], organization.enrol_person("alice")
     action = {
         "type": "realm.create",
@@ -54,7 +61,12 @@ def run_scenario():
         progress_counts[connection] = 0
         threading.Thread(target=read_stream, args=(connection,), daemon=True).start()
     # A chunk boundary can divide a line, so a few are not counted.
-    wait_until(lambda: min(progress_counts.values()) >= REALM_COUNT - 100, 60, "a progress message of each realm")
+    wait_until(
+        lambda: min(progress_counts.values()) >= REALM_COUNT - 100,
+        60,
+        "a progress message of each realm",
+        interval_seconds=0.1,
+    )
     time.sleep(3)
     if not IS_CONTROL:
         is_stalled.set()

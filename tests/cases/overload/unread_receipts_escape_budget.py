@@ -4,7 +4,12 @@ Each of 300 connections repeats one committed batch of 4,096 events, and does no
 The control reads them.
 """
 
-from harness.variants.stress import *
+import http.client
+import os
+import socket
+import time
+
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 CONNECTION_COUNT = 300
 BUDGET_MIB = 128
@@ -12,7 +17,7 @@ MAX_GROWTH_MIB = 4 * BUDGET_MIB
 
 
 def run_scenario():
-    organization = Organization("alpha")
+    organization = SigningOrganization("alpha")
     node, person = organization.nodes[0], organization.enrol_person("alice")
     realm = person.create_realm()
     events = [person.sign_post(realm, realm.id, b"") for _ in range(4096)]

@@ -5,8 +5,10 @@ whose 20 copies need 6.6 s. The outage ends with a restart of the station, so al
 The control sends the same posts in four requests, which gives four commits.
 """
 
-from harness.link import Link, count_lagging_realms
-from harness.variants.stress import *
+import os
+import time
+
+from harness import IS_CONTROL, SigningOrganization, ThrottledLink, count_lagging_realms, run_case
 
 BYTES_PER_SECOND = 100_000_000 // 8
 MEMBER_COUNT = 20
@@ -14,9 +16,9 @@ OBSERVATION_SECONDS = 60
 
 
 def run_scenario():
-    link = Link("network")
+    link = ThrottledLink("network")
     organizations = [
-        Organization(f"member{index:02}x", prepare_node=link.add_node) for index in range(MEMBER_COUNT + 1)
+        SigningOrganization(f"member{index:02}x", prepare_node=link.add_node) for index in range(MEMBER_COUNT + 1)
     ]
     owner, *members = (organization.enrol_person("person") for organization in organizations)
     realm, station = owner.create_realm(), organizations[0].nodes[0]

@@ -1,13 +1,9 @@
-#!/usr/bin/env python3
 """A station of a closed realm makes a mirror store redactions beyond its disk budget and mirror policy.
 
 Usage: closed_redactions_exceed_budget.py PROJECT [--control] [--denied] [--three-nodes]
 The scenario is `run_closed_redactions` in crates/realmlog-byzantine/examples/mock_peer.rs.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 from harness.mock_peer_runner import run_scenario
 
 run_scenario("closed_redactions")

@@ -1,13 +1,9 @@
-#!/usr/bin/env python3
 """A non-member's requests for bodies make a mirror fetch dropped history, and fail its clients' reads.
 
 Usage: outsider_fetches_dropped_history.py PROJECT [--control]
 The scenario is `run_outsider_bodies` in crates/realmlog-byzantine/examples/mock_peer.rs.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 from harness.mock_peer_runner import run_scenario
 
 run_scenario("outsider_bodies")

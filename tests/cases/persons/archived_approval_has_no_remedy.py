@@ -7,7 +7,7 @@ In the control, the backup follows the approval.
 import re
 from pathlib import Path
 
-from harness.variants.operator import IS_CONTROL, Organization, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Organization, run_case, run_cli, summarize_result
 
 EMAIL = "carol@example.org"
 

@@ -4,13 +4,16 @@ Promise: cli.md, "Enrolment": the name of a live person gets no approval, on any
 machine's grant until the second approval has ended. The control approves one after the other.
 """
 
-from harness.variants.clients import *
+import os
+from pathlib import Path
+
+from harness import IS_CONTROL, WORK_DIRECTORY, FaultProxy, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "one person has the address"
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     Path("people.csv").write_text("email\nzoe@example.org\n")
     options = ["--credential", "alpha-admin.json"]
     homes = [str(WORK_DIRECTORY / name) for name in ("first", "second")]

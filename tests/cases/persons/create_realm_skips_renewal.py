@@ -1,11 +1,22 @@
-#!/usr/bin/env python3
 """`create_realm` and `explain_action` do not wait for the renewal of a grant that has expired in use.
 
 The agent's grant expires, the clients start their calls, and `grant renew` replaces the file 2 s later. In the control the
 renewal precedes the calls.
 """
 
-from harness.variants.client_leads import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    Organization,
+    SteppedClient,
+    build_python_command,
+    build_rust_client,
+    build_typescript_command,
+    create_realm,
+    run_case,
+    run_cli,
+)
 
 EXPECTED = "like post_message, create_realm waits up to 10 s for the renewal and succeeds"
 PYTHON_SOURCE = """
@@ -68,7 +79,7 @@ def run_scenario():
     commands = {
         "Python": build_python_command(PYTHON_SOURCE),
         "TypeScript": build_typescript_command(TYPESCRIPT_SOURCE),
-        "Rust": build_rust_command("create-realm", RUST_SOURCE),
+        "Rust": [build_rust_client("create-realm", RUST_SOURCE)],
     }
     run_cli("grant", "issue", "worker", "--action", "any", "--lifetime", "8s", "-o", "worker.json")
     expiry_time = time.monotonic() + 9

@@ -4,13 +4,29 @@ Promise: AUTH-15. The connection stalls, and the sender's node restarts, so it f
 event. The control lets the event arrive before the restart.
 """
 
-from harness.variants.clients import *
+import contextlib
+import json
+import subprocess
+import time
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    FaultProxy,
+    create_organization,
+    peer_stream_gates,
+    run_case,
+    run_cli,
+    run_json,
+    start_peer_proxy,
+    start_process,
+)
 
 
 def run_scenario():
     administrator = ["-c", "alpha", "--credential", "alpha-admin.json"]
-    (node,) = create_organization("alpha", has_peer_proxies=True)
-    (station,) = create_organization("beta", has_peer_proxies=True)
+    (node,) = create_organization("alpha", prepare_node=start_peer_proxy, worker_threads=None)
+    (station,) = create_organization("beta", prepare_node=start_peer_proxy, worker_threads=None)
     run_cli("grant", "issue", "leaver", "-o", "leaver.json", *administrator)
     headers = {"authorization": f"Bearer {(station.directory / 'identity/operator.token').read_text().strip()}"}
 
@@ -21,7 +37,7 @@ def run_scenario():
         node.process.kill()
         node.process.wait()
         node.start_server()
-        node.wait_until_ready()
+        node.wait_until_ready(60)
 
     # A refused creation opens the organizations' session without a shared realm.
     path = node.directory / "node.toml"

@@ -3,12 +3,21 @@
 These requests have no nonce or version, and the clients retry them as if they were idempotent.
 """
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    FaultProxy,
+    create_organization,
+    create_shared_realm,
+    get_person_reference,
+    run_case,
+    run_cli,
+    run_json,
+)
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
-    create_organization("beta")
+    (node,) = create_organization("alpha", worker_threads=None)
+    create_organization("beta", worker_threads=None)
     create_shared_realm("project")
     run_cli("context", "use", "alpha")
     guest, pending_paths = get_person_reference("beta"), set() if IS_CONTROL else {"/v1/display-names", "/v1/labels"}

@@ -4,13 +4,17 @@ Promise: AUTH-5 (a renewal keeps the lifetime); api.md, "The agent can edit its 
 lifetime. The control leaves the current file in place.
 """
 
-from harness.variants.clients import *
+import json
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "the renewal is refused, or its grant lasts at most 1 hour"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     grant_id = run_json("grant", "issue", "worker", "-o", "worker.json", "--lifetime", "365d")["grant_id"]
     earlier_content = Path("worker.json").read_text()
     run_cli("grant", "renew", "worker.json", "--lifetime", "1h")

@@ -3,12 +3,12 @@
 `bob@acme.com` is read as the person `bob` of the organization `acme.com`, and the person with that whole name is never tried.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 
 def run_scenario():
     organization = "acme" if IS_CONTROL else "acme.com"
-    create_organization(organization)
+    create_organization(organization, worker_threads=None)
     options = ["-c", organization, "--credential", f"{organization}-admin.json"]
     run_cli("grant", "issue", "bob@acme.com", "-o", "enrolled.json", *options)
     run_cli("realm", "create", "project", "-c", organization)

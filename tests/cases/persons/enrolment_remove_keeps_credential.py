@@ -8,7 +8,7 @@ without a warning and revokes nothing. The other person keeps a credential under
 
 from pathlib import Path
 
-from harness.variants.user import *
+from harness import IS_CONTROL, add_context, create_organization, create_realm, run_case, run_cli
 
 EMAIL = "dana@example.org"
 
@@ -24,7 +24,7 @@ def redeem_code(code, path):
 
 
 def run_scenario():
-    create_organization("alpha")
+    add_context("alpha-admin", create_organization("alpha", worker_threads=None))
     realm = create_realm("project", "alpha")
     run_cli("post", realm, "private figures")
     Path("people.csv").write_text(f"email\n{EMAIL}\n")

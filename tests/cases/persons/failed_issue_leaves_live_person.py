@@ -4,13 +4,15 @@ Promise: CLI-1 (status 2 is invalid input; only status 7 may have committed). Th
 and `person offboard`. The control leaves out the failing command.
 """
 
-from harness.variants.clients import *
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "one person is named carol, and `person offboard carol` succeeds"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     options = ["--credential", "alpha-admin.json"]
     Path("keys").touch()
     status = None

@@ -4,13 +4,15 @@ Promise: cli.md, "Enrolment": the address "becomes the person's name". `enrolmen
 The control's file has the address in lower case.
 """
 
-from harness.variants.clients import *
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 EXPECTED = "`invite` and `person offboard` accept the file's address"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     options = ["--credential", "alpha-admin.json"]
     address = "zoe.ito@example.org" if IS_CONTROL else "Zoe.Ito@example.org"

@@ -5,15 +5,16 @@ published. The person is then offboarded, but still counts as redeemed. The cont
 """
 
 import csv
+from pathlib import Path
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "the next person is approved"
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     Path("people.csv").write_text("email\nann@example.org\nbob@example.org\n")
     run_cli("enrolment", "import", "people.csv", "-o", "codes.csv", *ADMINISTRATOR)
     first_code, second_code = (row["code"] for row in csv.DictReader(Path("codes.csv").read_text().splitlines()))

@@ -5,7 +5,10 @@ address is approved again while the other person is live, and one after their of
 connection.
 """
 
-from harness.variants.clients import *
+import os
+from pathlib import Path
+
+from harness import IS_CONTROL, WORK_DIRECTORY, FaultProxy, create_organization, run_case, run_cli, run_json, wait_until
 
 EXPECTED = "only the person of the completed approval stays listed, and only until their offboarding"
 OPTIONS = ["--credential", "alpha-admin.json"]
@@ -33,12 +36,12 @@ def approve_concurrently(node, email):
 
     proxy_options = ["--endpoint", FaultProxy(node, select_fault).url, "--retry-timeout", "5s"]
     run_cli("enrolment", "approve", *OPTIONS, *proxy_options, env=first, check=False)
-    wait_until(lambda: IS_CONTROL or len(list_identities(email)) == 2, "the duplicate grant")
+    wait_until(lambda: IS_CONTROL or len(list_identities(email)) == 2, 30, "the duplicate grant", interval_seconds=0.1)
     return first, identities[0]
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     environment, identity = approve_concurrently(node, "zoe@example.org")
     run_cli("enrolment", "approve", *OPTIONS, env=environment)
     environment, leaver = approve_concurrently(node, "leaver@example.org")

@@ -3,13 +3,15 @@
 Promise: AUTH-15. A proxy holds the `member.leave` until that admin is removed. The control removes them first.
 """
 
-from harness.variants.clients import *
+import functools
+
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, run_json
 
 ADMINISTRATOR, OWNER = ["--credential", "alpha-admin.json"], ["--credential", "owner.json"]
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     realm_id = run_json("realm", "create", "project")["realm"]
     path = f"{realm_id}/team"
     for name in ("owner", "deputy"):

@@ -1,10 +1,11 @@
-#!/usr/bin/env python3
 """Two overlapping `enrolment import` commands both succeed, and the codes of one can be redeemed but never approved.
 
 The control runs them one after the other.
 """
 
-from harness.variants.operator import *
+from pathlib import Path
+
+from harness import BINARY, IS_CONTROL, Organization, run_case, run_cli, run_json, start_process
 
 EXPECTED = "a person of each successful import can redeem their code and is approved"
 ADMINISTRATOR_OPTIONS = ["-c", "alpha-admin"]
@@ -27,7 +28,7 @@ def run_scenario():
     for name in successful_names:
         code = Path(f"{name}-codes.csv").read_text().splitlines()[1].split(",")[2]
         run_cli("enrolment", "redeem", code, *alpha.list_endpoint_options())
-    approved = run_cli_json("enrolment", "approve", *ADMINISTRATOR_OPTIONS)["approved"]
+    approved = run_json("enrolment", "approve", *ADMINISTRATOR_OPTIONS)["approved"]
     return len(approved) == len(
         successful_names
     ), f"the imports {successful_names} succeeded and their codes were redeemed; approved: {approved}"

@@ -4,7 +4,7 @@ Promise: AUTH-15. A proxy holds the command's request for a basis, and passes no
 nothing off.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, run_json, wait_until
 
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
 
@@ -24,11 +24,11 @@ def run_around_offboarding(node, name, *arguments):
 
     options = ["--endpoint", FaultProxy(node, select_fault).url, "--retry-timeout", "5s"]
     assert run_cli(*arguments, *options, *ADMINISTRATOR, check=False).returncode != 0
-    wait_until(lambda: "/v1/control/head" in paths, "the request for a basis")
+    wait_until(lambda: "/v1/control/head" in paths, 30, "the request for a basis", interval_seconds=0.1)
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     options = ["--public-key", run_json("key", "generate", "new.json")["public_key"], "-o", "bundle.json"]
     run_around_offboarding(node, "rotated", "person", "rotate-key", "rotated", *options)
     run_around_offboarding(node, "renewed", "grant", "renew", "renewed.json")

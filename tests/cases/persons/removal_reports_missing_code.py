@@ -3,14 +3,16 @@
 The offboarding of a person whom `grant issue` enrolled records them in the roster. The control imports the person.
 """
 
-from harness.variants.clients import *
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 EMAIL = "zoe@example.org"
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     if IS_CONTROL:
         Path("people.csv").write_text(f"email\n{EMAIL}\n")
         run_cli("enrolment", "import", "people.csv", "-o", "codes.csv", *ADMINISTRATOR)

@@ -1,7 +1,15 @@
-#!/usr/bin/env python3
 """Every client verifies and renews a grant whose bundle spans several root and station keys."""
 
-from harness.variants.client_leads import *
+from harness import (
+    Organization,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    run_case,
+    run_cli,
+    run_program,
+    summarize_result,
+)
 
 EXPECTED = "each client renews the agent after each rotation, and the agent can post"
 PYTHON_SOURCE = """

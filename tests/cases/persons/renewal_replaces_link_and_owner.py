@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`grant renew FILE` exits with status 0 while the agent's credential expires.
 
 1. FILE is a symbolic link to the agent's file. The link is replaced, and its target keeps the old grant.
@@ -6,7 +5,11 @@
 The control renews a regular file of the issuer's own user.
 """
 
-from harness.variants.client_leads import *
+import os
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, WORK_DIRECTORY, Organization, create_realm, run_case, run_cli, summarize_result
 
 AGENT_USER_ID = 65534
 EXPECTED = "after a renewal that exits with status 0, the agent can post once its first grant has expired"

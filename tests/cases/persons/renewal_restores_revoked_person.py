@@ -5,7 +5,10 @@ A person has renewed once and is offboarded by name, which revokes only live gra
 first, expired file. A file that was itself revoked before it expired is checked too. `--control` uses files that have not expired.
 """
 
-from harness import *
+import shutil
+import time
+
+from harness import IS_CONTROL, create_organization, create_realm, run_case, run_cli
 
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
 

@@ -11,7 +11,7 @@ import base64
 import json
 from pathlib import Path
 
-from harness.variants.user import *
+from harness import IS_CONTROL, create_organization, create_realm, run_case, run_cli
 
 
 def edit_scope(path, circle_id, realm_id):
@@ -25,7 +25,7 @@ def edit_scope(path, circle_id, realm_id):
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     realm = create_realm("project", "alpha")
     tasks = run_cli("circle", "create", "project/tasks").stdout.split()[2]
     run_cli("circle", "create", "project/budget")

@@ -7,7 +7,7 @@ works by repeating `enrolment redeem`. In the control, the backup follows the ap
 import csv
 from pathlib import Path
 
-from harness.variants.operator import IS_CONTROL, Organization, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Organization, run_case, run_cli, summarize_result
 
 
 def run_scenario():

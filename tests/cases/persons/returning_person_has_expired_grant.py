@@ -4,7 +4,9 @@ Promise: AUTH-15, and cli.md ("The person may return"). `person rotate-key --pre
 `--lifetime`, and `grant renew` refuses a revoked person. In the control the old grant has not expired.
 """
 
-from harness.variants.client_leads import *
+import time
+
+from harness import IS_CONTROL, Organization, run_case, run_cli, run_json, summarize_result
 
 EXPECTED = "`person rotate-key --previous-bundle --lifetime` gives the person a live grant"
 
@@ -15,7 +17,7 @@ def run_scenario():
     person = reference.partition("@")[0]
     run_cli("person", "offboard", person, "--keep-memberships", "-c", "alpha-admin")
     time.sleep(6)
-    public_key = run_cli_json("key", "generate", "new.key")["public_key"]
+    public_key = run_json("key", "generate", "new.key")["public_key"]
     options = ["--previous-bundle", "leaver.json", "--public-key", public_key, "-o", "bundle.json"]
     options += [] if IS_CONTROL else ["--lifetime", "1h"]
     result = run_cli("person", "rotate-key", person, *options, "-c", "alpha-admin", check=False)

@@ -4,14 +4,14 @@ Promise: AUTH-15. The command takes `grant_revoked` from its listing of the pers
 does not revoke the administrator.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, get_person_reference, run_case, run_cli, run_json
 
 EXPECTED = "the rotation fails, or the old key is refused"
 OPTIONS = ["--root-key", "alpha-keys/root.key", "--credential", "alpha-admin.json"]
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     person = get_person_reference("alpha").split("@")[0]
     if not IS_CONTROL:
         run_cli("grant", "revoke", "admin", *OPTIONS)

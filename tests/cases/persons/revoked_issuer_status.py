@@ -3,11 +3,11 @@
 The control realm drops such a grant and then answers `unknown_grant`. The control revokes the signer itself.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("context", "use", "alpha")
     run_cli("grant", "issue", "coordinator", "-o", "coordinator.json")
     run_cli("grant", "issue", "worker", "-o", "worker.json", "--credential", "coordinator.json")

@@ -1,10 +1,11 @@
-#!/usr/bin/env python3
 """`person rotate-key` copies the expiry of an arbitrary live grant, so it can undo a renewal and revoke the renewed grant.
 
 Each of 12 persons has a grant for one hour, which is renewed for a year. The control issues only the grant for a year.
 """
 
-from harness.variants.operator import *
+import time
+
+from harness import IS_CONTROL, Organization, run_case, run_cli, run_json
 
 EXPECTED = "each of the 12 new keys lasts about a year"
 PERSON_COUNT = 12
@@ -18,7 +19,7 @@ def run_scenario():
         if not IS_CONTROL:
             run_cli("grant", "renew", f"{name}.json", "--lifetime", "365d", "-c", "alpha-admin")
         public_key = run_cli("key", "generate", f"{name}-new.json").stdout.strip()
-        grant = run_cli_json(
+        grant = run_json(
             "person", "rotate-key", name, "--public-key", public_key, "-o", f"{name}-bundle.json", "-c", "alpha-admin"
         )
         short_count += grant["expires_at"] / 1000 - time.time() < 2 * 3600

@@ -3,7 +3,21 @@
 Promise: AUTH-5; api.md, "Grants". The control renews the current credential.
 """
 
-from harness.variants.clients import *
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    run_case,
+    run_cli,
+    run_python_client,
+    run_typescript_client,
+    start_process,
+)
 
 EXPECTED = "each renewal lasts 1 hour"
 PYTHON_SOURCE = """
@@ -38,7 +52,7 @@ await connection.close();
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("grant", "issue", "worker", "-o", "worker.json", "--lifetime", "365d")
     shutil.copy("worker.json", "earlier.json")
     run_cli("grant", "renew", "worker.json", "--lifetime", "1h")

@@ -4,7 +4,10 @@ Promise: AUTH-16; cli.md, "Import the same or a longer file at any time: only ne
 expired, get a new code". Each import and its approval run on one machine. The control uses the first machine again.
 """
 
-from harness.variants.clients import *
+import os
+from pathlib import Path
+
+from harness import IS_CONTROL, WORK_DIRECTORY, create_organization, run_case, run_cli
 
 EXPECTED = "the second import writes no code, and `person offboard EMAIL` succeeds"
 ADMINISTRATOR_OPTIONS = ["--credential", "alpha-admin.json"]
@@ -21,7 +24,7 @@ def enrol_people(output_path):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     Path("people.csv").write_text("email\nzoe@example.org\n")
     enrol_people("first-codes.csv")
     if not IS_CONTROL:

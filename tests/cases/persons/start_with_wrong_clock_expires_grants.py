@@ -3,7 +3,18 @@
 The clock is corrected 8 s later. Needs libfaketime. `--control` restarts with a correct clock.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_faketime_environment,
+    create_organization,
+    create_realm,
+    run_case,
+    run_cli,
+    set_clock_offset,
+    summarize_result,
+)
 
 
 def run_scenario():

@@ -1,12 +1,13 @@
-#!/usr/bin/env python3
 """TypeScript's `renewGrant` signs the scope of the agent's credential file without verifying the file.
 
 The file's scope is edited from one circle to the whole realm, and nodes refuse the file. The control leaves it unedited.
 """
 
 import base64
+import json
+from pathlib import Path
 
-from harness.variants.client_leads import *
+from harness import IS_CONTROL, Organization, build_typescript_command, create_realm, run_case, run_cli, run_program
 
 EXPECTED = "the renewal refuses the file or keeps the issued scope, so the agent cannot read project/budget"
 TYPESCRIPT_SOURCE = """

@@ -3,7 +3,9 @@
 Promise: CLI-1. The control does not create the file.
 """
 
-from harness.variants.clients import *
+from pathlib import Path
+
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli
 
 EXPECTED = "carol is listed only if the command succeeds"
 
@@ -14,7 +16,7 @@ def create_output(path, body):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     options = ["--credential", "alpha-admin.json", "--endpoint", FaultProxy(node, create_output).url]
     status = run_cli("grant", "issue", "carol", "-o", "carol.json", *options, check=False).returncode
     is_listed = "carol" in run_cli("person", "list").stdout

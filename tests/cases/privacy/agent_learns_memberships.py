@@ -1,11 +1,12 @@
-#!/usr/bin/env python3
 """Error codes tell an agent its person's membership and role in circles outside its scope.
 
 `explain` checks the scope first "so that an agent learns nothing about its person's other circles". Reads and writes check
 the membership and role first. In the control the person is a writer in all three circles.
 """
 
-from harness.variants.client_leads import *
+import json
+
+from harness import IS_CONTROL, Organization, build_python_command, create_realm, run_case, run_cli, run_program
 
 EXPECTED = "each operation gives the same error for every circle outside the agent's scope"
 PYTHON_SOURCE = """
@@ -30,7 +31,7 @@ asyncio.run(main())
 def run_scenario():
     alpha = Organization("alpha")
     bob = alpha.add_person("bob")
-    realm = create_realm("project", "alpha", [("bob", bob)])
+    realm = create_realm("project", "alpha", "bob", is_accepted=False)
     circles = {}
     for role in ("none", "reader", "writer"):
         circles[role] = run_cli("circle", "create", f"project/{role}", "-c", "alpha").stdout.split()[2]

@@ -3,7 +3,9 @@
 `--control` leaves out the hidden circle.
 """
 
-from harness import *
+import re
+
+from harness import IS_CONTROL, create_organization, create_realm, run_case, run_cli, summarize_result
 
 
 def run_scenario():

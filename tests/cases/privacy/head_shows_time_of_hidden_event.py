@@ -1,10 +1,20 @@
-#!/usr/bin/env python3
 """A page's `head.timestamp` is the commit time of an event in a circle that the caller may not read.
 
 api.md says that no field of a page depends on the time of such an event. With --control no hidden event follows the visible ones.
 """
 
-from harness.variants.server_leads import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    PROJECT_DIRECTORY,
+    create_organization,
+    invite_person,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+)
 
 CLAIM = "no field depends on the circle, author, action, time or size"
 

@@ -3,7 +3,7 @@
 Promise: AUTH-21. A colleague stays a member, so the mirror follows the realm. The control leaves the station running.
 """
 
-from harness.variants.client_leads import *
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, wait_until
 
 EXPECTED = "`events` fails with the same error for a cursor before the head and for one beyond it"
 
@@ -11,7 +11,7 @@ EXPECTED = "`events` fails with the same error for a cursor before the head and 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
     leaver = beta.add_person("leaver")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference), ("leaver", leaver)])
+    realm = create_realm("project", "alpha", "beta", "leaver", is_accepted=False)
     run_cli("member", "remove", realm, leaver, "-c", "alpha")
     assert wait_until(lambda: run_cli("events", realm, "-c", "leaver", check=False).returncode, 30)
     if not IS_CONTROL:

@@ -3,11 +3,13 @@
 `explain` withholds these details from the same agent. With `--control` only `explain` is used.
 """
 
-from harness.variants.authority import *
+import time
+
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = SigningOrganization("alpha", worker_threads=None)
     alice, bob = alpha.enrol_person("alice"), alpha.enrol_person("bob")
     realm = alice.create_realm()
     alice.add_member(realm, realm.id, bob)

@@ -5,12 +5,14 @@ With `--control` the id is that of no event.
 """
 
 import re
+import secrets
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, run_case
+from harness.wire.protocol import ZERO_HASH
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = SigningOrganization("alpha", worker_threads=None)
     alice, bob, carol = (alpha.enrol_person(name) for name in ("alice", "bob", "carol"))
     realm = alice.create_realm()
     alice.add_member(realm, realm.id, bob)

@@ -5,11 +5,14 @@ does not. An event with basis N fails with `wrong_basis_digest` or `unknown_basi
 With `--control` the requests name no commit that is unknown to the removed member.
 """
 
-from harness.variants.authority import *
+import random
+
+from harness import IS_CONTROL, SigningOrganization, run_case
+from harness.wire.protocol import ZERO_HASH
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = SigningOrganization("alpha", worker_threads=None)
     alice, mallory = alpha.enrol_person("alice"), alpha.enrol_person("mallory")
     realm = alice.create_realm()
     alice.add_member(realm, realm.id, mallory)

@@ -3,7 +3,7 @@
 Promise: AUTH-21. A colleague stays a member, so the mirror follows the realm. In the control no cursor is beyond the head.
 """
 
-from harness.variants.client_leads import *
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, wait_until
 
 EXPECTED = "every read fails with not_realm_member"
 
@@ -12,7 +12,7 @@ def run_scenario():
     Organization("alpha")
     beta = Organization("beta")
     leaver = beta.add_person("leaver")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference), ("leaver", leaver)])
+    realm = create_realm("project", "alpha", "beta", "leaver", is_accepted=False)
     run_cli("member", "remove", realm, leaver, "-c", "alpha")
     assert wait_until(lambda: run_cli("events", realm, "-c", "leaver", check=False).returncode, 30)
     errors = [

@@ -4,7 +4,9 @@ Two realms have the same readable events, and one has many more in a private cir
 which empties the read index. With `--control` both realms have those hidden events.
 """
 
-from harness.variants.authority import *
+import time
+
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 BATCH_COUNT, BATCH_SIZE = 100, 2000
 SAMPLE_COUNT = 5
@@ -20,7 +22,7 @@ def measure_search(reader, realm):
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = SigningOrganization("alpha", worker_threads=None)
     (node,) = alpha.nodes
     alice, bob = alpha.enrol_person("alice"), alpha.enrol_person("bob")
     durations = {}
@@ -34,7 +36,7 @@ def run_scenario():
     for _ in range(SAMPLE_COUNT):
         node.stop_server()
         node.start_server()
-        node.wait_until_ready()
+        node.wait_until_ready(60)
         for realm, samples in durations.items():
             samples.append(measure_search(bob, realm))
     first, second = (min(samples) * 1000 for samples in durations.values())

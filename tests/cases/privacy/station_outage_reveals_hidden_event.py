@@ -7,8 +7,8 @@ A hidden local event needs no source, but an absent one needs the station's look
 
 import time
 
+from harness import IS_CONTROL, run_comparison_case
 from harness.scenarios.dropped_lookups import Member
-from harness.variants.history import IS_CONTROL, run_case
 
 
 def check_statuses():
@@ -20,4 +20,4 @@ def check_statuses():
     return [member.send_get(f"{member.realm}/events/{event_id}")[:2] for event_id in ("cd" * 32, member.hidden_post)]
 
 
-run_case(check_statuses)
+run_comparison_case(check_statuses)

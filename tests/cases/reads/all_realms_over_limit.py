@@ -3,7 +3,11 @@
 The node sends a heartbeat before it closes the stream with `overloaded`, and any message resets the clients' retry timeout.
 """
 
-from harness.variants.clients import *
+import contextlib
+import subprocess
+from pathlib import Path
+
+from harness import BINARY, IS_CONTROL, create_organization, run_case, run_python_client, start_process
 
 REALM_COUNT = 4_000 if IS_CONTROL else 4_200
 PYTHON_SOURCE = """
@@ -27,7 +31,7 @@ asyncio.run(main())
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     results = {"Python": tuple(map(int, run_python_client(PYTHON_SOURCE, node.url, REALM_COUNT).split()))}
     tail = start_process(
         [BINARY, "--json", "tail", "--all", "--from-start", "--retry-timeout", "3s", "-c", "alpha"],

@@ -5,7 +5,21 @@ A member of `project/team` is removed from the realm, a message is posted in tha
 `--control` leaves out the removal.
 """
 
-from harness import *
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    add_person,
+    create_organization,
+    create_realm,
+    invite_person,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 TRIAL_COUNT = 12
 

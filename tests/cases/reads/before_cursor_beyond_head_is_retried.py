@@ -3,13 +3,15 @@
 Promise: reads.md, "A cursor beyond the head fails" with `invalid_cursor`. The control passes it as `after`.
 """
 
-from harness.variants.clients import *
+import json
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 EXPECTED = "invalid_cursor"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("events", "project", "--before", "1.0")
     option = "--after" if IS_CONTROL else "--before"

@@ -4,7 +4,22 @@ The member has the default `min_local_history` of 15 minutes, so it may drop not
 `--control` writes 8 MiB instead of 80 MiB.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -3,13 +3,13 @@
 The `next` token names that record's put. Without its body the node sorts it behind all keys.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 RECORD_COUNT, PAGE_SIZE = 12, 4
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("context", "use", "alpha")
     run_cli("realm", "create", "project")
     keys = [f"customer-{index:02}" for index in range(RECORD_COUNT)]

@@ -3,7 +3,20 @@
 Trigger: the client's first node has a replaced disk, and the realm's station is down. The control keeps the disk.
 """
 
-from harness.variants.client_leads import *
+import json
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    Organization,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_program,
+)
 
 EXPECTED = "the cursors of each SDK include the realm"
 PYTHON_SOURCE = """
@@ -22,7 +35,7 @@ await client.connection.close();
 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta", 3)
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     for node in beta.nodes:
         retry_cli("events", realm, "-c", "beta", "--endpoint", node.url)
     run_cli("realm", "accept", realm, "-c", "beta")

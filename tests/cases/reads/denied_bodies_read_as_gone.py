@@ -6,8 +6,8 @@ All settings are defaults; the link has a delay. `--control` leaves out the cras
 
 import time
 
+from harness import run_cli, run_comparison_case
 from harness.scenarios.denied_bodies import describe_circle, interrupt_body_fetch
-from harness.variants.history import run_case, run_cli
 
 
 def check_second_invitation():
@@ -17,4 +17,4 @@ def check_second_invitation():
     return describe_circle(circle, "alpha"), describe_circle(circle, "beta")
 
 
-run_case(check_second_invitation)
+run_comparison_case(check_second_invitation)

@@ -3,14 +3,16 @@
 Promise: reads.md, "Floors". The control keeps `mirror/`.
 """
 
-from harness.variants.clients import *
+import shutil
+
+from harness import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli
 
 EXPECTED = "`realm create` succeeds"
 
 
 def run_scenario():
-    (alpha,) = create_organization("alpha")
-    (beta,) = create_organization("beta")
+    (alpha,) = create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
     realm_id = create_shared_realm("project")
     for node in (alpha, beta):
         node.process.terminate()

@@ -6,7 +6,7 @@ because the node cannot know who is in that realm. `--control` keeps the node's 
 
 import shutil
 
-from harness.variants.operator import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "within 20 s the node lists the local realm, and after a disk loss says that the list is incomplete"
 
@@ -14,8 +14,9 @@ EXPECTED = "within 20 s the node lists the local realm, and after a disk loss sa
 def run_scenario():
     Organization("alpha")
     beta = Organization("beta", 3)
-    denied_realm = create_realm("denied", "alpha", [("beta", beta.person_reference)])
-    create_realm("local", "beta", [("carol", beta.add_person("carol"))])
+    denied_realm = create_realm("denied", "alpha", "beta", is_accepted=False)
+    beta.add_person("carol")
+    create_realm("local", "beta", "carol", is_accepted=False)
     for node in beta.nodes:
         node.stop_server()
         with open(node.directory / "node.toml", "a") as config_file:

@@ -3,7 +3,10 @@
 Nobody accepts the realm, so only the mirror's scan records its station. The control leaves the station running.
 """
 
-from harness import *
+import shutil
+import time
+
+from harness import IS_CONTROL, create_organization, create_realm, get_person_reference, retry_cli, run_case, run_cli
 
 
 def run_scenario():

@@ -9,15 +9,15 @@ import os
 import subprocess
 import time
 
-from harness.variants.history import (
+from harness import (
     BINARY,
     IS_CONTROL,
-    Link,
+    DelayedLink,
     create_organization,
-    create_shared_realm,
+    create_pending_realm,
     processes,
-    run_case,
     run_cli,
+    run_comparison_case,
     run_json,
     wait_until,
 )
@@ -43,11 +43,11 @@ def list_statuses(circle, context):
 
 
 def check_dropped_bodies():
-    link = Link(0)
-    create_organization("alpha", link=link)
+    link = DelayedLink(0)
+    create_organization("alpha", prepare_node=link.add_node, worker_threads=None)
     configuration = '[storage]\ndisk_budget = "24 MiB"\nmin_local_history = "1s"\n'
-    (beta,) = create_organization("beta", configuration=configuration, link=link)
-    realm, bob = create_shared_realm()
+    (beta,) = create_organization("beta", tables=configuration, prepare_node=link.add_node, worker_threads=None)
+    realm, bob = create_pending_realm()
     run_cli("circle", "create", "project/private", "-c", "alpha")
     circle = f"{realm}/{run_json('circle', 'list', 'project', '-c', 'alpha')['circles'][-1]['id']}"
     run_cli("invite", bob, circle, "-c", "alpha")
@@ -55,7 +55,7 @@ def check_dropped_bodies():
         run_cli("post", circle, f"{MARKER} {index}", "-c", "alpha")
     run_cli("post", "project", "the head commit, which a mirror keeps", "-c", "alpha")
     mirror_directory = beta.directory / "data/mirror"
-    wait_until(lambda: contains_marker(mirror_directory), 70, "beta stores the messages")
+    wait_until(lambda: contains_marker(mirror_directory), 70, "beta stores the messages", interval_seconds=0.1)
     run_cli("realm", "create", "filler", "-c", "alpha")
     run_cli("invite", bob, "filler", "-c", "alpha")
 
@@ -63,7 +63,7 @@ def check_dropped_bodies():
         run_cli("post", "filler", "-f", "-", "-c", "alpha", input=os.urandom(200_000).hex())
         return not contains_marker(mirror_directory)
 
-    wait_until(post_filler, 90, "beta drops the messages")
+    wait_until(post_filler, 90, "beta drops the messages", interval_seconds=0.1)
     time.sleep(3)
     if list_statuses(circle, "beta") != ["available"] * POST_COUNT:
         raise RuntimeError("beta cannot read the dropped messages before the trigger")
@@ -89,4 +89,4 @@ def check_dropped_bodies():
     return expected, actual
 
 
-run_case(check_dropped_bodies)
+run_comparison_case(check_dropped_bodies)

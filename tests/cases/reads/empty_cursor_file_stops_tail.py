@@ -3,13 +3,15 @@
 Promise: CLI-6. The control names a file that does not exist.
 """
 
-from harness.variants.clients import *
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_json
 
 EXPECTED = "the command prints an event and stores its cursor"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     realm_id = run_json("realm", "create", "project")["realm"]
     if not IS_CONTROL:
         Path("cursors").touch()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A member drops the last copy of commits that it knows a recovering station lacks.
 
 Alpha is restored from a backup, and its recovery waits for its archive, which is offline for a while. It has told beta's
@@ -8,7 +7,29 @@ realm fills the budget. After a rolling restart of beta the former gateway is a 
 With --control beta's nodes are not restarted.
 """
 
-from harness.variants.server_leads import *
+import glob
+import os
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    count_body_statuses,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    find_leader,
+    get_clock_counter,
+    invite_person,
+    post_filler,
+    post_lines,
+    recover_station,
+    run_case,
+    run_cli,
+    run_recovery,
+    summarize_result,
+    wait_until,
+)
 
 MEMBER_TABLE = '[storage]\ndisk_budget = "48 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
 MARKER = "AFTER-THE-BACKUP"
@@ -22,7 +43,7 @@ def run_scenario():
         run_cli("realm", "create", realm, "-c", owner)
         invite_person("beta", realm, owner)
     station.run_command("station", "backup", "alpha.backup")
-    post_lines("project", "alpha", MARKER, 20)
+    post_lines("project", "alpha", [f"{MARKER}-{index}" for index in range(20)])
     post_filler("project", "alpha", 2 << 20)
     run_cli("post", "project", "last", "-c", "beta")
     expected_statuses = count_body_statuses("project", "alpha")
@@ -45,7 +66,7 @@ def run_scenario():
     os.rename("archive", "archive-offline")
     station.start_server()
     time.sleep(4)
-    if recover_station([station], "alpha", "--wait", 5, check=False).returncode == 0:
+    if recover_station(station, "alpha", "--wait", 5, counter=get_clock_counter(), check=False).returncode == 0:
         raise RuntimeError("expected the recovery to wait for the archive")
     fill_budget(1)
     holders_before, gateway = list_holders(), find_leader(members)
@@ -56,7 +77,7 @@ def run_scenario():
     holders_after = list_holders()
 
     os.rename("archive-offline", "archive")
-    recovery = station.run_command("station", "recover", glob.glob("key-*.json")[0], "--wait", 30, check=False)
+    recovery = run_recovery(station, glob.glob("key-*.json")[0], "--wait", 30, check=False)
     statuses = count_body_statuses("project", "alpha")
     post = run_cli("post", "project", "after the recovery", "-c", "alpha", "--retry-timeout", "5s", check=False)
     return statuses == expected_statuses and post.returncode == 0, (

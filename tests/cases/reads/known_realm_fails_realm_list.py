@@ -5,7 +5,19 @@ Trigger: a member's node loses its mirror files while the station of one realm i
 realms. The control leaves the station running.
 """
 
-from harness.variants.client_leads import *
+import json
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    Organization,
+    SteppedClient,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    retry_cli,
+    run_case,
+)
 
 EXPECTED = "each client lists the realm `own`"
 PYTHON_SOURCE = """
@@ -34,7 +46,7 @@ for (;;) {
 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
-    create_realm("foreign", "alpha", [("beta", beta.person_reference)])
+    create_realm("foreign", "alpha", "beta", is_accepted=False)
     create_realm("own", "beta")
     clients = {
         "Python": SteppedClient(build_python_command(PYTHON_SOURCE), "python.log"),

@@ -5,14 +5,14 @@ Both commands decide from the local mirror without `min_commit`, but the writes 
 
 import signal
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, get_person_reference, run_case, run_cli, run_json, wait_until
 
 BACKLOG_EVENT_COUNT = 400_000
 
 
 def run_scenario():
-    create_organization("alpha")
-    (beta,) = create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
     run_cli("context", "use", "beta")
     realm_id = run_json("realm", "create", "project", "-c", "alpha")["realm"]
     for arguments in (
@@ -22,10 +22,15 @@ def run_scenario():
         ["circle", "create", "project/work"],
         ["circle", "create", "project/telemetry", "-c", "alpha"],
     ):
-        wait_until(lambda: run_cli(*arguments, check=False).returncode == 0, arguments)
+        wait_until(lambda: run_cli(*arguments, check=False).returncode == 0, 30, arguments, interval_seconds=0.1)
     run_cli("grant", "issue", "guest", "--credential", "beta-admin.json", "-o", "guest.json")
     run_cli("record", "put", "project/work", "password", "secret")
-    wait_until(lambda: run_cli("record", "get", "project/work", "password", check=False).returncode == 0, "the record")
+    wait_until(
+        lambda: run_cli("record", "get", "project/work", "password", check=False).returncode == 0,
+        30,
+        "the record",
+        interval_seconds=0.1,
+    )
 
     if not IS_CONTROL:
         beta.process.send_signal(signal.SIGSTOP)
@@ -40,7 +45,7 @@ def run_scenario():
     erasure = run_cli("record", "erase", "project/work", "password", check=False)
 
     run_cli("post", "project/work", "marker")
-    wait_until(lambda: "marker" in run_cli("events", "project/work").stdout, "the catch-up", 60)
+    wait_until(lambda: "marker" in run_cli("events", "project/work").stdout, 60, "the catch-up", interval_seconds=0.1)
     is_exposed = "internal only" in run_cli("events", f"{realm_id}/", "--credential", "guest.json", check=False).stdout
     is_kept = erasure.returncode == 0 and "secret" in run_cli("events", "project/work").stdout
     return not is_exposed and not is_kept, (

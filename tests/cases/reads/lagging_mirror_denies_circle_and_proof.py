@@ -5,7 +5,16 @@ Promise: reads.md, "Acting on a read": the first three fail with `station_unavai
 The member's node was stopped during those commits, and the station is now down. In the control the node has them.
 """
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_shared_realm,
+    get_person_reference,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 EXPECTED = "no command exits with status 4"
 
@@ -16,8 +25,8 @@ def stop_node(node):
 
 
 def run_scenario():
-    (alpha,) = create_organization("alpha")
-    (beta,) = create_organization("beta")
+    (alpha,) = create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
     create_shared_realm("project", role="admin")
     owner, guest = get_person_reference("alpha"), get_person_reference("beta")
     if not IS_CONTROL:
@@ -26,7 +35,12 @@ def run_scenario():
     run_cli("circle", "create", "project/tasks", "-c", "alpha")
     run_cli("invite", guest, "project/tasks", "--role", "admin", "-c", "alpha")
     if IS_CONTROL:
-        wait_until(lambda: run_cli("events", "project/tasks", "-c", "beta", check=False).returncode == 0, "the circle")
+        wait_until(
+            lambda: run_cli("events", "project/tasks", "-c", "beta", check=False).returncode == 0,
+            30,
+            "the circle",
+            interval_seconds=0.1,
+        )
         stop_node(beta)
     stop_node(alpha)
     beta.start_server()

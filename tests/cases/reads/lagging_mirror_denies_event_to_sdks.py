@@ -6,7 +6,18 @@ after its lookup, or has ended. The control does not stop it.
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    FaultProxy,
+    create_organization,
+    create_shared_realm,
+    run_case,
+    run_cli,
+    run_json,
+    run_python_client,
+    run_typescript_client,
+    wait_until,
+)
 
 EXPECTED = "both clients find the event"
 PYTHON_SOURCE = """
@@ -30,7 +41,10 @@ process.exit(0);
 
 
 def run_scenario():
-    (station,), (member,) = create_organization("alpha"), create_organization("beta")
+    (station,), (member,) = (
+        create_organization("alpha", worker_threads=None),
+        create_organization("beta", worker_threads=None),
+    )
     realm_id = create_shared_realm("project")
     member.process.terminate()
     member.process.wait()
@@ -40,14 +54,24 @@ def run_scenario():
         station.process.wait()
     member.start_server()
     lookup = ["--id", event_id] if IS_CONTROL else []
-    wait_until(lambda: run_cli("events", realm_id, *lookup, "-c", "beta", check=False).returncode == 0, "the mirror")
+    wait_until(
+        lambda: run_cli("events", realm_id, *lookup, "-c", "beta", check=False).returncode == 0,
+        30,
+        "the mirror",
+        interval_seconds=0.1,
+    )
     futures = []
     with ThreadPoolExecutor() as pool:
         for run_client, source in (run_python_client, PYTHON_SOURCE), (run_typescript_client, TYPESCRIPT_SOURCE):
             paths = []
             proxy = FaultProxy(member, lambda path, body, paths=paths: paths.append(path))
             futures.append(pool.submit(run_client, source, proxy.url, realm_id, event_id))
-            wait_until(lambda: futures[-1].done() or any(event_id in path for path in paths[:-1]), "the lookup", 120)
+            wait_until(
+                lambda: futures[-1].done() or any(event_id in path for path in paths[:-1]),
+                120,
+                "the lookup",
+                interval_seconds=0.1,
+            )
         if not IS_CONTROL:
             station.start_server()
     results = [future.result() for future in futures]

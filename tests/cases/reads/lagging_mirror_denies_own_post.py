@@ -5,16 +5,17 @@ while others posted. The control does not pause it.
 """
 
 import signal
+import time
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli, run_json
 
 EXPECTED = "neither command exits with status 4"
 BACKLOG_LINE_COUNT = 300_000
 
 
 def run_scenario():
-    create_organization("alpha")
-    (node,) = create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    (node,) = create_organization("beta", worker_threads=None)
     realm_id = create_shared_realm("project")
     if not IS_CONTROL:
         node.process.send_signal(signal.SIGSTOP)

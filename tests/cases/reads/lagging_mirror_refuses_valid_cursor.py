@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """After a recovery, a mirror that is 500,000 commits behind refuses a valid cursor with the permanent `invalid_cursor`.
 
 A member's node is stopped while the realm takes 502,000 commits, and returns while the station is paused. The control has
@@ -6,7 +5,22 @@ the same lag in a realm without a generation. The run takes 3 to 9 minutes, beca
 second. Set TMPDIR to a file system with a fast fsync.
 """
 
-from harness.variants.client_leads import *
+import signal
+import subprocess
+import time
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    log_progress,
+    retry_cli,
+    run_case,
+    run_cli,
+    start_process,
+    summarize_result,
+)
 
 COMMIT_COUNT = 502_000
 EXPECTED = (
@@ -16,7 +30,7 @@ EXPECTED = (
 
 def create_commits(node, realm):
     """Post one line at a time, so that most commits hold few events."""
-    get_commit_number = lambda: node.get_operator_json(f"/operator/realms/{realm}/head")["commit_number"]
+    get_commit_number = lambda: node.get_operator_json(f"/realms/{realm}/head")["commit_number"]
     command = [BINARY, "post", realm, "--lines", "--file", "-", "-c", "alpha"]
     writers = [
         start_process(command, "writer.log", stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0)
@@ -25,7 +39,7 @@ def create_commits(node, realm):
     deadline = time.monotonic() + 900
     while (commit_number := get_commit_number()) < COMMIT_COUNT:
         assert time.monotonic() < deadline, f"only {commit_number} of {COMMIT_COUNT} commits after 900 s"
-        log_message("commit_number", commit_number)
+        log_progress("commit_number", commit_number)
         for index in range(20_000):
             writers[index % len(writers)].stdin.write(b"x\n")
             time.sleep(0.00005)
@@ -35,8 +49,8 @@ def create_commits(node, realm):
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha", settings="max_cycle_interval_ms = 0\n"), Organization("beta")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    alpha, beta = Organization("alpha", tables="max_cycle_interval_ms = 0\n"), Organization("beta")
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     if not IS_CONTROL:
         alpha.nodes[0].run_command("station", "backup", "station.backup")
         alpha.stop_servers(signal.SIGKILL)

@@ -1,10 +1,12 @@
-#!/usr/bin/env python3
 """In the stream of all realms, a listed realm that the person has not accepted never resumes after removal and return.
 
 `tail --all --cursor-file` lists the realm by id and delivers its events. In the control the person has accepted it.
 """
 
-from harness.variants.client_leads import *
+import json
+from pathlib import Path
+
+from harness import BINARY, IS_CONTROL, Organization, create_realm, run_case, run_cli, start_process, wait_until
 
 EXPECTED = "a realm that the stream delivered before the removal continues after the return"
 
@@ -12,7 +14,7 @@ EXPECTED = "a realm that the stream delivered before the removal continues after
 def run_scenario():
     alpha = Organization("alpha")
     bob = alpha.add_person("bob")
-    realm = create_realm("project", "alpha", [("bob", bob)])
+    realm = create_realm("project", "alpha", "bob", is_accepted=False)
     if IS_CONTROL:
         run_cli("realm", "accept", realm, "-c", "bob")
     Path("cursors.json").write_text(json.dumps({realm: "0.0"}))

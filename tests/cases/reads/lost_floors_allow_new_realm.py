@@ -3,13 +3,15 @@
 Promise: READ-1 must not cost that availability. The station of the lost realm runs. The control damages nothing.
 """
 
-from harness.variants.clients import *
+import shutil
+
+from harness import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
-    (beta,) = create_organization("beta")
-    (outsider,) = create_organization("gamma")
+    create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
+    (outsider,) = create_organization("gamma", worker_threads=None)
     create_shared_realm("project")
     for node in (outsider, beta):
         node.process.terminate()

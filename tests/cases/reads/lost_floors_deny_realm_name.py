@@ -3,15 +3,18 @@
 Promise: READ-1. The realm's station is down. The control damages nothing.
 """
 
+import json
+import shutil
+
+from harness import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli
 from harness.scenarios.circle_lookups import list_lookup_codes
-from harness.variants.clients import *
 
 EXPECTED = "each lookup succeeds or fails with replica_behind, and a realm of the node's own station can be used"
 
 
 def run_scenario():
-    (alpha,) = create_organization("alpha")
-    (beta,) = create_organization("beta")
+    (alpha,) = create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
     realm_id = create_shared_realm("project")
     run_cli("realm", "create", "other", "-c", "beta")
     for node in (alpha, beta):

@@ -4,14 +4,16 @@ Promise: READ-1. Posts by that name then go to the new realm, and the name is am
 control damages nothing.
 """
 
-from harness.variants.clients import *
+import shutil
+
+from harness import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli, run_json
 
 EXPECTED = "`realm create` fails, and takes another name once the station is denied, as its error advises"
 
 
 def run_scenario():
-    (alpha,) = create_organization("alpha")
-    (beta,) = create_organization("beta")
+    (alpha,) = create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
     station_id = run_json("realm", "show", create_shared_realm("project"), "-c", "alpha")["head"]["station"]
     for node in (alpha, beta):
         node.process.terminate()

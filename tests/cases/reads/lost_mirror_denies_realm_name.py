@@ -4,7 +4,19 @@ Promise: READ-1 (no answer from an older state, refusals included); reads.md, "F
 `reference` names one" that is behind. The realm's station is down. The control keeps `mirror/`.
 """
 
-from harness.variants.clients import *
+import json
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_shared_realm,
+    run_case,
+    run_cli,
+    run_python_client,
+    run_typescript_client,
+    wait_until,
+)
 
 EXPECTED = "each lookup succeeds or fails with replica_behind, and `realm create` does not duplicate the name"
 PYTHON_SOURCE = """
@@ -35,8 +47,8 @@ def get_result_code(*arguments):
 
 
 def run_scenario():
-    (alpha,) = create_organization("alpha")
-    (beta,) = create_organization("beta")
+    (alpha,) = create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
     realm_id = create_shared_realm("project")
     run_cli("events", "project", "-c", "beta")
     for node in (alpha, beta):
@@ -45,7 +57,7 @@ def run_scenario():
     if not IS_CONTROL:
         shutil.rmtree(beta.directory / "data/mirror")
     beta.start_server()
-    wait_until(lambda: get_result_code("realm", "list") == "success", "a realm list", 60)
+    wait_until(lambda: get_result_code("realm", "list") == "success", 60, "a realm list", interval_seconds=0.1)
     codes = {
         "events ID": get_result_code("events", realm_id),
         "events NAME": get_result_code("events", "project"),

@@ -4,7 +4,19 @@ Promise: SDK-8 (after lost history a client gets one error, then works).
 Trigger: a realm is created after the backup, and the station is restored. In the control the backup has the realm.
 """
 
-from harness.variants.client_leads import *
+import json
+import signal
+
+from harness import (
+    IS_CONTROL,
+    Organization,
+    SteppedClient,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    retry_cli,
+    run_case,
+)
 
 EXPECTED = "by its second attempt, each client lists the realm `kept`"
 PYTHON_SOURCE = """

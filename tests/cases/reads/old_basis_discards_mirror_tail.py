@@ -7,19 +7,19 @@ dropped, and then serves a post of gamma's realm. After SIGKILL it cannot serve 
 
 import contextlib
 import os
-import signal
 import time
 
-from harness.variants.history import (
+from harness import (
     IS_CONTROL,
+    ContextSigner,
     create_organization,
-    create_shared_realm,
-    run_case,
+    create_pending_realm,
     run_cli,
+    run_comparison_case,
     run_json,
+    submit_request,
     wait_until,
 )
-from harness.wire import Signer, submit_request
 
 MARKER = "dropped-message"
 MESSAGE_POST = bytes([10])
@@ -39,9 +39,14 @@ def read_head(realm, context):
 
 
 def check_restart():
-    (alpha,), (gamma,) = create_organization("alpha"), create_organization("gamma")
-    (beta,) = create_organization("beta", configuration='[storage]\ndisk_budget = "24 MiB"\nmin_local_history = "1s"\n')
-    realm, bob = create_shared_realm()
+    (alpha,), (gamma,) = (
+        create_organization("alpha", worker_threads=None),
+        create_organization("gamma", worker_threads=None),
+    )
+    (beta,) = create_organization(
+        "beta", tables='[storage]\ndisk_budget = "24 MiB"\nmin_local_history = "1s"\n', worker_threads=None
+    )
+    realm, bob = create_pending_realm()
     run_cli("realm", "create", "unrelated", "-c", "gamma")
     unrelated_realm = run_json("realm", "show", "unrelated", "-c", "gamma")["id"]
     gamma.run_command("consortium", "join", "consortium.json")
@@ -54,27 +59,31 @@ def check_restart():
         return run_json("post", realm, "-f", "-", "-c", "alpha", input=os.urandom(200_000).hex())["event_id"]
 
     post_ids = [post_filler() for _ in range(10)]
-    signer = Signer("alpha.json", "alpha", realm, post_ids[-1])
+    signer = ContextSigner("alpha.json", "alpha", realm, post_ids[-1])
     event = signer.sign_event(MESSAGE_POST, b"post")
     run_cli("post", realm, MARKER, "-c", "alpha")
-    wait_until(lambda: contains_marker(beta), 70, "beta stores the message")
-    wait_until(lambda: post_filler() and not contains_marker(beta), 90, "beta drops the message")
+    wait_until(lambda: contains_marker(beta), 70, "beta stores the message", interval_seconds=0.1)
+    wait_until(lambda: post_filler() and not contains_marker(beta), 90, "beta drops the message", interval_seconds=0.1)
     time.sleep(12)
     if IS_CONTROL:
         event = signer.sign_event(MESSAGE_POST, b"post")
     commit_number = read_head(realm, "alpha")
     submit_request(alpha, [event])
-    wait_until(lambda: read_head(realm, "beta") == commit_number + 1, 40, "beta applies the event")
+    wait_until(
+        lambda: read_head(realm, "beta") == commit_number + 1, 40, "beta applies the event", interval_seconds=0.1
+    )
     run_cli("post", "unrelated", "post", "-c", "gamma")
     expected = read_head(unrelated_realm, "gamma")
-    wait_until(lambda: read_head(unrelated_realm, "beta") == expected, 30, "beta serves gamma's post")
+    wait_until(
+        lambda: read_head(unrelated_realm, "beta") == expected, 30, "beta serves gamma's post", interval_seconds=0.1
+    )
 
     gamma.stop_server()
-    beta.stop_server(signal.SIGKILL)
+    beta.kill_server()
     beta.start_server()
     beta.wait_until_ready()
     time.sleep(5)
     return expected, read_head(unrelated_realm, "beta")
 
 
-run_case(check_restart)
+run_comparison_case(check_restart)

@@ -8,13 +8,13 @@ second line, whose basis is its first receipt. No fault is injected. `--control`
 import subprocess
 import time
 
-from harness.variants.history import (
+from harness import (
     BINARY,
     IS_CONTROL,
     create_organization,
     processes,
-    run_case,
     run_cli,
+    run_comparison_case,
     run_json,
     wait_until,
 )
@@ -29,16 +29,19 @@ def get_commit_number(realm, context):
 
 
 def check_catch_up():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     (beta,) = create_organization(
-        "beta", configuration='[storage]\ndisk_budget = "64 MiB"\nmin_local_history = "10s"\n'
+        "beta", tables='[storage]\ndisk_budget = "64 MiB"\nmin_local_history = "10s"\n', worker_threads=None
     )
     identity = run_json("whoami", "-c", "beta")["identity"]
     bob = f"{identity['person']}@beta" if isinstance(identity, dict) else identity
     run_cli("realm", "create", "project", "-c", "alpha")
     realm = run_json("realm", "show", "project", "-c", "alpha")["id"]
     wait_until(
-        lambda: run_cli("invite", bob, "project", "-c", "alpha", check=False).returncode == 0, 30, "alpha knows beta"
+        lambda: run_cli("invite", bob, "project", "-c", "alpha", check=False).returncode == 0,
+        30,
+        "alpha knows beta",
+        interval_seconds=0.1,
     )
 
     idle_writer = subprocess.Popen(
@@ -80,4 +83,4 @@ def check_catch_up():
     return (f"beta is at commit {number} within {CATCH_UP_TIMEOUT_SECONDS} s" for number in (expected, actual))
 
 
-run_case(check_catch_up)
+run_comparison_case(check_catch_up)

@@ -4,8 +4,9 @@ Reading is documented as cancel-safe, but each call starts the 9 s idle timer ag
 """
 
 import signal
+import subprocess
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, Node, build_rust_client, create_organization, run_case, run_cli, start_process
 
 SOURCE = r"""
 use std::time::{Duration, Instant};
@@ -34,7 +35,7 @@ async fn main() -> realmlog_client::Result<()> {
 
 def run_scenario():
     program = build_rust_client("polled_subscription_stalls", SOURCE)
-    nodes = create_organization("alpha", 3)
+    nodes = create_organization("alpha", 3, worker_threads=None)
     run_cli("realm", "create", "project", "-c", "alpha")
     nodes.sort(key=Node.is_leader)
     endpoints = ",".join(node.url for node in nodes)

@@ -4,9 +4,24 @@ Subscriptions do not raise the client's `min_commit`. In Rust, `claim_record` th
 that it claims, and takes a record that another worker with the same credential holds.
 """
 
+import os
 import signal
+import subprocess
+import time
+from pathlib import Path
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    PROJECT_DIRECTORY,
+    build_rust_client,
+    create_organization,
+    create_shared_realm,
+    get_person_reference,
+    run_case,
+    run_cli,
+    run_python_client,
+    start_process,
+)
 
 BACKLOG_EVENT_COUNT = 500_000
 PYTHON_SOURCE = """
@@ -49,8 +64,8 @@ async fn main() -> realmlog_client::Result<()> {
 def run_scenario():
     program = build_rust_client("read_after_subscription", RUST_SOURCE)
     run_python_client("import realmlog")
-    create_organization("alpha")
-    nodes = create_organization("beta", 3)
+    create_organization("alpha", worker_threads=None)
+    nodes = create_organization("beta", 3, worker_threads=None)
     create_shared_realm("project")
     run_cli("circle", "create", "project/tasks", "-c", "alpha")
     run_cli("invite", get_person_reference("beta"), "project/tasks", "-c", "alpha")

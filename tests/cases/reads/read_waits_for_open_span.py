@@ -1,11 +1,26 @@
-#!/usr/bin/env python3
 """A member at 83% of its disk budget can never list 1,500 dropped posts of as many agents.
 
 The read restores bundles up to 85%. They stay in the open span, which is sealed only at a 32nd of the budget, so no
 collection frees them. Needs aiohttp and pynacl, for the SDK. With --control the member is at 70%.
 """
 
-from harness.variants.archive import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    get_doctor_line,
+    invite_person,
+    log_progress,
+    post_filler,
+    post_from_agents,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    sample_disk_usage,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "{} KiB"\nmin_local_history = "2s"\n'
 EXPECTED = "`events` lists the posts within its retry timeout"

@@ -4,8 +4,19 @@
 """
 
 import signal
+import time
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_shared_realm,
+    get_person_reference,
+    run_case,
+    run_cli,
+    run_python_client,
+    run_typescript_client,
+    wait_until,
+)
 
 BACKLOG_EVENT_COUNT = 400_000
 PYTHON_SOURCE = """
@@ -29,8 +40,8 @@ await client.connection.close();
 
 
 def run_scenario():
-    create_organization("alpha")
-    (beta,) = create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
     realm_id = create_shared_realm("project")
     descriptions = {}
     for name, run_client, source in (
@@ -41,7 +52,10 @@ def run_scenario():
         run_cli("context", "add", name, "--credential", f"{name}.json", "--endpoint", beta.url)
         run_cli("invite", get_person_reference(name), "project", "-c", "alpha")
         wait_until(
-            lambda: run_cli("realm", "accept", realm_id, "-c", name, check=False).returncode == 0, "the invitation"
+            lambda: run_cli("realm", "accept", realm_id, "-c", name, check=False).returncode == 0,
+            30,
+            "the invitation",
+            interval_seconds=0.1,
         )
         if not IS_CONTROL:
             beta.process.send_signal(signal.SIGSTOP)

@@ -1,13 +1,29 @@
-#!/usr/bin/env python3
 """A search by author in dropped history fails with the permanent error `unknown_evidence` if bundles are collected meanwhile.
 
 The station is slowed with SIGSTOP, so that the search outlasts a collection. Needs aiohttp and pynacl, for the SDK.
 With --control no other realm fills the member's disk during the search, so no collection starts.
 """
 
+import json
 import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
 
-from harness.variants.archive import *
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    get_person_reference,
+    invite_person,
+    post_filler,
+    post_from_agents,
+    run_case,
+    run_cli,
+    run_json,
+    start_process,
+)
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "1s"\n'
 EXPECTED = "the search succeeds, or fails with a retryable error"

@@ -1,10 +1,25 @@
-#!/usr/bin/env python3
 """A subscription never passes released history in which 128 consecutive entries have over 32 MiB of unselected bodies.
 
 With --control the unselected bodies total 20 MB, which fits the cache of fetched blocks.
 """
 
-from harness.variants.review import *
+import os
+import re
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    enable_archive,
+    find_files_with,
+    post_message,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 EXPECTED = "`tail project/chat --from-start` prints both posts of the circle within 30 s, as `events` does, and `audit export` succeeds"
 TIMEOUT_SECONDS = 30
@@ -15,7 +30,7 @@ def get_read_byte_count(node):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     enable_archive([node])
     run_cli("realm", "create", "project", "-c", "alpha")
     run_cli("realm", "create", "filler", "-c", "alpha")
@@ -30,12 +45,12 @@ def run_scenario():
 
     def check_release_or_post():
         """A pack can keep a body that was not archived yet, and is swept only above half of `disk_budget`."""
-        has_large_body = contains_text(node.directory / "data", "large-file-")
+        has_large_body = bool(find_files_with(node.directory / "data", "large-file-"))
         if has_large_body:
             post_message("filler", os.urandom(500_000).hex())
         return not has_large_body
 
-    wait_until(check_release_or_post, "the large bodies are released")
+    wait_until(check_release_or_post, 60, "the large bodies are released")
 
     listed_count = len(re.findall(r"chat-post-\d", run_cli("events", "project/chat", "-c", "alpha").stdout))
     read_byte_count = get_read_byte_count(node)

@@ -3,7 +3,12 @@
 `--control` ends the first run with `--count 1` instead of a signal.
 """
 
-from harness import *
+import os
+import signal
+import time
+from pathlib import Path
+
+from harness import BINARY, IS_CONTROL, create_organization, create_realm, run_case, run_cli, start_process, wait_until
 
 
 def run_scenario():

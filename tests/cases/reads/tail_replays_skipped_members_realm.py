@@ -3,7 +3,21 @@
 The control starts that member before the recovery.
 """
 
-from harness import *
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -5,7 +5,21 @@ the station before the stream. During the outage the stream must wait: without t
 replay that realm or skip its new events.
 """
 
-from harness import *
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -8,8 +8,8 @@ import os
 import threading
 import time
 
+from harness import IS_CONTROL, run_comparison_case
 from harness.scenarios.dropped_lookups import Member
-from harness.variants.history import IS_CONTROL, run_case
 
 DURATION_SECONDS = int(os.environ.get("DURATION_SECONDS", 25))
 
@@ -42,4 +42,4 @@ def check_dropped_reads():
     return {"failed pages of another realm": 0, "lookups": [404]}, actual
 
 
-run_case(check_dropped_reads)
+run_comparison_case(check_dropped_reads)

@@ -5,7 +5,11 @@ floors, and `allowed_stations` does not list the silent station. With `--left-re
 organization has left that station's only realm. `--control` lists the station in `denied_stations`.
 """
 
-from harness import *
+import shutil
+import sys
+import time
+
+from harness import IS_CONTROL, create_organization, create_realm, retry_cli, run_case, run_cli, summarize_result
 
 
 def run_scenario():

@@ -4,7 +4,21 @@ Promises: READ-10, CORE-7. The disks are replaced one at a time, and the station
 person's only realm, but reports `is_incomplete`, which `get_current_cursors` refuses. The control stops no organization.
 """
 
-from harness.variants.client_leads import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    Organization,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_program,
+    summarize_result,
+)
 
 EXPECTED = "`tail --all` starts, and the cursors of each SDK include the realm"
 PYTHON_SOURCE = """

@@ -1,18 +1,19 @@
-#!/usr/bin/env python3
 """`grant revoke --wait` keeps failing for a withdrawn organization that is in no realm any more.
 
 The steps are those of "Rename or withdraw a member". The control restarts the node after the withdrawal.
 """
 
-from harness.variants.operator import *
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "grant revoke --wait exits with status 0"
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta")
+    alpha, _beta = Organization("alpha"), Organization("beta")
     alpha.add_person("dismissed")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("realm", "remove-organization", realm, "beta", "-c", "alpha")
     run_cli("consortium", "withdraw", "beta")
     alpha.nodes[0].run_command("consortium", "update", "consortium.json")

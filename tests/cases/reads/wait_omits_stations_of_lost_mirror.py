@@ -1,13 +1,23 @@
-#!/usr/bin/env python3
 """`grant revoke --wait` succeeds without a station that lacks the revocation, and the revoked agent's event then commits.
 
 Alpha's agent posts to a realm of beta while beta is paused. Alpha's only node then starts without `data/mirror/`, which is the
 documented repair of a damaged mirror, and the agent is revoked with --wait. With --control the mirror stays.
 """
 
+import shutil
 import signal
+import time
 
-from harness.variants.server_leads import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    invite_person,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():

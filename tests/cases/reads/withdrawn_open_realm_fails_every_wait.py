@@ -3,13 +3,13 @@
 No command can end that membership. The control withdraws nobody.
 """
 
-from harness.variants.operator import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 
 def run_scenario():
     alpha = Organization("alpha")
     Organization("beta")
-    create_realm("project", "beta", [("alpha", alpha.person_reference)])
+    create_realm("project", "beta", "alpha", is_accepted=False)
     if not IS_CONTROL:
         run_cli("consortium", "withdraw", "beta")
         alpha.nodes[0].run_command("consortium", "update", "consortium.json")

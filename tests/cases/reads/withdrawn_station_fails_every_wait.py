@@ -4,25 +4,17 @@ Its `grant revoke --wait` must succeed, since no command can remove the partner 
 withdraws nobody.
 """
 
-from harness.variants.operator import (
-    IS_CONTROL,
-    Organization,
-    create_realm,
-    run_case,
-    run_cli,
-    summarize_result,
-    wait_until,
-)
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result, wait_until
 
 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
 
     def end_realm(name, command, context):
-        realm = create_realm(name, "beta", [("alpha", alpha.person_reference)])
+        realm = create_realm(name, "beta", "alpha", is_accepted=False)
 
         def get_commit_number(organization):
-            return organization.nodes[0].get_operator_json(f"/operator/realms/{realm}/head")["commit_number"]
+            return organization.nodes[0].get_operator_json(f"/realms/{realm}/head")["commit_number"]
 
         expected_number = get_commit_number(beta) + 1
         run_cli(*command, realm, "-c", context)
@@ -31,7 +23,7 @@ def run_scenario():
 
     end_realm("left", ["member", "leave"], "alpha")
     end_realm("closed", ["realm", "close"], "beta")
-    run_cli("realm", "close", create_realm("own", "alpha", [("beta", beta.person_reference)]), "-c", "alpha")
+    run_cli("realm", "close", create_realm("own", "alpha", "beta", is_accepted=False), "-c", "alpha")
     if not IS_CONTROL:
         run_cli("consortium", "withdraw", "beta")
         alpha.nodes[0].run_command("consortium", "update", "consortium.json")

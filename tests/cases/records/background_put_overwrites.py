@@ -5,7 +5,9 @@ again and writes a newer result. The job takes the version of that write from th
 The second part starts two jobs after one `get`. `--control` gives each job the version with `--expect`.
 """
 
-from harness import *
+import shutil
+
+from harness import IS_CONTROL, create_organization, create_realm, run_case, run_cli, run_shell_script
 
 SCRIPT = """
 find_version() { sed -n 's/.*"version": *\\([0-9]*\\).*/\\1/p' "$1"; }

@@ -1,11 +1,14 @@
-#!/usr/bin/env python3
 """An MCP `wait` that the host has cancelled counts a later record event as read, so `put` overwrites an unseen value.
 
 A host sends `notifications/cancelled` when its request timeout ends or the user interrupts a tool call.
 The control makes no `wait` call.
 """
 
-from harness.variants.client_leads import *
+import json
+import subprocess
+import time
+
+from harness import BINARY, IS_CONTROL, Organization, create_realm, run_case, run_cli, start_process
 
 EXPECTED = "put fails with version_conflict, and the other writer's confirmed value stays"
 

@@ -3,11 +3,13 @@
 The remembered claim outranks every later read, also after its hold has ended, and a claim has no value fingerprint.
 """
 
-from harness.variants.clients import *
+import time
+
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("context", "use", "alpha")
     run_cli("realm", "create", "project")
     for name in ("first", "second"):

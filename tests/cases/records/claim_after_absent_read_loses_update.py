@@ -5,7 +5,7 @@ own version, so `put` would succeed.
 The control omits the claim, and `put` fails with `version_conflict`.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 
 def increment_concurrently(key, read_arguments):
@@ -23,7 +23,7 @@ def increment_concurrently(key, read_arguments):
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     results = {
         "get": increment_concurrently("a-counter", ["get", "project", "a-counter"]),

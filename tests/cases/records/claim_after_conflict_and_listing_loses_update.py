@@ -4,11 +4,11 @@ A conflict permits the next claim without a read, but not that of a version whic
 The control reads the absence with `record get`.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
 
     def run_record(worker_name, command, *arguments):

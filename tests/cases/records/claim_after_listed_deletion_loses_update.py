@@ -5,11 +5,11 @@ The worker had seen the counter at 1 before its deletion. The listing keeps that
 and `check_claim_listings` skips every record with an entry. The control reads the absence with `record get`.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
 
     def run_record(worker_name, command, *arguments):

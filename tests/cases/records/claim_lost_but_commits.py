@@ -4,7 +4,19 @@ A worker without `read` claims a record that another actor holds for 3 s. The fi
 gets `record_held`, which does not cover the delayed copy.
 """
 
-from harness.variants.clients import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    FaultProxy,
+    build_rust_client,
+    create_organization,
+    fail_first_batch,
+    run_case,
+    run_cli,
+    run_json,
+    run_program,
+)
 
 SOURCE = r"""
 use std::time::Duration;
@@ -24,7 +36,7 @@ async fn main() -> realmlog_client::Result<()> {
 
 def run_scenario():
     program = build_rust_client("claim_lost_but_commits", SOURCE)
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("context", "use", "alpha")
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "worker", "-o", "worker.json", "--action", "record.put")

@@ -5,11 +5,11 @@ A claim that ends with `not_found` stores no observation, so the put expects any
 do so. The control learns the absence from `get`.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")
     read_command = "get" if IS_CONTROL else "claim"

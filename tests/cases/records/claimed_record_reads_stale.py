@@ -6,8 +6,9 @@ claim, and is still catching up during the get. The control does not pause it.
 """
 
 import signal
+import time
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli, wait_until
 
 EXPECTED = "the worker's put fails or keeps the confirmed step"
 BACKLOG_LINE_COUNT = 20_000
@@ -22,7 +23,12 @@ def run_trial(node, key):
         node.process.send_signal(signal.SIGSTOP)
     run_cli("post", "project", "--lines", "--file", "-", "-c", "alpha", input=f"{'x' * 999}\n" * BACKLOG_LINE_COUNT)
     run_cli("record", "put", "project", key, "step 1; confirmed step", "-c", "alpha")
-    wait_until(lambda: run_cli("record", "claim", "project", key, *worker, check=False).returncode == 0, "the claim")
+    wait_until(
+        lambda: run_cli("record", "claim", "project", key, *worker, check=False).returncode == 0,
+        30,
+        "the claim",
+        interval_seconds=0.1,
+    )
     node.process.send_signal(signal.SIGCONT)
     value = run_cli("record", "get", "project", key, *worker).stdout
     status = run_cli("record", "put", "project", key, f"{value}; step of the worker", *worker, check=False).returncode
@@ -30,8 +36,8 @@ def run_trial(node, key):
 
 
 def run_scenario():
-    create_organization("alpha")
-    nodes = create_organization("beta", 3)
+    create_organization("alpha", worker_threads=None)
+    nodes = create_organization("beta", 3, worker_threads=None)
     create_shared_realm("project")
     for trial in range(TRIAL_COUNT):
         value, status, final_value = run_trial(nodes[0], f"plan-{trial}")

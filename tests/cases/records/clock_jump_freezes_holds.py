@@ -4,7 +4,21 @@ docs/replication.md says only that holds which end before station time have expi
 which stands still. The clocks jump by 8 hours, as after a wrong time zone. Needs libfaketime. `--control` leaves out the jump.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_faketime_environment,
+    create_organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    set_clock_offset,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():

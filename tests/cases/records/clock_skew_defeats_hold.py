@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A client's wrong clock defeats holds, although every node's clock is right. Needs `faketime`.
 
 1. A worker whose clock is 2 minutes ahead claims a record that a worker with the same credential has just held for 60 s.
@@ -7,7 +6,10 @@
 In the control all clocks are right.
 """
 
-from harness.variants.client_leads import *
+import subprocess
+import time
+
+from harness import BINARY, IS_CONTROL, Organization, create_realm, log_progress, run_case, run_cli, summarize_result
 
 EXPECTED = "in each case at most one of two claims succeeds within the duration of the hold"
 
@@ -28,7 +30,7 @@ def claim_record(key, credential, worker, hold, clock_offset):
     ]
     prefix = [] if IS_CONTROL or not clock_offset else ["faketime", "-m", "--exclude-monotonic", "-f", clock_offset]
     result = subprocess.run(prefix + command, capture_output=True, text=True, timeout=60)
-    log_message(command, summarize_result(result))
+    log_progress(command, summarize_result(result))
     return result.returncode
 
 

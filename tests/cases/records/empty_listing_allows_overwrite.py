@@ -4,13 +4,13 @@ Promise: cli.md, "Records": a write that follows a read (`get`, `list`) fails wi
 been written since. The control learns of the absence with `get`.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 EXPECTED = "both puts fail, and the other person's confirmed values stay"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")
     server = McpServer("--credential", "worker.json")

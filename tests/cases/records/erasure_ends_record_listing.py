@@ -1,10 +1,9 @@
-#!/usr/bin/env python3
 """`record list --after NEXT` fails once the last record of the page has been replaced and its earlier value erased.
 
 The record still exists under the same key. In the control the value is replaced but not erased.
 """
 
-from harness.variants.client_leads import *
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json, summarize_result
 
 EXPECTED = "the second page lists key-2 and key-3"
 
@@ -15,7 +14,7 @@ def run_scenario():
     create_realm("project", "alpha")
     for index in range(4):
         run_cli("record", "put", "project", f"key-{index}", "old")
-    token = run_cli_json("record", "list", "project", "--limit", 2)["next"]
+    token = run_json("record", "list", "project", "--limit", 2)["next"]
     run_cli("record", "put", "project", "key-1", "new", "--expect", "any")
     if not IS_CONTROL:
         run_cli("record", "erase", "project", "key-1")

@@ -5,9 +5,10 @@ shared index, although another request has already indexed the new version. No n
 The control replaces the values without erasing them.
 """
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_python_client
 
 CLIENT_SOURCE = """
 import asyncio, json, sys, time
@@ -48,7 +49,7 @@ def run_client(mode):
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_client("fill")
     with ThreadPoolExecutor(4) as executor:

@@ -7,13 +7,13 @@ an MCP server that continues an earlier command's name. The control has 10 other
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 EXPECTED = "both puts fail, and the confirmed values stay"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")
 

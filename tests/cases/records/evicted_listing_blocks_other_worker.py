@@ -6,13 +6,13 @@ name, as with the manual's `REALMLOG_WORKER=counter-$$`. The control lists 10 ti
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 EXPECTED = "the put succeeds"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
 
     def list_records(index):

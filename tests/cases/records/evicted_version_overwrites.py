@@ -4,7 +4,15 @@ All workers of one REALMLOG_HOME share the 262,144 entries, and each worker's li
 list 20,000 records once each evict everything. A missing entry means `--expect any`. `--control` leaves out the listings.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    run_case,
+    run_cli,
+    run_python_client,
+    summarize_result,
+)
 
 CLIENT_SOURCE = """
     import asyncio

@@ -6,13 +6,23 @@ control all clocks are right.
 """
 
 import glob
+import os
 
-from harness.variants.clients import *
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    create_shared_realm,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 
 def run_scenario():
-    create_organization("alpha")
-    (beta,) = create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    (beta,) = create_organization("beta", worker_threads=None)
     realm_id = create_shared_realm("project")
     run_cli("record", "put", realm_id, "task", "todo", "-c", "alpha")
     environment = dict(os.environ)
@@ -29,8 +39,13 @@ def run_scenario():
     beta.process.terminate()
     beta.process.wait()
     start_process([BINARY, "server", "--config", beta.directory], "beta0.log", env=environment)
-    beta.wait_until_ready()
-    wait_until(lambda: "todo" in run_cli("events", realm_id, "-c", "beta").stdout, "the record at beta")
+    beta.wait_until_ready(60)
+    wait_until(
+        lambda: "todo" in run_cli("events", realm_id, "-c", "beta").stdout,
+        30,
+        "the record at beta",
+        interval_seconds=0.1,
+    )
     run_cli("post", realm_id, "connected", "-c", "beta")
     arguments = ["record", "claim", realm_id, "task", "--hold", "60s", "-c", "beta"]
     run_cli(*arguments, env=dict(os.environ, REALMLOG_WORKER="first"))

@@ -6,20 +6,23 @@ The control does not pause it.
 """
 
 import signal
+import time
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli, wait_until
 
 EXPECTED = "the second put fails or keeps the first one's step"
 BACKLOG_LINE_COUNT = 300_000
 
 
 def run_scenario():
-    create_organization("alpha")
-    (node,) = create_organization("beta")
+    create_organization("alpha", worker_threads=None)
+    (node,) = create_organization("beta", worker_threads=None)
     realm_id = create_shared_realm("project")
     record = [realm_id, "plan", "-c", "beta", "--worker", "worker-1"]
     run_cli("record", "put", realm_id, "plan", "start", "-c", "alpha")
-    wait_until(lambda: run_cli("record", "claim", *record, check=False).returncode == 0, "the claim")
+    wait_until(
+        lambda: run_cli("record", "claim", *record, check=False).returncode == 0, 30, "the claim", interval_seconds=0.1
+    )
     if not IS_CONTROL:
         node.process.send_signal(signal.SIGSTOP)
     run_cli("post", realm_id, "--lines", "--file", "-", "-c", "alpha", input="sample\n" * BACKLOG_LINE_COUNT)

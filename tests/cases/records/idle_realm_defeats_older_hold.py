@@ -4,7 +4,21 @@ That client measures a hold from its clock and the realm's last commit, which ar
 Needs libfaketime. `--control` leaves out the jump.
 """
 
-from harness import *
+import os
+import subprocess
+import time
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_faketime_environment,
+    create_organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    set_clock_offset,
+)
 
 RELEASED_BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
 

@@ -5,7 +5,20 @@ Trigger: the member's node has not applied the worker's confirmed claim when the
 catch-up the worker can neither extend nor claim the record. The control has no backlog.
 """
 
-from harness.variants.client_leads import *
+import signal
+import time
+
+from harness import (
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 EXPECTED = "no extension exits with status 5, and the one after the catch-up succeeds"
 BACKLOG_EVENT_COUNT = 300_000
@@ -14,7 +27,7 @@ BACKLOG_EVENT_COUNT = 300_000
 def run_scenario():
     Organization("alpha")
     beta = Organization("beta")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     options = ["-c", "beta", "--worker", "one"]
     run_cli("record", "put", realm, "task", "todo", "-c", "alpha")
     retry_cli("record", "get", realm, "task", *options)
@@ -22,14 +35,13 @@ def run_scenario():
         beta.nodes[0].process.send_signal(signal.SIGSTOP)
         run_cli("post", realm, "--lines", "--file", "-", "-c", "alpha", input="sample\n" * BACKLOG_EVENT_COUNT)
         beta.nodes[0].process.send_signal(signal.SIGCONT)
-    claim = run_cli_json("record", "claim", realm, "task", *options)
+    claim = run_json("record", "claim", realm, "task", *options)
     time.sleep(0.2)
     first = run_cli("record", "claim", realm, "task", "--extend", *options, check=False)
 
     def has_applied_claim():
         return (
-            run_cli_json("record", "get", realm, "task", "-c", "beta", "--worker", "probe")["version"]
-            >= claim["version"]
+            run_json("record", "get", realm, "task", "-c", "beta", "--worker", "probe")["version"] >= claim["version"]
         )
 
     if not wait_until(has_applied_claim, 60):

@@ -6,13 +6,13 @@ The control does not list.
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 EXPECTED = "all 40 puts succeed"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     if not IS_CONTROL:
         run_cli("record", "list", "project")

@@ -4,11 +4,11 @@ A listing shows the key as absent but keeps the remembered version, so each `put
 control reads with `record get`.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("record", "put", "project", "task", "old")
     run_cli("record", "list", "project", "--worker", "producer")

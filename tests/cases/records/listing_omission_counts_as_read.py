@@ -3,13 +3,13 @@
 Promise: cli.md, "Records". The control lists after the creation of the other person's records, and expects no conflict.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 EXPECTED = "only the puts that would replace a later record of another person fail"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     for name in ("named", "unnamed"):
         run_cli("grant", "issue", name, "-o", f"{name}.json")

@@ -7,7 +7,7 @@ is still catching up during the listing. The control does not pause it.
 
 import signal
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli, run_json, wait_until
 
 EXPECTED = "the listing has the claimed record, or the put that follows it fails"
 BACKLOG_LINE_COUNT = 20_000
@@ -20,15 +20,20 @@ def run_trial(node, key):
         node.process.send_signal(signal.SIGSTOP)
     run_cli("post", "project", "--lines", "--file", "-", "-c", "alpha", input=f"{'x' * 999}\n" * BACKLOG_LINE_COUNT)
     run_cli("record", "put", "project", key, "confirmed step", "-c", "alpha")
-    wait_until(lambda: run_cli("record", "claim", "project", key, *worker, check=False).returncode == 0, "the claim")
+    wait_until(
+        lambda: run_cli("record", "claim", "project", key, *worker, check=False).returncode == 0,
+        30,
+        "the claim",
+        interval_seconds=0.1,
+    )
     node.process.send_signal(signal.SIGCONT)
     records = run_json("record", "list", "project", "--prefix", key, *worker)["records"]
     return len(records), run_cli("record", "put", "project", key, "first step", *worker, check=False).returncode
 
 
 def run_scenario():
-    create_organization("alpha")
-    nodes = create_organization("beta", 3)
+    create_organization("alpha", worker_threads=None)
+    nodes = create_organization("beta", 3, worker_threads=None)
     create_shared_realm("project")
     for trial in range(TRIAL_COUNT):
         record_count, status = run_trial(nodes[0], f"plan-{trial}")

@@ -3,7 +3,7 @@
 Only a claim without a read may fail, once, since the listing showed the record as absent. The control lists nothing.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 
 def run_record_command(command, key, *arguments, worker="first", check=True):
@@ -11,7 +11,7 @@ def run_record_command(command, key, *arguments, worker="first", check=True):
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     if not IS_CONTROL:
         run_cli("record", "list", "project", "--worker", "first")

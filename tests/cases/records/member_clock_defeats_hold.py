@@ -7,8 +7,10 @@ clocks are right.
 """
 
 import glob
+import os
+import time
 
-from harness.variants.client_leads import *
+from harness import IS_CONTROL, Node, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "the second claim fails within the first claim's hold of 3 s"
 
@@ -28,8 +30,8 @@ def run_scenario():
         )
     start_server = Node.start_server
     Node.start_server = lambda node: start_server(node, env=environment)
-    beta = Organization("beta")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    Organization("beta")
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("record", "put", realm, "task", "todo", "-c", "alpha")
     time.sleep(5)
     start_time = time.monotonic()

@@ -4,11 +4,11 @@
 Before 3a4dc2b4 both worked. The control makes the first claim after the record's creation.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")
 

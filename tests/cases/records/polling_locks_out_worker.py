@@ -4,7 +4,21 @@ The shell polls in a command substitution with a redirection. The Python caller 
 as the documentation of `version_conflict` advises. `--control` sets REALMLOG_WORKER.
 """
 
-from harness import *
+import os
+import subprocess
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    add_person,
+    create_organization,
+    create_realm,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 SCRIPT = """
 until [ "$(realmlog record get project task 2>/dev/null)" = ready ]; do touch polled; sleep 0.1; done

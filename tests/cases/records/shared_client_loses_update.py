@@ -6,7 +6,7 @@ In the second part, worker A reads, worker B writes without a read, worker C rea
 `--control` gives each task its own client and each worker a name.
 """
 
-from harness import *
+from harness import IS_CONTROL, create_organization, create_realm, run_case, run_cli, run_python_client
 
 CLIENT_SOURCE = """
     import asyncio, contextlib, sys

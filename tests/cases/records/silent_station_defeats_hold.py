@@ -11,15 +11,15 @@ import signal
 import threading
 import time
 
-from harness.variants.client_leads import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "at most one of two claims succeeds within a hold of 5 s"
 PAUSE_SECONDS = 1.5
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    alpha, _beta = Organization("alpha"), Organization("beta")
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("record", "put", realm, "task", "todo", "-c", "alpha")
     (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     environment = os.environ | {

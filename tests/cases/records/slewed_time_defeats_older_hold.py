@@ -4,7 +4,22 @@ That client measures a hold from the realm's last commit, and station time now a
 of the clocks. Needs libfaketime. `--control` leaves out the jump.
 """
 
-from harness import *
+import os
+import time
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_faketime_environment,
+    create_organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_program,
+    set_clock_offset,
+    summarize_result,
+)
 
 RELEASED_BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
 

@@ -5,8 +5,21 @@ Trigger: the worker's clock is 10 minutes behind, and the task has a hold of 2 s
 """
 
 import glob
+import os
+from pathlib import Path
 
-from harness.variants.client_leads import *
+from harness import (
+    IS_CONTROL,
+    Organization,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    run_case,
+    run_cli,
+    run_json,
+    start_process,
+    wait_until,
+)
 
 EXPECTED = "each worker claims its task within 20 s"
 PYTHON_SOURCE = """
@@ -27,7 +40,7 @@ for await (const task of circle.claimRecords((task) => task.text === "todo", { h
 
 
 def list_pending_keys():
-    records = run_cli_json("record", "list", "project", "-c", "alpha")["records"]
+    records = run_json("record", "list", "project", "-c", "alpha")["records"]
     return [record["key"] for record in records if record["value"]["text"] == "todo"]
 
 

@@ -5,13 +5,13 @@ listing of a prefix of its key. Two named CLI workers, and two MCP servers, shar
 earlier listing of the whole circle, by a command without a name or by an MCP server that has ended.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, McpServer, create_organization, run_case, run_cli
 
 EXPECTED = "both puts of the first worker fail, and the second worker's confirmed values stay"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "worker", "--realm", "project", "-o", "worker.json")
     if not IS_CONTROL:

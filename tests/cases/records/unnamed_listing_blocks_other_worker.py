@@ -4,13 +4,13 @@ Promise: cli.md, "Records": `--expect any` is the default for a record that was 
 worker's own listing changes that. The error advises `--worker`, which the command has. The control lists nothing.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 EXPECTED = "the put succeeds"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "other", "--realm", "project", "-o", "other.json")
     if not IS_CONTROL:

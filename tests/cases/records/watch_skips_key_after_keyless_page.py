@@ -4,7 +4,20 @@ Promise: a watch has no gap. Records with malformed bodies have no keys and come
 a record before the second page, and another once the stream opens. The control has no second page.
 """
 
-from harness.variants.clients import *
+import asyncio
+import contextlib
+import threading
+
+from harness import (
+    IS_CONTROL,
+    allocate_port,
+    create_organization,
+    run_case,
+    run_cli,
+    run_json,
+    run_python_client,
+    run_typescript_client,
+)
 
 EXPECTED = "each watch yields the first record first"
 SETUP_SOURCE = """
@@ -64,7 +77,7 @@ def start_writing_proxy(node, prefix):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     realm_id = run_json("realm", "create", "project")["realm"]
     run_python_client(SETUP_SOURCE, node.url, realm_id, 1 if IS_CONTROL else 10_001)
     keys = [

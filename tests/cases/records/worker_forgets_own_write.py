@@ -4,13 +4,13 @@ Promise: cli.md, Records: with a worker name, a put expects "that name's latest 
 default only "for a record that was never read or claimed". In the control, the worker reads its record once.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli
 
 EXPECTED = "the outdated put exits with status 5"
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     first, second = (["project", "plan", "--worker", name] for name in ("first", "second"))
     run_cli("record", "put", *first, "step 1", "--expect", "absent")

@@ -6,15 +6,7 @@ The case follows that advice: the copy brings back a post that was only in the R
 import shutil
 import signal
 
-from harness.variants.operator import (
-    Organization,
-    create_realm,
-    retry_cli,
-    run_case,
-    run_cli,
-    summarize_result,
-    wait_until,
-)
+from harness import Organization, create_realm, retry_cli, run_case, run_cli, summarize_result, wait_until
 
 
 def run_scenario():
@@ -28,9 +20,7 @@ def run_scenario():
 
     def start_without_majority():
         alpha.start_servers()
-        assert wait_until(
-            lambda: survivor.get_operator_json("/operator/status")["consensus"]["needs_forced_recovery"], 30
-        )
+        assert wait_until(lambda: survivor.get_operator_json("/status")["consensus"]["needs_forced_recovery"], 30)
 
     start_without_majority()
     backup = survivor.run_command("station", "backup", "alpha.backup", check=False)

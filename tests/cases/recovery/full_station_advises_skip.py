@@ -3,7 +3,22 @@
 recovery.md: the station names the cause. With `--control` the budget has room.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    log_progress,
+    post_filler,
+    read_body_status,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "{} MiB"\n'
 
@@ -19,7 +34,7 @@ def run_scenario():
 
     node.write_configuration(STORAGE_TABLE.format(256 if IS_CONTROL else 16))
     restore_backup(node, "alpha.backup")
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
 
     def has_correct_advice():
         result = node.run_command(*command, "--wait", 2, check=False)

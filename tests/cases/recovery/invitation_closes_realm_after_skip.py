@@ -1,11 +1,10 @@
-#!/usr/bin/env python3
 """After `recover --skip-unreachable`, one invitation closes a realm that was created after the recovery.
 
 beta is down and shares no realm with alpha. alpha recovers without it, creates a realm, and invites a person of beta.
 The control invites the same person of the same stopped organization, after a recovery in which beta has reported.
 """
 
-from harness.variants.operator import *
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "the new realm takes posts and serves reads after the invitation"
 

@@ -5,7 +5,32 @@ The post commits while alpha pulls beta's commits. `--control` leaves out the tr
 `--reopen` tries that override after the report.
 """
 
-from harness import *
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    certify_key,
+    create_organization,
+    create_realm,
+    find_files_with,
+    get_doctor_line,
+    invite_person,
+    post_filler,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_recovery,
+    start_process,
+    summarize_result,
+    transfer_realm,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -31,7 +56,7 @@ def run_scenario():
     member.stop_server()
     restore_backup(node, "alpha.backup")
     key_path = certify_key(node, "alpha")
-    node.run_command("station", "recover", key_path, "--wait", 2, "--skip-unreachable", "--reopen-all")
+    run_recovery(node, key_path, "--wait", 2, "--skip-unreachable", "--reopen-all")
     member.start_server()
     wait_until(lambda: find_files_with(node.directory / "data/mirror", "FIRST-LOST-POST"), 60, "the pull", 0.005)
     member.process.send_signal(signal.SIGSTOP)
@@ -43,7 +68,7 @@ def run_scenario():
 
     has_ended = wait_until(lambda: node.get_operator_json("/station/status")["recovery"] is None, 30)
     if "--reopen" in sys.argv:
-        node.run_command("station", "recover", key_path, "--skip-unreachable", "--reopen", realm, check=False)
+        run_recovery(node, key_path, "--skip-unreachable", "--reopen", realm, check=False)
         time.sleep(25)
     post = run_cli("post", realm, "after the report", "-c", "alpha", "--retry-timeout", "40s", check=False)
     page = run_cli("events", realm, "-c", "alpha", "--retry-timeout", "3s", check=False)

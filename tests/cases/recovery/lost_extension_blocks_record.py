@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """After a recovery loses an `extend_hold`, a Python or TypeScript client can never compare-and-set that record again.
 
 The claim is in the backup and its extension is lost. Each later `get_record` returns the claim's version, which
@@ -6,7 +5,16 @@ The claim is in the backup and its extension is lost. Each later `get_record` re
 message of the same client instead of an extension.
 """
 
-from harness.variants.client_leads import *
+from harness import (
+    IS_CONTROL,
+    Organization,
+    SteppedClient,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    retry_cli,
+    run_case,
+)
 
 EXPECTED = "after at most two errors, `get_record` followed by `update_record` commits"
 PYTHON_SOURCE = """

@@ -4,23 +4,28 @@ Each realm is idle since its transfer, and has a message that `message_retention
 `--control` posts once after each transfer. `--skip` recovers with `--skip-unreachable`.
 """
 
-from harness.variants.operator import *
+import signal
+import sys
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json, summarize_result, wait_until
 
 EXPECTED = "with all nodes running, both recoveries end within 45 s and both realms take a post"
 
 
 def is_gone(realm, event_id, context):
-    return run_cli_json("events", realm, "--id", event_id, "-c", context)["event"]["body_status"] == "gone"
+    return run_json("events", realm, "--id", event_id, "-c", context)["event"]["body_status"] == "gone"
 
 
 def is_recovering(organization):
-    return bool(organization.nodes[0].get_operator_json("/operator/station/status")["recovery"])
+    return bool(organization.nodes[0].get_operator_json("/station/status")["recovery"])
 
 
 def create_expired_realm(former, members):
-    realm = create_realm(former.name, former.name, [(member.name, member.person_reference) for member in members])
+    realm = create_realm(former.name, former.name, *(member.name for member in members), is_accepted=False)
     run_cli("circle", "create", f"{realm}/private", "-c", former.name)
-    event_id = run_cli_json("post", f"{realm}/private", "expires", "-c", former.name)["event_id"]
+    event_id = run_json("post", f"{realm}/private", "expires", "-c", former.name)["event_id"]
     assert wait_until(lambda: is_gone(realm, event_id, former.name), 100)
     return realm
 

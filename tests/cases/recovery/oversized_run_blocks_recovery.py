@@ -6,7 +6,10 @@ steps. It fetches the circle's bodies from beta while it still pulls the other r
 In the control gamma is in the circle too.
 """
 
-from harness.variants.stress import *
+import os
+import shutil
+
+from harness import IS_CONTROL, SigningOrganization, run_case, run_cli, run_recovery, wait_until
 
 POST_COUNT = 12
 OTHER_POST_COUNT = 150
@@ -14,7 +17,7 @@ RECOVERY_TIMEOUT_SECONDS = 45
 
 
 def run_scenario():
-    alpha, beta, gamma = (Organization(name) for name in ("alpha", "beta", "gamma"))
+    alpha, beta, gamma = (SigningOrganization(name) for name in ("alpha", "beta", "gamma"))
     alice, bob, carol = alpha.enrol_person("alice"), beta.enrol_person("bob"), gamma.enrol_person("carol")
     realm, other_realm = alice.create_realm(), alice.create_realm("other")
     circle = alice.create_circle(realm, "documents")
@@ -39,16 +42,13 @@ def run_scenario():
         lambda: node.run_command("station", "request-key", "--output", "request.json", check=False).returncode == 0,
         30,
         "station request-key",
+        interval_seconds=0.1,
     )
     run_cli("station", "certify", "request.json", "--root-key", "alpha-keys/root.key", "--output", "key.json")
-    recovery = node.run_command("station", "recover", "key.json", "--wait", RECOVERY_TIMEOUT_SECONDS, check=False)
+    recovery = run_recovery(node, "key.json", "--wait", RECOVERY_TIMEOUT_SECONDS, check=False)
     statuses = [recovery.returncode]
     if recovery.returncode:
-        statuses.append(
-            node.run_command(
-                "station", "recover", "key.json", "--wait", 15, "--skip-unreachable", check=False
-            ).returncode
-        )
+        statuses.append(run_recovery(node, "key.json", "--wait", 15, "--skip-unreachable", check=False).returncode)
     results = [
         alice.submit_batch([alice.sign_post(target, target.id, b"after the recovery")])[0]
         for target in (realm, other_realm)

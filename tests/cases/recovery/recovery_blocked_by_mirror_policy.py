@@ -1,24 +1,25 @@
-#!/usr/bin/env python3
 """A station cannot recover its own realm if its mirror policy denies that realm's first station.
 
 Alpha takes a realm over from beta and then puts beta in `denied_stations`. The realm works, until a recovery pulls it
 into the mirror from commit 0. The control has no mirror policy.
 """
 
-from harness.variants.operator import *
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, summarize_result
 
 EXPECTED = "with all members running, the recovery succeeds and returns the post made after the backup"
 
 
 def run_scenario():
-    alpha, beta, gamma = Organization("alpha"), Organization("beta"), Organization("gamma")
+    alpha, beta, _gamma = Organization("alpha"), Organization("beta"), Organization("gamma")
     node = alpha.nodes[0]
-    realm = create_realm("project", "beta", [("alpha", alpha.person_reference), ("gamma", gamma.person_reference)])
+    realm = create_realm("project", "beta", "alpha", "gamma", is_accepted=False)
     node.run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
     run_cli("realm", "transfer", "acceptance.json", "-c", "beta")
     run_cli("post", realm, "after the transfer", "-c", "alpha")
     if not IS_CONTROL:
-        beta_id = beta.nodes[0].get_operator_json("/operator/status")["organization"]
+        beta_id = beta.nodes[0].get_operator_json("/status")["organization"]
         alpha.stop_servers()
         with open(node.directory / "node.toml", "a") as config_file:
             config_file.write(f'[federation.mirror_policy]\ndenied_stations = ["{beta_id}"]\n')

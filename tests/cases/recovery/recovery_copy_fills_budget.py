@@ -1,11 +1,24 @@
-#!/usr/bin/env python3
 """After a recovery, the mirror keeps a second copy of an idle realm's record values, until the station is full.
 
 OPS-12: the station refuses all content with 68% of its budget in its own ledger. Only a commit in the idle realm
 deletes the copy, and a post there is refused too. In the control the backup has every commit, so nothing is copied.
 """
 
-from harness.variants.archive import *
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    get_clock_counter,
+    invite_person,
+    post_filler,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 EXPECTED = "after the recovery, a budget of 128 MiB takes 48 MiB of posts beside 40 MB of records"
 STORAGE_TABLE = '[storage]\ndisk_budget = "128 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 2\n'
@@ -29,7 +42,7 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "alpha.backup")
     node.start_server()
-    recover_station([node], "alpha")
+    recover_station(node, "alpha", counter=get_clock_counter())
     try:
         post_filler(busy_realm, "alpha", 48 << 20)
     except RuntimeError as error:

@@ -4,8 +4,8 @@ The record values fill over half of the budget, and the mirror drops no younger 
 With `--control` that age is 2 s instead of an hour.
 """
 
+from harness import IS_CONTROL, run_case
 from harness.scenarios.record_recovery import EXPECTED, recover_records
-from harness.variants.archive import *
 
 STATION_TABLE = f'[storage]\ndisk_budget = "128 MiB"\nmin_local_history = "{"2s" if IS_CONTROL else "1h"}"\n'
 

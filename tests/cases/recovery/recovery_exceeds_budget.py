@@ -1,10 +1,26 @@
-#!/usr/bin/env python3
 """A recovery copies a realm's whole archived history into the mirror without asking the disk budget.
 
 With --control the member has no disk budget, so the station pulls the history from it, which waits for room.
 """
 
-from harness.variants.archive import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    get_clock_counter,
+    invite_person,
+    post_filler,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    sample_disk_usage,
+    wait_until,
+)
 
 BUDGET_MIB = 32
 STORAGE_TABLE = f'[storage]\ndisk_budget = "{BUDGET_MIB} MiB"\nmin_local_history = "5s"\n'
@@ -26,7 +42,7 @@ def run_scenario():
     node.run_command("station", "restore", "alpha.backup")
     sizes = sample_disk_usage(node)
     node.start_server()
-    recovery = recover_station([node], "alpha", check=False)
+    recovery = recover_station(node, "alpha", counter=get_clock_counter(), check=False)
     return max(sizes) <= BUDGET_MIB, (
         f"a peak of {max(sizes):.0f} MiB, from {sizes[0]:.0f} MiB at the start; "
         f"station recover exited with status {recovery.returncode}"

@@ -5,7 +5,7 @@ listing of a prefix of its key. The station is recovered until its random offset
 after that recovery.
 """
 
-from harness.variants.operator import IS_CONTROL, Organization, run_case, run_cli, run_cli_json, summarize_result
+from harness import IS_CONTROL, Organization, run_case, run_cli, run_json, summarize_result
 
 MAX_RECOVERY_COUNT = 10
 
@@ -20,7 +20,7 @@ def run_scenario():
         run_cli("post", "project", "lost", "-c", "alpha")
         alpha.restore_backup(f"{index}.backup")
         alpha.recover_station()
-        version = run_cli_json("record", "put", "project", "probe", "x", "--expect", "any", "-c", "alpha")["version"]
+        version = run_json("record", "put", "project", "probe", "x", "--expect", "any", "-c", "alpha")["version"]
         if version < previous_version:
             break
         previous_version = version

@@ -1,11 +1,24 @@
-#!/usr/bin/env python3
 """A recovery never ends if record values fill 42% of the disk budget, although no member has dropped anything.
 
 OPS-6: to take back one commit, the station replays the whole realm from the member into its mirror. That replay waits
 at 80% of the budget, and a mirror drops no current record value. In the control the backup has every commit.
 """
 
-from harness.variants.archive import *
+import shutil
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    get_clock_counter,
+    invite_person,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 EXPECTED = "`station recover` ends, and the station serves the last post"
 STORAGE_TABLE = '[storage]\ndisk_budget = "128 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 2\n'
@@ -31,7 +44,7 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "alpha.backup")
     node.start_server()
-    result = recover_station([node], "alpha", check=False)
+    result = recover_station(node, "alpha", counter=get_clock_counter(), check=False)
     last_line = (result.stderr + result.stdout).splitlines()[-1]
     has_passed = result.returncode == 0 and read_body_status(realm, event_id, "alpha") == "available"
     return has_passed, f"status {result.returncode} ({last_line}); {node.get_disk_usage()['used_bytes'] >> 20} MiB used"

@@ -3,7 +3,10 @@
 `--control` takes the backup after the changes, so the acceptance is not lost.
 """
 
-from harness import *
+import subprocess
+import time
+
+from harness import BINARY, IS_CONTROL, get_person_reference, run_case, run_cli, run_json, start_process, wait_until
 from harness.scenarios.restored_state import recover_after_changes
 
 

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`station recover` never ends if the station hosted a realm without a member in it, and the realm moved on twice after the backup.
 
 Gamma's realm moves from alpha to beta to gamma. Beta then leaves the consortium as operations.md describes.
@@ -6,7 +5,10 @@ Alpha may see commits only through its transfer, where gamma stores no certifica
 No key is rotated. In the control the realm moves from alpha to gamma directly.
 """
 
-from harness.variants.operator import *
+import json
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, summarize_result
 
 EXPECTED = "the recovery counts the running gamma as reported, and a realm that alpha shares with gamma takes a post"
 
@@ -28,7 +30,7 @@ def transfer_realm(realm, target):
 
 def run_scenario():
     alpha, beta, gamma = Organization("alpha"), Organization("beta"), Organization("gamma")
-    shared_realm = create_realm("shared", "alpha", [("gamma", gamma.person_reference)])
+    shared_realm = create_realm("shared", "alpha", "gamma", is_accepted=False)
     realm = json.loads(retry_cli("realm", "create", "hosted", "--station", "alpha", "-c", "gamma", "--json").stdout)[
         "realm"
     ]

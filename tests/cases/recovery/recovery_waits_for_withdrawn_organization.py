@@ -1,18 +1,19 @@
-#!/usr/bin/env python3
 """`station recover` waits for ever for an organization that had been removed from every realm and withdrawn.
 
 The backup precedes beta's removal. Gamma returns the commit that removed beta, so no realm has a member there.
 In the control the backup follows the removal.
 """
 
-from harness.variants.operator import *
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "`station recover` exits with status 0, and an unknown realm gives status 4"
 
 
 def run_scenario():
     alpha, beta, gamma = Organization("alpha"), Organization("beta"), Organization("gamma")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference), ("gamma", gamma.person_reference)])
+    realm = create_realm("project", "alpha", "beta", "gamma", is_accepted=False)
     if not IS_CONTROL:
         alpha.nodes[0].run_command("station", "backup", "station.backup")
     run_cli("realm", "remove-organization", realm, "beta", "-c", "alpha")

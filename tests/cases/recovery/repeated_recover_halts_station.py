@@ -7,15 +7,7 @@ The command races with the election, so strace delays each fsync by 20 ms.
 
 import signal
 
-from harness.variants.operator import (
-    IS_CONTROL,
-    Organization,
-    create_realm,
-    run_case,
-    start_process,
-    summarize_result,
-    wait_until,
-)
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_recovery, summarize_result, wait_until
 
 EXPECTED = "the repeated recovery succeeds"
 SYNC_DELAY_MICROSECONDS = 20_000
@@ -23,23 +15,23 @@ SYNC_DELAY_MICROSECONDS = 20_000
 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
-    create_realm("project", "alpha", [("beta", beta.person_reference)])
+    create_realm("project", "alpha", "beta", is_accepted=False)
     (node,) = alpha.nodes
     node.run_command("station", "backup", "station.backup")
     beta.stop_servers()
     alpha.restore_backup("station.backup")
     key_path = alpha.certify_key()
-    first = node.run_command("station", "recover", key_path, "--wait", 1, check=False)
+    first = run_recovery(node, key_path, "--wait", 1, check=False)
     assert "have reported" in first.stderr, summarize_result(first)
     alpha.stop_servers(signal.SIGKILL)
     beta.start_servers()
     slow_disk = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-D", "-e", "trace=fsync,fdatasync"]
     slow_disk += ["-e", f"inject=fsync,fdatasync:delay_enter={SYNC_DELAY_MICROSECONDS}"]
-    node.process = start_process([*slow_disk, node.binary, "server", "--config", node.directory], "alpha0.log")
+    node.start_server(prefix=slow_disk)
     node.wait_until_listening()
     if IS_CONTROL:
-        assert wait_until(lambda: node.get_operator_json("/operator/status")["is_leader"], 20)
-    results = [node.run_command("station", "recover", key_path, "--wait", 30, check=False) for _ in range(2)]
+        assert wait_until(lambda: node.get_operator_json("/status")["is_leader"], 20)
+    results = [run_recovery(node, key_path, "--wait", 30, check=False) for _ in range(2)]
     return any(result.returncode == 0 for result in results), [summarize_result(result) for result in results]
 
 

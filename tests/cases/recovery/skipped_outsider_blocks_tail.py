@@ -1,11 +1,22 @@
-#!/usr/bin/env python3
 """After `station recover --skip-unreachable --reopen-all`, `tail --all` fails while an unrelated organization is down.
 
 READ-10: every realm is open and served, but no realm list has `has_all_known_realms` until each skipped organization
 has reported. In the control that organization stops after the recovery.
 """
 
-from harness.variants.operator import *
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 EXPECTED = "`tail --all` prints a new post, since the node serves every realm that it knows"
 

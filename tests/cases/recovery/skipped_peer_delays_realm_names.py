@@ -3,14 +3,14 @@
 beta is stopped during alpha's recovery, which keeps their shared realm closed. `--control` leaves beta running.
 """
 
-from harness.variants.operator import *
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "a post by name commits within 15 s of the recovery, and the realm list is incomplete while beta is stopped"
 
 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
-    create_realm("shared", "alpha", [("beta", beta.person_reference)])
+    create_realm("shared", "alpha", "beta", is_accepted=False)
     create_realm("own", "alpha")
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
     if not IS_CONTROL:

@@ -1,11 +1,12 @@
-#!/usr/bin/env python3
 """A recovery closes a realm for good if the backup names a member that the consortium has since withdrawn.
 
 After the backup, beta is removed from the realm and withdrawn, as operations.md describes. alpha is then restored.
 The control takes the backup after the removal.
 """
 
-from harness.variants.operator import *
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "after the recovery the realm serves its backed-up post, and takes commits"
 
@@ -13,8 +14,8 @@ EXPECTED = "after the recovery the realm serves its backed-up post, and takes co
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
     node = alpha.nodes[0]
-    beta_id = beta.nodes[0].get_operator_json("/operator/status")["organization"]
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    beta_id = beta.nodes[0].get_operator_json("/status")["organization"]
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("post", realm, "backed-up post", "-c", "alpha")
     if not IS_CONTROL:
         node.run_command("station", "backup", "alpha.backup")

@@ -3,7 +3,10 @@
 `--control` gives the root key's machine the right time.
 """
 
-from harness import *
+import json
+import subprocess
+
+from harness import BINARY, IS_CONTROL, create_organization, create_realm, run_case, run_recovery
 
 
 def run_scenario():
@@ -26,7 +29,7 @@ def run_scenario():
     }
     assert certify_request("ahead.json", "+1d").returncode == 0
     if not IS_CONTROL:
-        results["recover ahead"] = node.run_command("station", "recover", "ahead.json", check=False)
+        results["recover ahead"] = run_recovery(node, "ahead.json", check=False)
     results["install ahead"] = node.run_command("station", "install-key", "ahead.json", check=False)
     refusals = {name: result.returncode != 0 and "clock" in result.stderr for name, result in results.items()}
     assert certify_request("explicit.json", "-20y", "--counter", counters[-1] + 1000).returncode == 0

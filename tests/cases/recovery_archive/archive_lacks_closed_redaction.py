@@ -4,7 +4,23 @@ Promise OPS-17: after a recovery from a backup of any age, erased bodies stay er
 and the backup precedes the redaction. `--control` leaves the realm open, so that the redaction is an archived commit.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 MARKER = "REDACTED-AFTER-THE-BACKUP"
 STORAGE_TABLE = '[storage]\nmin_local_history = "1s"\n'

@@ -3,7 +3,7 @@
 `--control` takes the backup after the changes.
 """
 
-from harness import *
+from harness import IS_CONTROL, retry_cli, run_case, run_cli, run_json
 from harness.scenarios.restored_state import recover_after_changes
 
 

@@ -4,8 +4,22 @@ The steps are those of `gapless_supplement_restores_released_realm.py`. `--contr
 """
 
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    get_person_reference,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 MARKER = "ARCHIVED-MESSAGE"
 

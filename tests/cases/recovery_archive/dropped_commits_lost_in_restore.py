@@ -4,7 +4,21 @@ The member is at about 70% of its budget, so it could have kept them. Even the m
 `--control` gives the member no disk budget.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    post_filler,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 MEMBER_TABLE = (
     ""

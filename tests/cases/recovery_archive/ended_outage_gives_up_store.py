@@ -4,8 +4,27 @@ archive.md (the store is given up if it fails for `--wait` seconds); OPS-6. The 
 so no search resets the outage's start time. `--control` leaves out the first outage.
 """
 
+import os
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    find_files_with,
+    log_progress,
+    read_body_status,
+    restore_backup,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 from harness.scenarios.manifest_damage import archive_post, create_tables
-from harness import *
 
 WAIT_SECONDS, OUTAGE_SECONDS = 30, 12
 
@@ -24,7 +43,7 @@ def run_scenario():
     manifest_path.with_suffix(".messages").unlink()
     old_paths = set(Path("archive").rglob("*.commits"))
     restore_backup(node, "alpha.backup")
-    command = ["station", "recover", certify_key(node, "alpha"), "--skip-archive", "--config", node.directory]
+    command = build_recover_arguments(certify_key(node, "alpha"), "--skip-archive", "--config", node.directory)
     run_cli(*command, "--wait", 3, check=False)
     wait_until(lambda: set(Path("archive").rglob("*.commits")) - old_paths, 60, "a new volume")
 

@@ -6,8 +6,22 @@ backup that has released the realms. `--control` uses that backup both times.
 """
 
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    get_person_reference,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 MARKER = "ARCHIVED-MESSAGE"
 

@@ -1,11 +1,25 @@
-#!/usr/bin/env python3
 """A key rotation after `recover --skip-archive --skip-unreachable` stops archiving, and no late report is taken.
 
 The skip is recorded per key epoch, so the new epoch repeats the adoption and fails on the same damage. `doctor`
 still reports the archive as ok. With --control no object is missing.
 """
 
-from harness.variants.archive import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    get_doctor_line,
+    invite_person,
+    recover_station,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 EXPECTED = "after the rotation a new post is archived, and the shared realm opens when its member returns"
 
@@ -29,7 +43,9 @@ def run_scenario():
     if not IS_CONTROL:
         find_files_with("archive", "DAMAGED-MARKER")[0].unlink()
     node.start_server()
-    recover_station([node], "alpha", "--wait", 3, "--skip-archive", "--skip-unreachable", "--reopen-all")
+    recover_station(
+        node, "alpha", "--wait", 3, "--skip-archive", "--skip-unreachable", "--reopen-all", counter=get_clock_counter()
+    )
     time.sleep(4)
 
     node.run_command("station", "request-key", "--output", "request.json")

@@ -5,7 +5,25 @@ lacks the new station then archives it from commit 0. The second recovery starts
 `--control` uses that backup both times.
 """
 
-from harness import *
+import os
+import shutil
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    invite_person,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    transfer_realm,
+    wait_until,
+)
 
 MARKER = "ARCHIVED-MESSAGE"
 

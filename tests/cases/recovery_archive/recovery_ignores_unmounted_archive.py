@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`station recover` succeeds without the archive when the backup is older than the archive, and no later recovery undoes that.
 
 The archive's directory is a mount point, which is not mounted on the restored node. With --no-table the node has the
@@ -6,7 +5,28 @@ The archive's directory is a mount point, which is not mounted on the restored n
 Needs root. With --control the archive is in place from the start.
 """
 
-from harness.variants.server_leads import *
+import shutil
+import sys
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    count_body_statuses,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    mount_file_system,
+    mount_points,
+    post_lines,
+    recover_station,
+    run_case,
+    run_cli,
+    summarize_result,
+    unmount_file_system,
+    wait_until,
+)
 
 MESSAGE_COUNT, STORAGE_TABLE = 20, '[storage]\nmin_local_history = "2s"\n'
 
@@ -16,7 +36,7 @@ def restore_and_recover(node):
     node.run_command("station", "restore", "alpha.backup")
     node.start_server()
     time.sleep(4)
-    return recover_station([node], "alpha", "--wait", 10, check=False)
+    return recover_station(node, "alpha", "--wait", 10, counter=get_clock_counter(), check=False)
 
 
 def run_scenario():
@@ -28,7 +48,7 @@ def run_scenario():
     run_cli("grant", "issue", "worker", "-c", "alpha", "-o", "worker.json")
     node.run_command("station", "backup", "alpha.backup")
     node.restart_server(tables)
-    post_lines("project", "alpha", "ARCHIVED", MESSAGE_COUNT)
+    post_lines("project", "alpha", [f"ARCHIVED-{index}" for index in range(MESSAGE_COUNT)])
     run_cli("grant", "revoke", "worker", "-c", "alpha")
     wait_until(lambda: find_files_with("store", f"ARCHIVED-{MESSAGE_COUNT - 1}"), 30, "the posts are archived")
     time.sleep(5)

@@ -1,10 +1,26 @@
-#!/usr/bin/env python3
 """A recovery copies messages that retention has erased back from a member into the archive, and serves them.
 
 With --control the station is only restarted.
 """
 
-from harness.variants.archive import *
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    invite_person,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 MARKER = "EXPIRED-MESSAGE-MARKER"
 STORAGE_TABLE = '[storage]\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\nmessage_retention = "30s"\n'
@@ -30,7 +46,7 @@ def run_scenario():
         node.run_command("station", "restore", "alpha.backup")
     node.start_server()
     if not IS_CONTROL:
-        recover_station([node], "alpha")
+        recover_station(node, "alpha", counter=get_clock_counter())
     node.wait_until_ready()
     invite_person("gamma", "project", "alpha")
     time.sleep(6)

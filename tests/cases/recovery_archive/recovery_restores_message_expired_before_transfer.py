@@ -4,7 +4,20 @@ AUTH-12. Both stations have the same `message_retention`. The new one never held
 not as expired, and a member without retention returns it. With `--control` the station is only restarted.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_json,
+    transfer_realm,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\nmessage_retention = "10s"\ncheckpoint_interval_seconds = 1\n'
 

@@ -3,7 +3,19 @@
 `restore_backup` allocates the zeros of erased bodies, which were holes. `--control` redacts 40 messages instead of 400.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():

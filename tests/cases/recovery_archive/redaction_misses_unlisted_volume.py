@@ -4,7 +4,22 @@ One bit of one `.index` object is flipped. `station recover` needs no option, su
 `--control` flips no bit.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 MARKER = "REDACTED-AFTER-THE-RECOVERY"
 

@@ -3,7 +3,18 @@
 `--control` leaves the realm open, so that the redaction is a commit.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 
 def run_scenario():

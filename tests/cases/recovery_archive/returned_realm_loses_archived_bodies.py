@@ -5,7 +5,25 @@ On the return the realm opens without archiving it again, so the other station d
 `--control` keeps the archive available.
 """
 
-from harness import *
+import os
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    transfer_realm,
+    wait_until,
+)
 
 MARKER = "ARCHIVED-PRIVATE-MESSAGE"
 TABLE = '[storage]\nmin_local_history = "1s"\ncheckpoint_interval_seconds = 1\n'

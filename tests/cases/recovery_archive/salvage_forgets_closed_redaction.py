@@ -3,8 +3,21 @@
 OPS-17: erased bodies stay erased. archive.md says that a damaged manifest costs its grants. `--control` damages none.
 """
 
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 from harness.scenarios.manifest_damage import archive_post, create_tables, flip_bit, list_manifests
-from harness import *
 
 MARKER = "REDACTED-AFTER-THE-BACKUP"
 

@@ -4,8 +4,21 @@ archive.md ("A damaged manifest costs its grants"). The station key is rotated a
 `--earlier-recovery`, a recovery that lost nothing precedes the backup. `--control` has neither, and the same damage.
 """
 
+import sys
+
+from harness import (
+    IS_CONTROL,
+    certify_key,
+    create_organization,
+    create_realm,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 from harness.scenarios.manifest_damage import archive_post, create_tables, damage_manifest_and_copy
-from harness import *
 
 HAS_EARLIER_RECOVERY = "--earlier-recovery" in sys.argv
 

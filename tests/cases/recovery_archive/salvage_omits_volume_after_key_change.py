@@ -3,8 +3,20 @@
 `--control` damages the same manifest, and keeps the key.
 """
 
+from harness import (
+    IS_CONTROL,
+    certify_key,
+    create_organization,
+    create_realm,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 from harness.scenarios.manifest_damage import archive_post, create_tables, damage_manifest_and_copy
-from harness import *
 
 
 def run_scenario():

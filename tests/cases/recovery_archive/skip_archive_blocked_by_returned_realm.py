@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`station recover --skip-archive` never ends if a realm has once left the station and returned.
 
 archive.md: the option goes on without what cannot be read. The recovery reads the archived commits of a
@@ -7,7 +6,26 @@ By default one `*.messages` object is missing. With --lost-archive the whole arc
 With --control the realm is never transferred, and the same object is missing.
 """
 
-from harness.variants.archive import *
+import glob
+import os
+import shutil
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    invite_person,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    run_recovery,
+    wait_until,
+)
 
 MARKER = "ARCHIVED-MESSAGE-MARKER"
 EXPECTED = "station recover --skip-archive succeeds, and both realms take commits"
@@ -46,11 +64,11 @@ def run_scenario():
         paths[0].unlink()
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    result = recover_station([node], "alpha", "--skip-archive", "--wait", 15, check=False)
+    result = recover_station(node, "alpha", "--skip-archive", "--wait", 15, counter=get_clock_counter(), check=False)
     if result.returncode:
         (key_path,) = glob.glob("key-*.json")
         options = ["--skip-archive", "--skip-unreachable", "--reopen-all", "--wait", 5]
-        node.run_command("station", "recover", key_path, *options, check=False)
+        run_recovery(node, key_path, *options, check=False)
     statuses = {
         name: run_cli("post", realm, "recovered", "-c", "alpha", "--retry-timeout", "10s", check=False).returncode
         for name, realm in realms.items()

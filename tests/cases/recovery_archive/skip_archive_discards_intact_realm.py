@@ -4,7 +4,23 @@ Two realms without other members share a volume, and the bit is in one realm's b
 `--control` flips no bit.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 TABLE = '[storage]\nmin_local_history = "1s"\n'
 

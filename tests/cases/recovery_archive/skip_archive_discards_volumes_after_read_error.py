@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """With one archive object whose reads fail with EIO, `--skip-archive` gives up all later volumes, of every realm.
 
 archive.md: the option gives up only each damaged body and block, and later commits of that block's realm.
@@ -7,7 +6,24 @@ and an intact realm loses its archived commits and reuses their numbers. strace 
 With --control the same object is deleted instead.
 """
 
-from harness.variants.archive import *
+import shutil
+import time
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    start_process,
+    wait_until,
+)
 
 EXPECTED = "the realm whose volumes are intact keeps its archived commit"
 
@@ -37,7 +53,7 @@ def run_scenario():
         injection = ["-P", object_path.resolve(), "-e", "trace=read,pread64", "-e", "inject=read,pread64:error=EIO"]
         server = [BINARY, "server", "--config", node.directory]
         start_process(["strace", "-D", "-f", "-o", "strace.log", *injection, *server], "alpha0.log")
-    result = recover_station([node], "alpha", "--skip-archive", "--wait", 5)
+    result = recover_station(node, "alpha", "--skip-archive", "--wait", 5, counter=get_clock_counter())
     status = read_body_status("intact", receipt["event_id"], "alpha")
     next_number = run_json("post", "intact", "after the recovery", "-c", "alpha")["commit_number"]
     return (

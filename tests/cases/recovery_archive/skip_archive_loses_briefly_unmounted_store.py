@@ -1,11 +1,31 @@
-#!/usr/bin/env python3
 """Once `--skip-archive` has passed one object, an archive that is unmounted for 1 s loses all later volumes.
 
 Every object of the empty mount point counts as missing. The command also names only the first object that it gives up.
 With --control the archive stays mounted, and the output is not checked.
 """
 
-from harness.variants.archive import *
+import glob
+import os
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    build_recover_arguments,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    start_process,
+    wait_until,
+)
 
 EXPECTED = "the intact realm keeps its archived post, and station recover names both damaged objects"
 
@@ -33,9 +53,9 @@ def run_scenario():
     os.mknod(unreadable_path, 0o140600)
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recover_station([node], "alpha", "--wait", 1, check=False)
+    recover_station(node, "alpha", "--wait", 1, counter=get_clock_counter(), check=False)
     options = [*glob.glob("key-*.json"), "--skip-archive", "--wait", 8, "--config", node.directory]
-    recovery = start_process([BINARY, "station", "recover", *options], "recover.log")
+    recovery = start_process([BINARY, *build_recover_arguments(*options)], "recover.log")
     wait_until(lambda: "the recovery skips" in Path("alpha0.log").read_text(), 60, "the first object is skipped")
     if not IS_CONTROL:
         (directory,) = Path("archive").iterdir()

@@ -1,11 +1,30 @@
-#!/usr/bin/env python3
 """After `--skip-archive` has passed one missing object, a read error of 5 s loses the commits of an intact volume.
 
 `--wait` is the time to wait "for an archive that fails", but once the skip is recorded, three failed reads within 1 s
 discard an object. The realm then reuses its commit numbers. strace injects EIO. `--control` injects nothing.
 """
 
-from harness.variants.archive import *
+import glob
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    build_recover_arguments,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    start_process,
+    wait_until,
+)
 
 EXPECTED = "the realm whose objects are intact keeps its archived commits"
 WAIT_SECONDS, FAULT_SECONDS = 12, 5
@@ -32,11 +51,11 @@ def run_scenario():
     next(damaged_directory.glob("*.messages")).unlink()
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    first = recover_station([node], "alpha", "--wait", 1, check=False)
+    first = recover_station(node, "alpha", "--wait", 1, counter=get_clock_counter(), check=False)
     assert "--skip-archive" in first.stderr, first.stderr
     (key_path,) = glob.glob("key-*.json")
     options = ["--skip-archive", "--wait", WAIT_SECONDS, "--config", node.directory]
-    recovery = start_process([BINARY, "station", "recover", key_path, *options], "recover.log")
+    recovery = start_process([BINARY, *build_recover_arguments(key_path, *options)], "recover.log")
     time.sleep(WAIT_SECONDS - 1)
     if not IS_CONTROL:
         object_path = next(posts[0][1].glob("*.commits")).resolve()

@@ -1,12 +1,11 @@
-#!/usr/bin/env python3
 """One damaged manifest of a volume without commits makes `--skip-archive` lose later commits and revocations.
 
 The option may give up only unreadable volumes and later archived commits of their realms.
 With --control the damaged manifest is that of the volume before, which has one post of a third realm.
 """
 
+from harness import run_case
 from harness.scenarios.damaged_manifest import recover_without_manifest
-from harness.variants.archive import *
 
 EXPECTED = "the commit and the revocation in intact volumes are recovered"
 

@@ -3,7 +3,7 @@
 With --control the archive stays readable.
 """
 
+from harness import run_case
 from harness.scenarios.failing_body_search import EXPECTED, recover_with_failing_archive
-from harness.variants.archive import *
 
 run_case(lambda: recover_with_failing_archive(removes_store=True), EXPECTED)

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A recovery from an intact backup and an intact archive never ends after an earlier one has used an older backup.
 
 The first recovery brings back a realm that had been transferred away, and archives its erased bodies again in a
@@ -6,7 +5,21 @@ supplement, whose commits have gaps. The newer backup has released that realm. I
 because that starts at commit 0, and fails at the first gap. The control uses the newer backup both times.
 """
 
-from harness.variants.operator import *
+import subprocess
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_recovery,
+    wait_until,
+)
 
 EXPECTED = "the second `station recover` exits with status 0"
 MARKER = "ARCHIVED-MESSAGE"
@@ -27,7 +40,7 @@ def run_scenario():
     alpha.nodes[0].wait_until_ready()
     assert wait_until(lambda: list(Path("archive").rglob("*.manifest")), 30)
     alpha.nodes[0].run_command("station", "backup", "older.backup")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("post", realm, MARKER, "-c", "alpha")
     assert wait_until(has_archived_marker, 30)
     beta.nodes[0].run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
@@ -42,7 +55,7 @@ def run_scenario():
     time.sleep(3)
     alpha.restore_backup("newer.backup")
     key_path = alpha.certify_key("--counter", 10)
-    result = alpha.nodes[0].run_command("station", "recover", key_path, "--wait", 15, check=False)
+    result = run_recovery(alpha.nodes[0], key_path, "--wait", 15, check=False)
     return result.returncode == 0, f"status {result.returncode}: {result.stderr.strip()[-450:]}"
 
 

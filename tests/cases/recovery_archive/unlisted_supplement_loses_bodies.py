@@ -4,7 +4,22 @@ The departure erases them in the archive, and the return writes a supplement, wh
 `--control` damages no object.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    transfer_realm,
+    wait_until,
+)
 
 MARKER = "ARCHIVED-PRIVATE-MESSAGE"
 TABLE = '[storage]\nmin_local_history = "1s"\ncheckpoint_interval_seconds = 1\n'

@@ -4,7 +4,26 @@ It replays them without listing them, so their commits stay on disk. The damaged
 `--control` damages no volume.
 """
 
-from harness import *
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    post_filler,
+    read_body_status,
+    restore_backup,
+    run_case,
+    run_json,
+    sample_disk_usage,
+    start_process,
+    wait_until,
+)
 
 BUDGET_MIB = 32
 TABLE = f'[storage]\ndisk_budget = "{BUDGET_MIB} MiB"\nmin_local_history = "1s"\ncheckpoint_interval_seconds = 1\n'
@@ -35,7 +54,7 @@ def run_scenario():
     old_manifests = set(Path("archive").rglob("*.manifest"))
     restore_backup(node, "alpha.backup")
     sizes = sample_disk_usage(node)
-    command = [BINARY, "station", "recover", certify_key(node, "alpha"), "--skip-archive", "--wait", 5]
+    command = [BINARY, *build_recover_arguments(certify_key(node, "alpha"), "--skip-archive", "--wait", 5)]
     recovery = start_process([*command, "--config", node.directory], "recover.log")
     # The next attempt must continue beside the volumes that this one has written with its new key.
     if not IS_CONTROL and wait_until(lambda: len(set(Path("archive").rglob("*.manifest")) - old_manifests) > 2, 60):

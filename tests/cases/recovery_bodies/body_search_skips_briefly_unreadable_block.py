@@ -1,11 +1,35 @@
-#!/usr/bin/env python3
 """After `--skip-archive`, a read error of 3 s during a member's report loses a body that the member holds.
 
 The recovery archives the commit of a missing `*.messages` object again, without its body. Reads of that copy then fail
 with ELOOP for less than `--wait`. With --control they do not fail.
 """
 
-from harness.variants.archive import *
+import glob
+import os
+import re
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    build_recover_arguments,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    get_doctor_line,
+    invite_person,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    run_recovery,
+    start_process,
+    wait_until,
+)
 
 MARKER = "MESSAGE-THAT-THE-MEMBER-HOLDS"
 EXPECTED = "the station takes the body from its member"
@@ -38,9 +62,9 @@ def run_scenario():
     old_paths = set(Path("archive").rglob("*.commits"))
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recover_station([node], "alpha", "--wait", 1, check=False)
+    recover_station(node, "alpha", "--wait", 1, counter=get_clock_counter(), check=False)
     options = [*glob.glob("key-*.json"), "--skip-archive", "--wait", 12]
-    start_process([BINARY, "station", "recover", *options, "--config", node.directory], "recover.log")
+    start_process([BINARY, *build_recover_arguments(*options, "--config", node.directory)], "recover.log")
 
     paths = wait_until(lambda: set(Path("archive").rglob("*.commits")) - old_paths, 60, "the commit is archived again")
     path = max(paths)
@@ -55,7 +79,7 @@ def run_scenario():
     time.sleep(2)
     if not IS_CONTROL:
         os.replace("intact.commits", path)
-    node.run_command("station", "recover", *options[:-1], 60)
+    run_recovery(node, *options[:-1], 60)
     status = read_body_status(realm_id, event_id, "alpha")
     return status == "available", f"body_status is {status}"
 

@@ -4,7 +4,21 @@ The former station had `message_retention` for less than its period, so it remov
 `--skip-bodies` while it was down, and it returns with the body. `--control` never sets the retention.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+)
 
 
 def run_scenario():

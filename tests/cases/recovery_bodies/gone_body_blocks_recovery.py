@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A recovery never ends if the station lacks one body in history that a running member has dropped.
 
 OPS-6: the backup holds every commit, but one body was lost in an earlier recovery. The station asks the member for it.
@@ -6,7 +5,20 @@ The member must fetch the dropped block from the station, which serves none unti
 In the control that body is posted before the first backup, so it is never lost.
 """
 
-from harness.variants.archive import *
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    invite_person,
+    post_filler,
+    recover_station,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 EXPECTED = "the second `station recover` ends, since every node runs and the backup holds every commit"
 MEMBER_TABLES = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
@@ -33,13 +45,13 @@ def run_scenario():
     run_cli("post", "project", MARKER, "-c", "alpha")
     wait_until(lambda: find_files_with(member.directory / "data", MARKER), 30, "the member stores the post")
     restore_backup(station, "first.backup")
-    recover_station([station], "alpha")
+    recover_station(station, "alpha", counter=get_clock_counter())
 
     post_filler("project", "alpha", 30 << 20)
     wait_until(lambda: not find_files_with(member.directory / "data", MARKER), 60, "the member drops the post")
     station.run_command("station", "backup", "second.backup")
     restore_backup(station, "second.backup")
-    result = recover_station([station], "alpha", "--wait", 40, check=False)
+    result = recover_station(station, "alpha", "--wait", 40, counter=get_clock_counter(), check=False)
     last_line = (result.stderr + result.stdout).splitlines()[-1]
     return result.returncode == 0, f"status {result.returncode} ({last_line})"
 

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A late report in an unfinished recovery completes an unrelated transfer without its bodies.
 
 beta recovers with `--skip-unreachable` while delta, which is in no realm, is down. Later alpha transfers a realm to
@@ -6,7 +5,11 @@ beta, and restarts before beta has fetched the bodies of alpha's private circle.
 The control starts delta before the transfer.
 """
 
-from harness.variants.operator import *
+import json
+import shutil
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, wait_until
 
 EXPECTED = "the new station has every body, and all 5 messages of the private circle stay readable"
 
@@ -18,7 +21,7 @@ def count_private_messages(realm):
 
 def run_scenario():
     alpha, beta, gamma, delta = map(Organization, ["alpha", "beta", "gamma", "delta"])
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference), ("gamma", gamma.person_reference)])
+    realm = create_realm("project", "alpha", "beta", "gamma", is_accepted=False)
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")
     for index in range(5):
         run_cli("post", f"{realm}/private", f"private message {index}", "-c", "alpha")
@@ -30,7 +33,7 @@ def run_scenario():
     retry_cli("post", realm, "beta works again", "-c", "beta")
     if IS_CONTROL:
         delta.start_servers()
-        wait_until(lambda: not beta.nodes[0].get_operator_json("/operator/station/status")["recovery"], 20)
+        wait_until(lambda: not beta.nodes[0].get_operator_json("/station/status")["recovery"], 20)
 
     beta.nodes[0].run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
     time.sleep(0.5)

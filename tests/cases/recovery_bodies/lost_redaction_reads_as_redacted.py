@@ -8,15 +8,7 @@ stopped member before the station loses its disk. The member then serves the val
 import time
 from pathlib import Path
 
-from harness.variants.operator import (
-    IS_CONTROL,
-    Organization,
-    create_realm,
-    run_case,
-    run_cli,
-    run_cli_json,
-    wait_until,
-)
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json, wait_until
 
 EXPECTED = "after a successful record erase, the member reads the earlier value as redacted"
 
@@ -33,14 +25,14 @@ def run_scenario():
         config_file.write('[storage]\nmin_local_history = "10s"\n')
         config_file.write(f'[archive]\ndirectory = "{Path("archive").resolve()}"\ninterval = "1s"\n')
     alpha.start_servers()
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     alpha.nodes[0].run_command("station", "backup", "station.backup")
-    put_id = run_cli_json("record", "put", realm, "key", "confidential", "-c", "alpha")["event_id"]
+    put_id = run_json("record", "put", realm, "key", "confidential", "-c", "alpha")["event_id"]
     run_cli("record", "put", realm, "key", "public", "-c", "alpha")
     run_cli("post", realm, "archive-marker", "-c", "alpha")
 
     def get_body_status(context):
-        return run_cli_json("events", realm, "--id", put_id, "-c", context)["event"]["body_status"]
+        return run_json("events", realm, "--id", put_id, "-c", context)["event"]["body_status"]
 
     time.sleep(6)
     assert get_body_status("beta") == "available"

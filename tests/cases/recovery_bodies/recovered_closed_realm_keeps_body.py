@@ -1,11 +1,14 @@
-#!/usr/bin/env python3
 """After a recovery, a redaction in a closed realm leaves the body in the station's `data/mirror/` for ever.
 
 The recovery copies the realm into the mirror, which is dropped only after a later commit. A closed realm has none.
 The control takes the backup after the realm is closed, so that the recovery copies nothing.
 """
 
-from harness.variants.operator import *
+import contextlib
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json, summarize_result, wait_until
 
 EXPECTED = "the redacted body leaves all ledger files within 80 s"
 MARKER = b"SECRET-BODY-MARKER"
@@ -22,9 +25,9 @@ def list_files_with_marker():
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha", 3), Organization("beta")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
-    event_id = run_cli_json("post", realm, MARKER.decode(), "-c", "alpha")["event_id"]
+    alpha, _beta = Organization("alpha", 3), Organization("beta")
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
+    event_id = run_json("post", realm, MARKER.decode(), "-c", "alpha")["event_id"]
     if not IS_CONTROL:
         alpha.nodes[0].run_command("station", "backup", "station.backup")
     run_cli("realm", "close", realm, "-c", "alpha")

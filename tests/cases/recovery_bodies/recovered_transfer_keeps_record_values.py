@@ -1,11 +1,24 @@
-#!/usr/bin/env python3
 """A recovery's copy drops its record values, and the lost commits then transfer the realm away.
 
 The copy becomes the organization's mirror, which must serve current values without the new station.
 With --control the budget is ample, so the copy drops nothing.
 """
 
-from harness.variants.archive import *
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    invite_person,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 EXPECTED = "the former station serves the first record while the new station is stopped"
 STORAGE_TABLE = f'[storage]\ndisk_budget = "{512 if IS_CONTROL else 64} MiB"\nmin_local_history = "2s"\n'
@@ -28,7 +41,7 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "alpha.backup")
     node.start_server()
-    recover_station([node], "alpha", "--wait", 120)
+    recover_station(node, "alpha", "--wait", 120, counter=get_clock_counter())
     wait_until(lambda: find_files_with(node.directory / "data/mirror", MARKER), 90)
     wait_until(lambda: read_body_status(realm, event_id, "alpha") == "available", 90)
     member.stop_server()

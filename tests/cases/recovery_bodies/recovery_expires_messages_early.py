@@ -5,7 +5,21 @@ turned on). The realm is transferred to the station after the backup. With `--la
 and retention is turned on after the backup. `--control` restarts the station in place of the recovery.
 """
 
-from harness import *
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_json,
+    transfer_realm,
+)
 
 RETENTION_SECONDS = 40
 STORAGE_TABLE = f'[storage]\ncheckpoint_interval_seconds = 1\nmessage_retention = "{RETENTION_SECONDS}s"\n'

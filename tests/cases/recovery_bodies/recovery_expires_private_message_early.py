@@ -4,7 +4,21 @@ OPS-6; storage.md, Retention (age counts from when retention was turned on). A m
 so the body arrives after its commit and is judged by the commit's time. With `--control` the circle's member is first.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    invite_person,
+    read_body_status,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+)
 
 RETENTION_SECONDS = 40
 STORAGE_TABLE = f'[storage]\ncheckpoint_interval_seconds = 1\nmessage_retention = "{RETENTION_SECONDS}s"\n'
@@ -25,7 +39,7 @@ def run_scenario():
     late_member = other_member if IS_CONTROL else member
     late_member.stop_server()
     restore_backup(node, "alpha.backup")
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
     node.run_command(*command, "--wait", 4, check=False)
     late_member.start_server()
     node.run_command(*command)

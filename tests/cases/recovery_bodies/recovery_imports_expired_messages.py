@@ -1,11 +1,24 @@
-#!/usr/bin/env python3
 """Without an archive, a recovery takes expired messages back from a member, and serves them for another period.
 
 AUTH-12: the message reads `available` again at the station, and an organization that joins later gets it too.
 With --control the station is only restarted.
 """
 
-from harness.variants.archive import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    get_clock_counter,
+    invite_person,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\ncheckpoint_interval_seconds = 1\nmessage_retention = "30s"\n'
 EXPECTED = "a message that has expired stays gone at the station and at a later member"
@@ -27,7 +40,7 @@ def run_scenario():
         node.run_command("station", "restore", "alpha.backup")
     node.start_server()
     if not IS_CONTROL:
-        recover_station([node], "alpha")
+        recover_station(node, "alpha", counter=get_clock_counter())
     node.wait_until_ready()
     # Longer than one maintenance pass.
     time.sleep(15)

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A recovery leaves a private post `gone` at the station, although a running member holds its body.
 
 Promise: OPS-6 (`recover` returns what backup, archive and peers hold). The member of the private circle has dropped an
@@ -6,9 +5,26 @@ older private post and answers 4 s late. A second member, outside that circle, h
 member drops history.
 """
 
+import shutil
 import signal
+import threading
+import time
 
-from harness.variants.archive import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    invite_person,
+    log_progress,
+    post_filler,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 EXPECTED = "the station serves each private body that the member's files hold"
 MEMBER_TABLES = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
@@ -40,7 +56,7 @@ def run_scenario():
     member.process.send_signal(signal.SIGSTOP)
     threading.Timer(4, member.process.send_signal, [signal.SIGCONT]).start()
     station.start_server()
-    recovery = recover_station([station], "alpha", "--wait", 40)
+    recovery = recover_station(station, "alpha", "--wait", 40, counter=get_clock_counter())
     log_progress(recovery.stdout + recovery.stderr)
     has_body = wait_until(lambda: read_body_status(realm, event_id, "alpha") == "available", 10)
     assert has_body or find_files_with(member.directory / "data", KEPT_MARKER)

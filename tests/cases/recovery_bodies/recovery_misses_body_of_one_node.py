@@ -5,7 +5,25 @@ from gamma, which is outside the circle. Beta's former leader then returns as a 
 so that the gateway cannot copy the body before alpha asks for it. `--control` stops no node of beta.
 """
 
-from harness import *
+import contextlib
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    find_leader,
+    invite_person,
+    read_body_status,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    run_recovery,
+    wait_until,
+)
 
 
 def run_scenario():
@@ -36,10 +54,10 @@ def run_scenario():
             node.write_configuration(f'[federation.mirror_policy]\ndenied_realms = ["{realm}"]\n')
             node.start_server()
         find_leader(followers)
-        station.run_command("station", "recover", key_path, "--wait", 8, check=False)
+        run_recovery(station, key_path, "--wait", 8, check=False)
         wait_until(lambda: has_commit(station), 30, "the station has the commit from gamma")
         holder.start_server()
-    retry_cli("station", "recover", key_path, "--config", station.directory)
+    retry_cli(*build_recover_arguments(key_path, "--config", station.directory))
     status = read_body_status(realm, event_id, "alpha")
     return status == "available", f"at alpha: {status}; at beta: {read_body_status(realm, event_id, 'beta', holder)}"
 

@@ -5,7 +5,25 @@ import, and a second member, which was down during the redaction, returns the co
 history. `--skip` lets the station sign before the second member returns.
 """
 
-from harness import *
+import sys
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    find_files_with,
+    log_progress,
+    post_filler,
+    read_body_status,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 MEMBER_TABLES = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
 DROPPED_MARKER, REDACTED_MARKER = "DROPPED-MARKER", "REDACTED-MARKER"
@@ -31,7 +49,7 @@ def run_scenario():
     wait_until(lambda: read_body_status(realm, post_id, "beta") != "available", 20, "the member has the redaction")
 
     restore_backup(node, "alpha.backup")
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
     node.run_command(*command, "--wait", 6, *["--skip-unreachable"] * ("--skip" in sys.argv), check=False)
     other_member.start_server()
     log_progress(summarize_result(node.run_command(*command, "--wait", 40)))

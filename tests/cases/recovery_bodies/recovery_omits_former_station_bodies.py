@@ -6,7 +6,25 @@ replicates nothing, and the body reaches only alpha's mirror. That mirror is del
 leader, and `former` is down while gamma returns the commits. `--control` keeps the mirror.
 """
 
-from harness import *
+import json
+import shutil
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_files_with,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    transfer_realm,
+    wait_until,
+)
 
 MARKER = "THE-PRIVATE-POST"
 

@@ -3,7 +3,19 @@
 AUTH-12. With `--control` the station is only restarted.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_json,
+    wait_until,
+)
 
 RETENTION_SECONDS = 60
 FAILURE_AGE_SECONDS = 35

@@ -1,11 +1,28 @@
-#!/usr/bin/env python3
 """A recovery never ends if the archive lacks a body, here an expired one, in history that a member has dropped.
 
 The station asks the member for the body. The member must fetch the dropped block from the station, which signs nothing
 until the member has answered. With --control the member has no disk budget, and drops nothing.
 """
 
-from harness.variants.archive import *
+import re
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    invite_person,
+    post_filler,
+    recover_station,
+    run_case,
+    run_cli,
+    run_recovery,
+    wait_until,
+)
 
 MARKER = "EXPIRED-MESSAGE-MARKER"
 STATION_TABLE = '[storage]\nmin_local_history = "2s"\nmessage_retention = "15s"\n'
@@ -33,11 +50,11 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "alpha.backup")
     node.start_server()
-    recovery = recover_station([node], "alpha", "--wait", 45, check=False)
+    recovery = recover_station(node, "alpha", "--wait", 45, counter=get_clock_counter(), check=False)
     details = f"station recover exited with status {recovery.returncode}"
     if recovery.returncode:
         key_path = max(Path().glob("key-*.json"))
-        skipping = node.run_command("station", "recover", key_path, "--skip-unreachable", "--wait", 10, check=False)
+        skipping = run_recovery(node, key_path, "--skip-unreachable", "--wait", 10, check=False)
         reasons = re.findall(
             r"has not returned the bodies|has not returned this station's commits", Path("alpha0.log").read_text()
         )

@@ -10,17 +10,17 @@ import signal
 import time
 from pathlib import Path
 
-from harness.variants.operator import (
+from harness import (
     BINARY,
     IS_CONTROL,
     Organization,
     create_realm,
     run_case,
     run_cli,
-    run_cli_json,
+    run_json,
     start_process,
+    summarize_result,
 )
-from harness.variants.operator import summarize_result
 
 EXPECTED = "the restored station lists the realm's events and records"
 FILLER_MEBIBYTES = 40
@@ -46,7 +46,7 @@ def run_scenario():
         "alpha",
         input=("x" * (1 << 19) + "\n") * 2 * FILLER_MEBIBYTES,
     )
-    post_id = run_cli_json("post", realm, "first message", "-c", "alpha")["event_id"]
+    post_id = run_json("post", realm, "first message", "-c", "alpha")["event_id"]
     run_cli("post", realm, "second message", "-c", "alpha")
     for key in ("key", "other-key"):
         run_cli("record", "put", realm, key, "first-value", "-c", "alpha")

@@ -6,7 +6,23 @@ before the skip. `--keep-budget` never raises it. `--default-budget` has 300 MiB
 restarts the new station after the skip.
 """
 
-from harness import *
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    invite_person,
+    post_filler,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 HAS_BUDGET = "--default-budget" not in sys.argv
 

@@ -3,7 +3,17 @@
 The former station has lost two of its three nodes and restarted the third, so it cannot sign. `--control` stops no node and skips nothing.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_leader,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 
 def run_scenario():

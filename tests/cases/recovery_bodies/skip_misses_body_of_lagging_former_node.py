@@ -3,7 +3,21 @@
 That follower is stopped during the transfer, and is the only node that survives. With `--control` it stops after the transfer.
 """
 
-from harness import *
+import re
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    find_leader,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 MARKER = "CONFIRMED-MARKER"
 

@@ -4,7 +4,20 @@ Gamma holds the body, and denies the realm from before the transfer until after 
 applies the transfer, and is stopped until after the skip, so that the takeover cannot end first.
 """
 
-from harness import *
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    invite_person,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 MARKER = "CONFIRMED-MARKER"
 

@@ -5,7 +5,23 @@ realm, so that the gateway cannot copy the body first. With `--stopped-holder` t
 returns only after the skip. `--control` stops no node of gamma.
 """
 
-from harness import *
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    find_leader,
+    invite_person,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 IS_HOLDER_STOPPED = "--stopped-holder" in sys.argv
 

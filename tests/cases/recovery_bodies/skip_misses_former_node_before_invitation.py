@@ -5,7 +5,20 @@ the transfer". That follower stops before beta is invited, and is the only node 
 between the invitation and the transfer.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    find_leader,
+    get_doctor_line,
+    invite_person,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 MARKER = "CONFIRMED-MARKER"
 

@@ -3,7 +3,21 @@
 That node stopped before the new station's invitation. `--control` omits the key rotation.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    certify_key,
+    create_organization,
+    create_realm,
+    find_leader,
+    get_doctor_line,
+    invite_person,
+    retry_cli,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 MARKER = "CONFIRMED-MARKER"
 

@@ -4,7 +4,18 @@ station-operations.md: the skip "waits for a running node of the former station 
 before the new station's invitation and the private circle. With `--control` it stops between the two.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_leader,
+    get_doctor_line,
+    invite_person,
+    retry_cli,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 MARKER = "CONFIRMED-MARKER"
 

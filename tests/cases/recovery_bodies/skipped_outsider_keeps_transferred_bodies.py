@@ -1,11 +1,12 @@
-#!/usr/bin/env python3
 """After `recover --skip-unreachable`, a former station without a member never deletes a realm that it transfers.
 
 gamma is down and shares no realm. alpha recovers without it, and only then creates a realm, transfers it to beta and is
 removed. The body is then redacted at beta. The control keeps gamma running, so that the recovery ends.
 """
 
-from harness.variants.operator import *
+import contextlib
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json, wait_until
 
 EXPECTED = "alpha's ledgers hold no body of the realm 30 s after the new station's first commit"
 MARKER = b"TRANSFERRED-BODY-MARKER"
@@ -30,9 +31,9 @@ def run_scenario():
     alpha.restore_backup("alpha.backup")
     alpha.recover_station("--skip-unreachable", "--reopen-all", "--wait", 4)
 
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("member", "set-role", realm, beta.person_reference, "owner", "-c", "alpha")
-    event_id = run_cli_json("post", realm, MARKER.decode(), "-c", "alpha")["event_id"]
+    event_id = run_json("post", realm, MARKER.decode(), "-c", "alpha")["event_id"]
     run_cli("member", "leave", realm, "-c", "alpha")
     run_cli("post", realm, "after the departure", "-c", "beta")
     alpha.nodes[0].run_command("station", "backup", "checkpoint.backup")

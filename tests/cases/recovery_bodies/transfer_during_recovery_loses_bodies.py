@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A transfer that commits while the new station's recovery waits for a third organization loses private bodies.
 
 OPS-9: a transfer moves the log and all bodies. beta accepts a realm of alpha, and later runs a plain `station recover`,
@@ -7,14 +6,20 @@ fetched the bodies, and gamma returns meanwhile.
 The control starts gamma before the transfer, and alpha restarts all the same.
 """
 
-from harness.variants.operator import *
+import json
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, wait_until
 
 EXPECTED = "the new station has every body, and all 5 messages of the private circle stay readable"
 
 
 def run_scenario():
     alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")
     Path("lines.txt").write_text(("x" * 500_000 + "\n") * 200)
     run_cli("post", f"{realm}/private", "--lines", "--file", "lines.txt", "-c", "alpha")
@@ -27,7 +32,7 @@ def run_scenario():
     beta.restore_backup("beta.backup")
     recovery = beta.recover_station("--wait", 8, check=False)
     assert "have reported: gamma;" in recovery.stderr, recovery.stderr
-    has_recovered = lambda: not beta.nodes[0].get_operator_json("/operator/station/status")["recovery"]
+    has_recovered = lambda: not beta.nodes[0].get_operator_json("/station/status")["recovery"]
     if IS_CONTROL:
         gamma.start_servers()
         assert wait_until(has_recovered, 40)

@@ -1,10 +1,26 @@
-#!/usr/bin/env python3
 """A recovery never ends if a message had expired before its realm's transfer, and a member has dropped that history.
 
 OPS-6. The cause is that of gone_body_blocks_recovery, but nothing was ever lost. In the control nothing expires.
 """
 
-from harness.variants.archive import *
+import re
+import shutil
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    invite_person,
+    post_filler,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 EXPECTED = "`station recover` ends, since every node runs and the backup holds every commit"
 RETENTION = "" if IS_CONTROL else 'message_retention = "5s"\n'
@@ -34,7 +50,7 @@ def run_scenario():
     shutil.rmtree(station.directory / "data")
     station.run_command("station", "restore", "beta.backup")
     station.start_server()
-    result = recover_station([station], "beta", "--wait", 40, check=False)
+    result = recover_station(station, "beta", "--wait", 40, counter=get_clock_counter(), check=False)
     last_line = (result.stderr + result.stdout).splitlines()[-1]
     reasons = re.findall("has not returned the bodies", Path("beta0.log").read_text())
     return result.returncode == 0, f"status {result.returncode} ({last_line}); logged: {reasons[:1]}"

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """While a recovery still waits for a skipped organization, a returning realm opens before it is archived again.
 
 docs/archive.md: "While the archive fails, that realm stays closed [...] and the former station keeps its copy."
@@ -7,7 +6,23 @@ which erases its archived bodies, and returns while the archive is unavailable. 
 been archived. The control lets gamma report, which ends the recovery.
 """
 
-from harness.variants.operator import *
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 EXPECTED = "the returned realm takes no commit while the archive fails, and the message survives a restore"
 MARKER = "ARCHIVED-PRIVATE-MESSAGE"
@@ -41,10 +56,10 @@ def run_scenario():
     alpha.restore_backup("first.backup")
     alpha.recover_station("--wait", 5, "--skip-unreachable")
 
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")
     alpha.nodes[0].run_command("station", "backup", "second.backup")
-    event_id = run_cli_json("post", f"{realm}/private", MARKER, "-c", "alpha")["event_id"]
+    event_id = run_json("post", f"{realm}/private", MARKER, "-c", "alpha")["event_id"]
     assert wait_until(lambda: has_marker("archive"), 30)
     transfer_realm(realm, beta)
     retry_cli("post", realm, "at beta", "-c", "alpha")

@@ -5,7 +5,22 @@ manifest and restores again. The supplement counts as the newest history, althou
 of other histories are ignored. With `--control` the first recovery skips nothing, and so writes nothing.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    transfer_realm,
+    wait_until,
+)
 
 MARKER = "ARCHIVED-MESSAGE"
 

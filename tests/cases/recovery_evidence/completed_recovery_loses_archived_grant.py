@@ -5,7 +5,24 @@ recovery archives the grant while it waits for beta, and needs no volume after i
 older backup. `--control` posts in between, which adds an unmarked volume.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    build_recover_arguments,
+    certify_key,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\nmin_local_history = "1s"\n'
 
@@ -28,7 +45,7 @@ def run_scenario():
 
     node.write_configuration(STORAGE_TABLE + create_archive_table("archive", "1s"))
     restore_backup(node, "newer.backup")
-    command = ["station", "recover", certify_key(node, "alpha")]
+    command = build_recover_arguments(certify_key(node, "alpha"))
     node.run_command(*command, "--wait", 4, check=False)
     wait_until(lambda: find_files_with("archive", "carol"), 30, "the archiving of the grant")
     member.start_server()

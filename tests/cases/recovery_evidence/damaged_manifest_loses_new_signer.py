@@ -1,11 +1,12 @@
-#!/usr/bin/env python3
 """A manifest with a damaged signature loses all commits of a new signer, although its copy of the bundle is intact.
 
 With --control all manifests are intact.
 """
 
+import os
+
+from harness import run_case
 from harness.scenarios.damaged_manifest import EXPECTED, recover_posts
-from harness.variants.archive import *
 
 
 def damage_signature(path):

@@ -1,12 +1,13 @@
-#!/usr/bin/env python3
 """`--skip-archive` loses intact commits whose evidence was only in damaged manifests.
 
 Version 0.2.0 wrote each evidence object to one manifest only.
 With --control the damaged manifest is that of the volume before, which has one post of a third realm.
 """
 
+import os
+
+from harness import run_case
 from harness.scenarios.damaged_manifest import recover_without_manifest
-from harness.variants.archive import *
 
 EXPECTED = "the commit in an intact volume is recovered"
 

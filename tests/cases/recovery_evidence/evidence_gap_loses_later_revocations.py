@@ -1,12 +1,13 @@
-#!/usr/bin/env python3
 """`--skip-archive` loses the revocations after a gap in the revocation log.
 
 Version 0.2.0 wrote each entry of the log to one manifest only.
 With --control the damaged manifest is that of the volume before, which has one post of a third realm.
 """
 
+import os
+
+from harness import run_case
 from harness.scenarios.damaged_manifest import recover_without_manifest
-from harness.variants.archive import *
 
 EXPECTED = "the revocation in an intact volume is recovered"
 

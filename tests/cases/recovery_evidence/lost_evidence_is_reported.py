@@ -3,8 +3,10 @@
 With --control all manifests are intact, and it names none.
 """
 
+import os
+
+from harness import run_case
 from harness.scenarios.damaged_manifest import recover_posts
-from harness.variants.archive import *
 
 
 def run_scenario():

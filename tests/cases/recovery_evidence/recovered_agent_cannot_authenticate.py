@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An agent whose grant returns from the archive is listed as live, but its credential file is refused.
 
 docs/archive.md, "Backup and restore": grants come back "from the archive if a round has run since".
@@ -6,7 +5,21 @@ The agent is issued after the backup and has only read, so no archived commit na
 The control lets the agent post once before the loss.
 """
 
-from harness.variants.operator import *
+import subprocess
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    Organization,
+    create_realm,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 EXPECTED = "the agent that `grant list` shows reads with its credential file"
 
@@ -26,7 +39,7 @@ def run_scenario():
 
     run_cli("grant", "issue", "reader", "-o", "reader.json", "-c", "alpha")
     agent_options = ["-c", "alpha", "--credential", "reader.json"]
-    grant_id = run_cli_json("whoami", *agent_options)["grant_id"]
+    grant_id = run_json("whoami", *agent_options)["grant_id"]
     run_cli("events", realm, *agent_options)
     if IS_CONTROL:
         run_cli("post", realm, "from the agent", *agent_options)

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A recovery makes archived grants live again without their names, so a revocation by name misses them.
 
 AUTH-15: `person offboard` revokes all keys of a person. AUTH-16: a repeated import gives codes only to new people.
@@ -7,8 +6,21 @@ takes the person for a new one, and later offboards that address. The control ta
 """
 
 import csv
+import os
+import subprocess
+import time
+from pathlib import Path
 
-from harness.variants.operator import *
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    Organization,
+    create_realm,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
 
 EXPECTED = "the repeated import issues no code, and the person's post is denied after `person offboard EMAIL`"
 EMAIL = "carol@alpha.example"

@@ -3,7 +3,24 @@
 docs/cli.md: "A code works once". `--control` takes the backup after the redemption.
 """
 
-from harness import *
+import os
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 ADMINISTRATOR_OPTIONS = ["-c", "alpha", "--credential", "alpha-admin.json"]
 

@@ -3,7 +3,25 @@
 `--control` takes the backup after the enrolment.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    invite_person,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():

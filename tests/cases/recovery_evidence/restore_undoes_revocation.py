@@ -5,7 +5,21 @@ instead of an archive. `--skip` makes that member unreachable during `recover --
 `--control` sets `interval = "2s"`.
 """
 
-from harness import *
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 HAS_PEER, IS_SKIPPED = bool({"--peer", "--skip"} & set(sys.argv)), "--skip" in sys.argv
 

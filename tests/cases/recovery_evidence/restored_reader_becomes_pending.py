@@ -4,7 +4,12 @@ The realm to which it has written stays accepted, and an invitation after the up
 With `--control` the station keeps running. Needs REALMLOG_PREVIOUS_BINARY.
 """
 
-from harness.variants.operator import *
+import json
+import os
+
+from harness import BINARY, IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json, wait_until
+
+PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
 
 
 def list_realms():
@@ -13,7 +18,7 @@ def list_realms():
 
 def run_scenario():
     alpha, beta = Organization("alpha", binary=PREVIOUS_BINARY), Organization("beta", binary=PREVIOUS_BINARY)
-    create_realm("written", "beta", [("alpha", alpha.person_reference)], binary=PREVIOUS_BINARY)
+    create_realm("written", "beta", "alpha", is_accepted=False, binary=PREVIOUS_BINARY)
     run_cli("realm", "create", "unwritten", "-c", "beta", binary=PREVIOUS_BINARY)
     run_cli("invite", alpha.person_reference, "unwritten", "-c", "beta", binary=PREVIOUS_BINARY)
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
@@ -27,7 +32,7 @@ def run_scenario():
     list_realms()
     if not IS_CONTROL:
         beta.start_servers()
-    later_realm = run_cli_json("realm", "create", "later", "-c", "beta")["realm"]
+    later_realm = run_json("realm", "create", "later", "-c", "beta")["realm"]
     retry_cli("invite", alpha.person_reference, later_realm, "-c", "beta")
     retry_cli("post", later_realm, "by id", "-c", "alpha", timeout_seconds=90)
     assert wait_until(lambda: len([realm for realm in list_realms() if realm["name"]]) == 3, 90)

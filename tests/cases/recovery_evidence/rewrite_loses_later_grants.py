@@ -5,8 +5,27 @@ epoch. The second takes those volumes for the newest history, and ignores all gr
 Both start from the backup. `--control` interrupts the first attempt before it has skipped the damage.
 """
 
+import time
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    add_person,
+    build_recover_arguments,
+    certify_key,
+    create_organization,
+    create_realm,
+    invite_person,
+    post_filler,
+    read_body_status,
+    restore_backup,
+    run_case,
+    run_cli,
+    start_process,
+    summarize_result,
+    wait_until,
+)
 from harness.scenarios.manifest_damage import archive_post, create_tables, flip_bit, list_manifests
-from harness import *
 
 
 def run_scenario():
@@ -26,7 +45,7 @@ def run_scenario():
     old_manifests = list_manifests()
     restore_backup(node, "alpha.backup")
     key_path, options = certify_key(node, "alpha"), ["--skip-archive", "--wait", 5, "--config", node.directory]
-    recovery = start_process([BINARY, "station", "recover", key_path, *options], "recover.log")
+    recovery = start_process([BINARY, *build_recover_arguments(key_path, *options)], "recover.log")
     if IS_CONTROL:
         time.sleep(2)
     else:
@@ -35,7 +54,7 @@ def run_scenario():
     recovery.kill()
     restore_backup(node, "alpha.backup")
     key_path = certify_key(node, "alpha")
-    recovery = run_cli("station", "recover", key_path, *options, check=False)
+    recovery = run_cli(*build_recover_arguments(key_path, *options), check=False)
     wait_until(lambda: read_body_status(realm, receipt["event_id"], "alpha") == "available", 60)
     status = read_body_status(realm, receipt["event_id"], "alpha")
     post = run_cli("post", realm, "after the recovery", "-c", "late", check=False)

@@ -4,8 +4,24 @@ B-5, AUTH-2, OPS-6. The newest manifest has one flipped bit, and the machine is 
 `--control` damages no manifest.
 """
 
+import time
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_organization,
+    create_realm,
+    find_files_with,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 from harness.scenarios.manifest_damage import archive_post, create_tables, damage_manifest_and_copy, list_manifests
-from harness import *
 
 
 def run_scenario():

@@ -5,7 +5,23 @@ lost history, and confirms a commit after the new transfer by its number alone. 
 `--full` keeps alpha's member and fills its budget. `--only-accepted` loses only posts, so beta is a diverged member.
 """
 
-from harness import *
+import sys
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    get_doctor_line,
+    invite_person,
+    post_filler,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 MARKER = "CONFIRMED-AFTER-THE-RECOVERY"
 IS_FULL = "--full" in sys.argv

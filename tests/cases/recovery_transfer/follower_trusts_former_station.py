@@ -4,7 +4,29 @@ As `lost_floors_trust_former_station`, but gamma has three nodes. One is restore
 empty `data/`, and every later read goes to one follower. Needs root for the loop device. `--control` leaves out alpha's rollback.
 """
 
-from harness import *
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    LoopVolume,
+    add_person,
+    create_organization,
+    create_realm,
+    find_leader,
+    get_person_reference,
+    move_data_to_volume,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    transfer_realm,
+    wait_until,
+)
 
 
 def move_identity_to_volume(node):

@@ -5,7 +5,27 @@ gamma is restored with `--skip-unreachable`, replays the realm from alpha and ac
 `--control` leaves out alpha's rollback.
 """
 
-from harness import *
+import shutil
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    LoopVolume,
+    add_person,
+    create_organization,
+    create_realm,
+    get_person_reference,
+    move_data_to_volume,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    transfer_realm,
+    wait_until,
+)
 
 
 def move_identity_to_volume(node):

@@ -1,11 +1,13 @@
-#!/usr/bin/env python3
 """After a recovery from its archive, a former station never fetches a realm that it has transferred.
 
 FED-1: every member's mirror catches up. alpha is restored from a backup that is older than its realms, which have moved
 to beta. The archive returns their first commits while alpha pulls them from beta. The control does not restore alpha.
 """
 
-from harness.variants.operator import *
+import subprocess
+from pathlib import Path
+
+from harness import IS_CONTROL, WORK_DIRECTORY, Organization, create_realm, retry_cli, run_case, run_cli, wait_until
 
 EXPECTED = "every node of the former station serves each realm's commit from the new station"
 
@@ -30,7 +32,7 @@ def run_scenario():
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
     realms = []
     for index in range(4):
-        realm = create_realm(f"project{index}", "alpha", [("beta", beta.person_reference)])
+        realm = create_realm(f"project{index}", "alpha", "beta", is_accepted=False)
         realms.append(realm)
         if index % 2 == 0:
             wait_for_archive(f"BEFORE-TRANSFER-{index}")

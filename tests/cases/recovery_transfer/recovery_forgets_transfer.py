@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A plain `station recover` forks a realm that was transferred after the backup, although its running station holds every commit.
 
 The realm moves from alpha to beta to gamma. Beta rotates its key, and leaves the consortium as operations.md describes.
@@ -6,7 +5,10 @@ Gamma stores no certificate at alpha's transfer commit, only the handoff in the 
 under beta's retired key, and alpha's recovery discards it without an error. The control leaves out the rotation.
 """
 
-from harness.variants.operator import *
+import json
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli
 
 EXPECTED = "the posts of alpha and gamma follow the confirmed commits, and both list the same events"
 

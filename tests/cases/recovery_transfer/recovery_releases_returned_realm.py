@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A plain recovery deletes the restored copy of a realm that left and returned, with the bodies that only it holds.
 
 A realm with a private circle goes from alpha to beta and back after alpha's backup, and beta then refills its mirror.
@@ -7,7 +6,31 @@ that order. gamma's report finds the partial mirror, takes beta for the present 
 In the control gamma reports last. `--archive` gives alpha an archive.
 """
 
-from harness.variants.operator import *
+import json
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    Organization,
+    build_recover_arguments,
+    create_realm,
+    log_progress,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    run_recovery,
+    start_process,
+    summarize_result,
+    wait_until,
+)
 
 EXPECTED = "the private record and message of the backup are available after the recovery"
 MARKER = "PRIVATE-CONTENT"
@@ -44,12 +67,12 @@ def run_scenario():
         config_file.write(HAS_ARCHIVE * f'[archive]\ndirectory = "{WORK_DIRECTORY}/archive"\ninterval = "1s"\n')
     alpha.start_servers()
     alpha.nodes[0].wait_until_ready()
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     circle = f"{realm}/private"
     run_cli("circle", "create", circle, "-c", "alpha")
     event_ids = [
-        run_cli_json("post", circle, MARKER, "-c", "alpha")["event_id"],
-        run_cli_json("record", "put", circle, "key", MARKER, "-c", "alpha")["event_id"],
+        run_json("post", circle, MARKER, "-c", "alpha")["event_id"],
+        run_json("record", "put", circle, "key", MARKER, "-c", "alpha")["event_id"],
     ]
     assert not HAS_ARCHIVE or wait_until(lambda: has_marker("archive"), 80)
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
@@ -69,20 +92,20 @@ def run_scenario():
     key_path = alpha.certify_key()
     time.sleep(2)
     gamma.nodes[0].process.send_signal(signal.SIGSTOP)
-    start_process([BINARY, "station", "recover", key_path, "--config", "alpha0"], "recover.log")
+    start_process([BINARY, *build_recover_arguments(key_path, "--config", "alpha0")], "recover.log")
     deadline = time.monotonic() + 30
     while count_mirror_bytes() < 10_000_000:
         assert time.monotonic() < deadline
         time.sleep(0.002)
     beta.nodes[0].process.send_signal(signal.SIGSTOP)
-    log_message("mirror", count_mirror_bytes())
+    log_progress("mirror", count_mirror_bytes())
     if not IS_CONTROL:
         gamma.nodes[0].process.send_signal(signal.SIGCONT)
     time.sleep(2)
     beta.nodes[0].process.send_signal(signal.SIGCONT)
     time.sleep(8 * IS_CONTROL)
     gamma.nodes[0].process.send_signal(signal.SIGCONT)
-    alpha.nodes[0].run_command("station", "recover", key_path)
+    run_recovery(alpha.nodes[0], key_path)
     retry_cli("post", realm, "after the recovery", "-c", "alpha")
 
     def list_body_statuses():

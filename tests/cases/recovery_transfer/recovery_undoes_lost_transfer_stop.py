@@ -5,7 +5,23 @@ reports before alpha signs, so alpha compares no hashes. Both stations then conf
 `--unreported` keeps beta down until the second recovery, so neither station warns. `--control` backs up after the stop.
 """
 
-from harness import *
+import sys
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    invite_person,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    transfer_realm,
+    wait_until,
+)
 
 
 def run_scenario():

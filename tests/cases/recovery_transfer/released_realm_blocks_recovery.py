@@ -1,10 +1,23 @@
-#!/usr/bin/env python3
 """A recovery never ends if a realm that had left before the backup exceeds the free part of the disk budget.
 
 OPS-6, FED-1: `station recover` waits for the running new station for ever. The control's realm has 1 MiB.
 """
 
-from harness.variants.archive import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    get_clock_counter,
+    invite_person,
+    post_filler,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+)
 
 EXPECTED = "the recovery ends, and the former station serves the transferred realm"
 
@@ -27,7 +40,7 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recover_station([node], "alpha")
+    recover_station(node, "alpha", counter=get_clock_counter())
     result = run_cli("events", realm, "--newest", "--limit", 1, "-c", "alpha", check=False)
     return result.returncode == 0, f"the read exited with status {result.returncode} ({result.stderr.strip()})"
 

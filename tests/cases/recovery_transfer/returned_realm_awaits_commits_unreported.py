@@ -1,11 +1,27 @@
-#!/usr/bin/env python3
 """A recovery hides a realm that returned to the station after the backup, if its members have dropped commits.
 
 OPS-7, OPS-25: the realm takes no commits and serves no reads, but `station recover` does not name it, `doctor` passes,
 and its owner's `realm list` is empty without `is_incomplete`. In the control the realm is never transferred.
 """
 
-from harness.variants.archive import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    get_doctor_line,
+    invite_person,
+    post_filler,
+    read_body_status,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 EXPECTED = "the realm takes a post, or `station recover` and `doctor` name it and the realm list is incomplete"
 MEMBER_TABLES = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
@@ -40,7 +56,7 @@ def run_scenario():
     shutil.rmtree(station.directory / "data")
     station.run_command("station", "restore", "station.backup")
     station.start_server()
-    is_named = realm in recover_station([station], "alpha").stdout
+    is_named = realm in recover_station(station, "alpha", counter=get_clock_counter()).stdout
     post = run_cli("post", realm, "after the recovery", "-c", "beta", "--retry-timeout", "5s", check=False)
     if post.returncode == 0:
         return True, "the realm takes a post"

@@ -4,7 +4,9 @@ beta takes a realm over after its backup. It is restored while alpha, the former
 `--control` leaves alpha running.
 """
 
-from harness.variants.operator import *
+from pathlib import Path
+
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result, wait_until
 
 EXPECTED = "within 30 s of the end of the recovery, the realm takes a post"
 
@@ -12,7 +14,7 @@ EXPECTED = "within 30 s of the end of the recovery, the realm takes a post"
 def run_scenario():
     alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
     node = beta.nodes[0]
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference), ("gamma", gamma.person_reference)])
+    realm = create_realm("project", "alpha", "beta", "gamma", is_accepted=False)
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")
     run_cli("post", f"{realm}/private", "private message", "-c", "alpha")
     node.run_command("station", "backup", "beta.backup")
@@ -26,7 +28,7 @@ def run_scenario():
     recovery = beta.recover_station("--wait", 8, "--skip-unreachable", check=False)
     if not IS_CONTROL:
         alpha.start_servers()
-    has_recovered = wait_until(lambda: not node.get_operator_json("/operator/station/status")["recovery"], 40)
+    has_recovered = wait_until(lambda: not node.get_operator_json("/station/status")["recovery"], 40)
     post = run_cli("post", realm, "after the recovery", "-c", "gamma", check=False)
     doctor = node.run_command("doctor", check=False)
     return post.returncode == 0, (

@@ -1,11 +1,13 @@
-#!/usr/bin/env python3
 """After `recover --skip-unreachable --reopen-all`, a realm that is later transferred to that station stops.
 
 gamma is down and shares no realm. alpha recovers on a new machine, which has no `heads.log`. Only then does beta create a
 realm with alpha, and transfer it there. The control keeps gamma running. `--same-machine` keeps `heads.log`.
 """
 
-from harness.variants.operator import *
+import signal
+import sys
+
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "the realm takes commits and serves reads within 20 s of its transfer"
 
@@ -23,7 +25,7 @@ def run_scenario():
     alpha.restore_backup("alpha.backup")
     alpha.recover_station("--skip-unreachable", "--reopen-all", "--wait", 4)
 
-    realm = create_realm("project", "beta", [("alpha", alpha.person_reference)])
+    realm = create_realm("project", "beta", "alpha", is_accepted=False)
     node.run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
     run_cli("realm", "transfer", "acceptance.json", "-c", "beta")
     post = run_cli("post", realm, "after the transfer", "-c", "beta", "--retry-timeout", "20s", check=False)

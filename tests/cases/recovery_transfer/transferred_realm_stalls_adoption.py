@@ -4,7 +4,28 @@ The restored realm's commits are not in the archive, so the node cannot release 
 of the other volumes runs out of `disk_budget`. `--control` leaves out the transfer.
 """
 
-from harness import *
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    build_recover_arguments,
+    certify_key,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    invite_person,
+    post_filler,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    start_process,
+    summarize_result,
+    transfer_realm,
+    wait_until,
+)
 
 TABLES = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "1s"\n'
 
@@ -26,7 +47,7 @@ def run_scenario():
     post_filler(other_realm, "alpha", 40 << 20)
     time.sleep(6)
     restore_backup(node, "alpha.backup")
-    command = [BINARY, "station", "recover", certify_key(node, "alpha"), "--config", node.directory]
+    command = [BINARY, *build_recover_arguments(certify_key(node, "alpha"), "--config", node.directory)]
     recovery = start_process(command, "recover.log")
     wait_until(lambda: recovery.poll() is not None, 60)
     post = run_cli("post", other_realm, "after the recovery", "-c", "alpha", check=False)

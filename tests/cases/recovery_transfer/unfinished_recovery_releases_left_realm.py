@@ -3,7 +3,7 @@
 gamma, which is in no realm, is stopped and skipped. `--control` leaves it running.
 """
 
-from harness.variants.operator import *
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, summarize_result, wait_until
 
 EXPECTED = "alpha releases the realm, which takes a post after a later return"
 
@@ -17,14 +17,14 @@ def transfer_realm(realm, target):
 def run_scenario():
     alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
     (node,) = alpha.nodes
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     node.run_command("station", "backup", "alpha.backup")
     assert transfer_realm(realm, beta).returncode == 0
     if not IS_CONTROL:
         gamma.stop_servers()
     alpha.restore_backup("alpha.backup")
     alpha.recover_station("--wait", 3, "--skip-unreachable")
-    if not wait_until(lambda: node.get_operator_json("/operator/counters")["station_realms_released"], 60):
+    if not wait_until(lambda: node.get_operator_json("/counters")["station_realms_released"], 60):
         return False, "alpha has not released the realm after 60 s"
     post = transfer_realm(realm, alpha)
     return post.returncode == 0, f"the post after the return: {summarize_result(post)}"

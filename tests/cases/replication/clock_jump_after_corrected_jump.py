@@ -5,8 +5,11 @@ The clocks of all three nodes are 23 hours ahead for 3 s while nothing commits, 
 """
 
 import glob
+import os
+import time
+from pathlib import Path
 
-from harness.variants.core import *
+from harness import IS_CONTROL, WORK_DIRECTORY, Node, create_organization, find_leader, run_case, run_cli
 
 
 def set_clock_offset(offset):
@@ -41,12 +44,12 @@ class FakeTimeNode(Node):
 
 
 def get_station_lead_hours(nodes):
-    return (find_leader(nodes).get_replica_status()["time_ms"] / 1000 - time.time()) / 3600
+    return (find_leader(nodes, 20).get_replica_status()["time_ms"] / 1000 - time.time()) / 3600
 
 
 def run_scenario():
     set_clock_offset("+0")
-    nodes = create_organization("alpha", 3, create_node=FakeTimeNode)
+    nodes = create_organization("alpha", 3, create_node=FakeTimeNode, worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     if not IS_CONTROL:
         set_clock_offset("+23h")

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A copy of a node, at other ports, becomes the voter while the original is stopped.
 
 In the control the copy is not started.
@@ -6,7 +5,7 @@ In the control the copy is not started.
 
 import shutil
 
-from harness.variants.operator import *
+from harness import IS_CONTROL, Node, Organization, run_case, wait_until
 
 EXPECTED = "the original's Raft id stays the voter, and `doctor` on a sibling names a running copy"
 
@@ -14,7 +13,7 @@ EXPECTED = "the original's Raft id stays the voter, and `doctor` on a sibling na
 def run_scenario():
     alpha = Organization("alpha", 3)
     sibling, original, copy = alpha.nodes[0], alpha.nodes[2], Node("alpha-copy")
-    raft_id = original.get_operator_json("/operator/status")["consensus"]["raft_id"]
+    raft_id = original.get_operator_json("/status")["consensus"]["raft_id"]
     original.stop_server()
     shutil.copytree(original.directory, copy.directory)
     (copy.directory / "node.toml").write_text(
@@ -25,7 +24,7 @@ def run_scenario():
         copy.start_server()
         copy.wait_until_listening()
     is_ready = copy.wait_until_ready(15, check=False).returncode == 0
-    members = sibling.get_operator_json("/operator/status")["consensus"]["members"]
+    members = sibling.get_operator_json("/status")["consensus"]["members"]
     raft_ids = [member["raft_id"] for member in members if member["node_index"] == 2]
     is_reported = IS_CONTROL or wait_until(
         lambda: "connected as node 2 does not answer" in sibling.run_command("doctor", check=False).stdout, 20

@@ -4,11 +4,13 @@ docs/replication.md: "as when a majority is empty or restored: The status shows 
 The control empties two of the three nodes.
 """
 
-from harness.variants.core import *
+import shutil
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, wait_until
 
 
 def run_scenario():
-    nodes = create_organization("alpha", 3)
+    nodes = create_organization("alpha", 3, worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     for node in nodes:
         node.stop_server()

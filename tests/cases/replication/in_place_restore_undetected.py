@@ -4,7 +4,12 @@ The restore works like `rsync --recursive --checksum --inplace --delete`: it ove
 leaves equal files alone. The station has one node. The control also restores the modification times (`--times`).
 """
 
-from harness.variants.core import *
+import json
+import shutil
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_program
 
 
 def restore_in_place(source, destination):
@@ -27,10 +32,10 @@ def post_message(text):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha", 1)
+    (node,) = create_organization("alpha", 1, worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     node.stop_server()
-    run_program("cp", "-a", node.data_directory, "copy")
+    run_program(["cp", "-a", node.data_directory, "copy"])
     node.start_server()
     first_cursor = post_message("first")
     time.sleep(3)

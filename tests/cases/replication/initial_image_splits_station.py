@@ -3,19 +3,23 @@
 The other two nodes run and are reachable throughout. The control removes `data/raft/init` from the copy.
 """
 
-from harness.variants.core import *
+import shutil
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, Node, create_organization, find_leader, run_case, run_cli, run_program
 
 
 class CopiedNode(Node):
     def start_server(self, *arguments, **options):
         if self.name == "alpha0" and not Path("image").exists():
-            run_program("cp", "-a", self.directory, "image")
+            run_program(["cp", "-a", self.directory, "image"])
         super().start_server(*arguments, **options)
 
 
 def describe_node(node):
-    document = node.get_operator_document("status") or {}
-    role = find_mapping(document, "role") or {}
+    document = node.try_get_operator_json("/status") or {}
+    role = node.get_replica_status().get("health", {})
     return f"{node.name}: {role.get('role')}, ready {document.get('is_ready')}, directory {[item['index'] for item in document.get('nodes', [])]}"
 
 
@@ -28,14 +32,14 @@ def post_message(nodes):
 
 
 def run_scenario():
-    nodes = create_organization("alpha", 3, create_node=CopiedNode)
+    nodes = create_organization("alpha", 3, create_node=CopiedNode, worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     nodes[0].kill_server()
     shutil.rmtree(nodes[0].directory)
-    run_program("cp", "-a", "image", nodes[0].directory)
+    run_program(["cp", "-a", "image", nodes[0].directory])
     if IS_CONTROL:
         (nodes[0].data_directory / "raft/init").unlink()
-    find_leader(nodes[1:])
+    find_leader(nodes[1:], 20)
     time.sleep(3)
     nodes[0].start_server()
     time.sleep(45)

@@ -6,7 +6,7 @@ Once the siblings are back, `doctor` and `node status` must name the voter. The 
 
 import shutil
 
-from harness.variants.operator import IS_CONTROL, Organization, retry_cli, run_case, wait_until
+from harness import IS_CONTROL, Organization, retry_cli, run_case, wait_until
 
 
 def run_scenario():

@@ -5,10 +5,9 @@ node is ready.
 """
 
 import os
-import signal
 import time
 
-from harness.variants.operator import IS_CONTROL, Node, Organization, create_realm, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Node, Organization, create_realm, run_case, run_cli, summarize_result
 
 
 def run_scenario():
@@ -25,7 +24,7 @@ def run_scenario():
     # Two checkpoint intervals remove those entries from the log, so the new node needs a snapshot.
     time.sleep(6)
 
-    alpha.nodes[2].stop_server(signal.SIGKILL)
+    alpha.nodes[2].kill_server()
     time.sleep(2)
     new_node = Node("alpha3")
     token = alpha.nodes[0].run_command("node", "invite").stdout.split()[0]
@@ -40,7 +39,7 @@ def run_scenario():
         new_node.run_command("node", "remove", 2)
     time.sleep(5)
 
-    status = alpha.nodes[0].get_operator_json("/operator/status")
+    status = alpha.nodes[0].get_operator_json("/status")
     listed = [address["index"] for address in status["nodes"]]
     voters = [member["node_index"] for member in status["consensus"]["members"] if member["is_voter"]]
     doctor_status = alpha.nodes[0].run_command("doctor", check=False).returncode

@@ -1,38 +1,45 @@
 """One Raft entry that needs over 1.3 s to reach the followers stops all commits of a station for good.
 
 The leader gives up the append after 1.3 s, ignores the late acknowledgements, and sends the same entry again.
-The script runs in a network namespace of its own, so it needs root, and limits the traffic between the siblings with tc.
+The script limits the traffic between the siblings with tc.
 It posts one message of 1 MB to three nodes at 10 Mbit/s. The control posts 500 kB twice.
 """
 
-import os
-import sys
+import time
 
-if not os.getenv("REPRO_NAMESPACE"):
-    os.execvpe("unshare", ["unshare", "--net", sys.executable, *sys.argv], dict(os.environ, REPRO_NAMESPACE="1"))
-
-from harness.variants.core import *
+from harness import (
+    IS_CONTROL,
+    Node,
+    create_organization,
+    find_leader,
+    post_lines,
+    run_case,
+    run_cli,
+    run_process,
+    run_program,
+    wait_until,
+)
 
 NODE_COUNT, RATE = 3, "10mbit"
 OBSERVATION_SECONDS = 70
 
 
 def limit_sibling_traffic(nodes):
-    run_program(*"tc qdisc add dev lo root handle 1: htb".split())
-    run_program(*f"tc class add dev lo parent 1: classid 1:1 htb rate {RATE}".split())
+    run_program("tc qdisc add dev lo root handle 1: htb".split())
+    run_program(f"tc class add dev lo parent 1: classid 1:1 htb rate {RATE}".split())
     for node in nodes:
         for field in ("sport", "dport"):
             run_program(
-                *f"tc filter add dev lo parent 1: protocol ip u32 match ip {field} {node.peer_port} 0xffff flowid 1:1".split()
+                f"tc filter add dev lo parent 1: protocol ip u32 match ip {field} {node.peer_port} 0xffff flowid 1:1".split()
             )
 
 
 def run_scenario():
-    run_program("ip", "link", "set", "lo", "up", "mtu", "1500")
-    nodes = create_organization("alpha", NODE_COUNT)
+    run_program(["ip", "link", "set", "lo", "up", "mtu", "1500"])
+    nodes = create_organization("alpha", NODE_COUNT, worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     limit_sibling_traffic(nodes)
-    leader = find_leader(nodes)
+    leader = find_leader(nodes, 20)
     for line in ["x" * 500_000] * 2 if IS_CONTROL else ["x" * 1_000_000]:
         post_lines("notes", "alpha", [line], "--endpoint", leader.url, "--retry-timeout", "3s", check=False)
 
@@ -48,7 +55,7 @@ def run_scenario():
         return True, f"a small post commits after {elapsed_seconds:.0f} s"
     indexes = [(status["last_log_index"], status["applied_index"]) for status in map(Node.get_replica_status, nodes)]
     sent_megabytes = (
-        int(run_program(*"tc -s class show dev lo".split()).stdout.split("Sent ")[1].split()[0]) // 1_000_000
+        int(run_process("tc -s class show dev lo".split()).stdout.split("Sent ")[1].split()[0]) // 1_000_000
     )
     return False, (
         f"no post commits for {elapsed_seconds:.0f} s; (last, applied) log indexes = {indexes}; "

@@ -6,9 +6,23 @@ of the empty node by 60 ms. The control uses `checkpoint_interval_seconds = 25`,
 `--defaults` uses default settings and a transfer of about 350 s, and takes 20 minutes.
 """
 
+import shutil
+import subprocess
+import sys
 import threading
+import time
 
-from harness.variants.core import *
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    find_leader,
+    post_lines,
+    run_case,
+    run_cli,
+    start_process,
+    wait_until,
+)
 
 USES_DEFAULTS = "--defaults" in sys.argv
 CHECKPOINT_INTERVAL_SECONDS = 25 if IS_CONTROL else 4
@@ -25,11 +39,11 @@ def write_messages(node, stop_event):
 
 def run_scenario():
     settings = "" if USES_DEFAULTS else f"[storage]\ncheckpoint_interval_seconds = {CHECKPOINT_INTERVAL_SECONDS}"
-    nodes = create_organization("alpha", 3, settings)
+    nodes = create_organization("alpha", 3, settings, worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
     for _ in range(LEDGER_MEGABYTES // 20):
         post_lines("notes", "alpha", ["x" * 100_000] * 200)
-    leader = find_leader(nodes)
+    leader = find_leader(nodes, 20)
     first_segment = leader.data_directory / "raft/log/000000000001.wal"
     wait_until(lambda: not first_segment.exists(), 60, "the Raft log is purged")
     follower = next(node for node in nodes if node is not leader)
@@ -39,7 +53,7 @@ def run_scenario():
         # A restart writes a checkpoint of the whole ledger.
         leader.stop_server()
         leader.start_server()
-        leader = find_leader([node for node in nodes if node is not follower])
+        leader = find_leader([node for node in nodes if node is not follower], 20)
 
     stop_event = threading.Event()
     threading.Thread(target=write_messages, args=(leader, stop_event), daemon=True).start()

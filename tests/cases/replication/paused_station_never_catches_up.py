@@ -4,7 +4,19 @@ A kept realm uses 81% of a member's budget. Another station posts 8 MiB at once,
 member drops them after 10 s. The control posts 1 MiB.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_json,
+    wait_until,
+)
 
 BUDGET_BYTES = 64 << 20
 STORAGE_TABLE = '[storage]\ndisk_budget = "64 MiB"\nmin_local_history = "10s"\n'

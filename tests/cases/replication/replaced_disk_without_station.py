@@ -4,7 +4,18 @@ It also answers `replica_behind` for a realm id that never existed. Both are exp
 `--control` leaves the station running.
 """
 
-from harness import *
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    read_body_status,
+    run_case,
+    run_json,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -1,11 +1,26 @@
-#!/usr/bin/env python3
 """A node with a new disk drops a realm from which another organization has removed its own, while it replays that realm.
 
 Alpha removes beta's only member. Beta's nodes keep their copy although other realms fill the budget. Each node then gets an
 empty data directory in turn, and `doctor` passes before the next. With --control the nodes restart with their data.
 """
 
-from harness.variants.server_leads import *
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    get_doctor_line,
+    get_person_reference,
+    invite_person,
+    post_filler,
+    post_lines,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 MEMBER_TABLE = '[storage]\ndisk_budget = "48 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
 MARKER, BUSY_REALMS = "EARLY-MESSAGE", [f"busy{index}" for index in range(8)]
@@ -31,7 +46,7 @@ def run_scenario():
     for name in BUSY_REALMS:
         run_cli("realm", "create", name, "-c", "gamma")
         invite_person("beta", name, "gamma")
-    post_lines("project", "alpha", MARKER, 20)
+    post_lines("project", "alpha", [f"{MARKER}-{index}" for index in range(20)])
     post_filler("project", "alpha", 25 << 20)
     run_cli("post", "project", "last", "-c", "beta")
     time.sleep(2)

@@ -5,15 +5,10 @@ unreachable". Here both siblings run and are reachable. Node 0 has its directory
 The control takes the snapshot after the station has grown to three nodes.
 """
 
-from harness.variants.core import *
+import json
+import time
 
-
-def copy_volume(volume):
-    run_program("fsfreeze", "--freeze", volume.mount_path)
-    try:
-        run_program("cp", "--sparse=always", volume.image_path, "snapshot.img")
-    finally:
-        run_program("fsfreeze", "--unfreeze", volume.mount_path)
+from harness import IS_CONTROL, LoopVolume, Node, Organization, find_leader, run_case, run_cli, wait_until
 
 
 def post_message(node, text):
@@ -21,7 +16,7 @@ def post_message(node, text):
     result = run_cli(
         "post", "notes", text, "--json", "-c", "alpha", "--endpoint", node.url, "--retry-timeout", "8s", check=False
     )
-    return find_mapping(json.loads(result.stdout), "cursor")["cursor"] if result.returncode == 0 else None
+    return json.loads(result.stdout)["cursor"] if result.returncode == 0 else None
 
 
 def read_log(node):
@@ -34,24 +29,28 @@ def read_log(node):
 
 
 def run_scenario():
-    volume = LoopVolume("alpha0", 1024)
-    nodes = create_organization("alpha", 1, create_node=lambda name: Node(volume.mount_path / name))
+    volume = LoopVolume("alpha0-volume", 1024, commit_seconds=5)
+    station = Organization(
+        "alpha",
+        1,
+        create_node=lambda name: Node(volume.directory / name if name == "alpha0" else name),
+        worker_threads=None,
+    )
+    nodes = station.nodes
     run_cli("realm", "create", "notes", "-c", "alpha")
     if not IS_CONTROL:
-        copy_volume(volume)
-    for index in (1, 2):
-        add_node(nodes, Node(f"alpha{index}"), "alpha")
+        volume.take_snapshot()
+    for _ in range(2):
+        station.add_node()
     time.sleep(2)
     if IS_CONTROL:
-        copy_volume(volume)
+        volume.take_snapshot()
     receipts = [(post_message(nodes[1], f"before-{index}"), f"before-{index}") for index in range(3)]
     time.sleep(12)
 
     nodes[0].kill_server()
-    volume.unmount_volume()
-    os.replace("snapshot.img", volume.image_path)
-    volume.mount_volume()
-    find_leader(nodes[1:])
+    volume.restore_snapshot()
+    find_leader(nodes[1:], 20)
     time.sleep(8)
     nodes[0].start_server()
     wait_until(lambda: nodes[0].get_replica_status(), 10, "node 0 answers", 0.02)

@@ -5,24 +5,26 @@ reachable and leads it for 15 s. Node 0 then fails, and node 2, which was down d
 The script needs root for a loop device and a network namespace. The control leaves out the start without a network.
 """
 
-from harness.variants.core import *
+import json
+import time
+
+from harness import IS_CONTROL, LoopVolume, Node, create_organization, run_case, run_cli
 
 POST_COUNT = 5
 
 
 def run_scenario():
-    volume = LoopVolume("alpha1", 1024)
+    volume = LoopVolume("alpha1-volume", 1024, commit_seconds=5)
     nodes = create_organization(
-        "alpha", 3, create_node=lambda name: Node(volume.mount_path / name if name == "alpha1" else name)
+        "alpha",
+        3,
+        create_node=lambda name: Node(volume.directory / name if name == "alpha1" else name),
+        worker_threads=None,
     )
     leader, restored, absent = nodes
     run_cli("realm", "create", "notes", "-c", "alpha")
     time.sleep(1)
-    run_program("fsfreeze", "--freeze", volume.mount_path)
-    try:
-        run_program("cp", "--sparse=always", volume.image_path, "snapshot.img")
-    finally:
-        run_program("fsfreeze", "--unfreeze", volume.mount_path)
+    volume.take_snapshot()
     # Both siblings hear from node 1 for longer than the 7 s that docs/replication.md excepts.
     time.sleep(15)
     absent.stop_server()
@@ -31,9 +33,7 @@ def run_scenario():
     raft_id = restored.get_replica_status()["raft_id"]
 
     restored.kill_server()
-    volume.unmount_volume()
-    os.replace("snapshot.img", volume.image_path)
-    volume.mount_volume()
+    volume.restore_snapshot()
     if not IS_CONTROL:
         restored.start_server(prefix=["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$0" "$@"'])
         time.sleep(3)
@@ -58,7 +58,7 @@ def run_scenario():
     time.sleep(3)
     result = run_cli("events", "notes", "-c", "alpha", "--endpoint", absent.url, "--retry-timeout", "15s", check=False)
     message_count = result.stdout.count("confirmed-")
-    heads = [[head["commit_number"] for head in node.get_operator_document("heads") or []] for node in nodes]
+    heads = [[head["commit_number"] for head in node.try_get_operator_json("/heads") or []] for node in nodes]
     return message_count == POST_COUNT, (
         f"{observation}; with all nodes running, node 2 lists {message_count} of {POST_COUNT} "
         f"confirmed posts; heads = {heads}; running = {[node.is_running() for node in nodes]} {result.stderr.strip()}"

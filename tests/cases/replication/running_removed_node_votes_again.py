@@ -1,16 +1,15 @@
-#!/usr/bin/env python3
 """A removed node that was never stopped becomes a voter again when a join reuses its index.
 
 The control stops the removed node before the join.
 """
 
-from harness.variants.operator import *
+from harness import IS_CONTROL, Node, Organization, retry_cli, run_case, run_cli, wait_until
 
 EXPECTED = "the removed node is no voter, and the new node becomes one"
 
 
 def list_voters(node):
-    members = node.get_operator_json("/operator/status")["consensus"]["members"]
+    members = node.get_operator_json("/status")["consensus"]["members"]
     return sorted(member["node_index"] for member in members if member["is_voter"])
 
 

@@ -3,15 +3,17 @@
 strace delays each fsync of the two followers. The leader is then killed and restarted. The control uses 0.2 s.
 """
 
-from harness.variants.core import *
+import time
+
+from harness import IS_CONTROL, create_organization, find_leader, run_case, run_cli, start_process
 
 DELAY_MS = 200 if IS_CONTROL else 900
 
 
 def run_scenario():
-    nodes = create_organization("alpha", 3)
+    nodes = create_organization("alpha", 3, worker_threads=None)
     run_cli("realm", "create", "notes", "-c", "alpha")
-    leader = find_leader(nodes)
+    leader = find_leader(nodes, 20)
     for node in nodes:
         if node is not leader:
             start_process(

@@ -5,7 +5,21 @@ Only `data/` is rolled back, so `identity/heads.log` of node 1 still records the
 `--control` leaves out the rollback.
 """
 
-from harness import *
+import json
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_leader,
+    move_data_to_volume,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 
 def run_scenario():

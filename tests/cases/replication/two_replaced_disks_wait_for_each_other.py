@@ -4,7 +4,21 @@ CORE-7, CORE-12, storage.md (Scrub). The leader takes the former Raft id of each
 intact copy for the other. `--control` replaces the disks one after the other.
 """
 
-from harness import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    find_leader,
+    log_progress,
+    post_filler,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 MARKER = "CONFIRMED-MARKER"
 

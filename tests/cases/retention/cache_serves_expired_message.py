@@ -1,10 +1,22 @@
-#!/usr/bin/env python3
 """A node serves a released message from its read cache for up to 30 s after it has expired in the archive.
 
 archive.md: reads hide such messages when they leave the archive. With --control the message is not read before that.
 """
 
-from harness.variants.archive import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 MARKER = "EXPIRING-MESSAGE"
 STORAGE_TABLE = '[storage]\ndisk_budget = "16 MiB"\nmin_local_history = "1s"\nmessage_retention = "{}s"\n'

@@ -5,7 +5,20 @@ Its clock steps back for 14 s, as after a boot with an old hardware clock, and i
 jump back that "everything works at once". Needs libfaketime. With --control the clock stays right.
 """
 
-from harness.variants.server_leads import *
+import os
+import time
+
+from harness import (
+    IS_CONTROL,
+    count_body_statuses,
+    create_faketime_environment,
+    create_organization,
+    invite_person,
+    post_lines,
+    run_case,
+    run_cli,
+    set_clock_offset,
+)
 
 MESSAGE_COUNT = 20
 INTACT = {"available": MESSAGE_COUNT}
@@ -27,8 +40,8 @@ def run_scenario():
         if node is alpha:
             client_environment = environment
     os.environ.update(client_environment)
-    post_lines("project", "alpha", "CONFIRMED-MESSAGE", MESSAGE_COUNT // 2)
-    post_lines("project", "beta", "CONFIRMED-MESSAGE", MESSAGE_COUNT // 2)
+    post_lines("project", "alpha", [f"CONFIRMED-MESSAGE-{index}" for index in range(MESSAGE_COUNT // 2)])
+    post_lines("project", "beta", [f"CONFIRMED-MESSAGE-{index}" for index in range(MESSAGE_COUNT // 2)])
     # A checkpoint and a maintenance pass record the bodies' age.
     time.sleep(16)
     if (statuses := count_body_statuses("project", "beta", beta)) != INTACT:

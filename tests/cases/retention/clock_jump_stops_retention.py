@@ -1,10 +1,22 @@
-#!/usr/bin/env python3
 """After its clock was ahead for 15 s, a node expires no later message until real time has passed that wrong time.
 
 Needs libfaketime. With --control the clock stays correct.
 """
 
-from harness.variants.archive import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_faketime_environment,
+    create_organization,
+    find_leader,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    set_clock_offset,
+    wait_until,
+)
 
 MARKER = "EXPIRED-MESSAGE-MARKER"
 STORAGE_TABLE = '[storage]\ncheckpoint_interval_seconds = 1\nmessage_retention = "10s"\n'

@@ -1,6 +1,6 @@
 """One of two nodes has `message_retention`, and `doctor` must name it on both. The control sets it on both."""
 
-from harness.variants.operator import IS_CONTROL, Organization, run_case, wait_until
+from harness import IS_CONTROL, Organization, run_case, wait_until
 
 
 def run_scenario():

@@ -5,7 +5,23 @@ Otherwise realm lists stay incomplete, and no offboarding finishes. `--control` 
 before the transferred realm's, so that they share no span. With `--redact` they are redacted and there is no retention.
 """
 
-from harness import *
+import json
+import sys
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_organization,
+    create_realm,
+    invite_person,
+    log_progress,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    transfer_realm,
+    wait_until,
+)
 
 BUDGET_BYTES = 32 << 20
 USES_REDACTION = "--redact" in sys.argv

@@ -1,10 +1,23 @@
-#!/usr/bin/env python3
 """Once the store is full, expired messages are never removed from it, so it stays full and archiving does not resume.
 
 Needs root, for a tmpfs of 24 MiB. With --control the store has 200 MiB.
 """
 
-from harness.variants.archive import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_doctor_line,
+    measure_directory,
+    mount_file_system,
+    post_filler,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 MARKER = "EXPIRED-MESSAGE-MARKER"
 STORAGE_TABLE = (

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A message that is archived late gets a new retention period, and reads return it again after `gone`.
 
 The station has `message_retention`, and gets its archive when the message is 70% of that period old.
@@ -6,7 +5,21 @@ With --outage the archive exists from the start, and the store is unreachable fo
 With --control the archive works from the start.
 """
 
-from harness.variants.archive import *
+import os
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    post_filler,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 RETENTION_SECONDS = 60
 MARKER = "EXPIRED-MESSAGE-MARKER"

@@ -12,7 +12,20 @@ import os
 import time
 from pathlib import Path
 
-from harness.variants.user import *
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    create_organization,
+    create_realm,
+    enable_faketime,
+    find_files_with,
+    find_leader,
+    run_case,
+    run_cli,
+    run_json,
+    set_clock_offset,
+    wait_until,
+)
 
 MESSAGE_COUNT = 20
 
@@ -26,24 +39,24 @@ def format_settings():
 
 
 def count_body_statuses(node, realm):
-    events = run_cli_json("events", realm, "--action", "message.post", "--endpoint", node.url)["events"]
+    events = run_json("events", realm, "--action", "message.post", "--endpoint", node.url)["events"]
     return dict(collections.Counter(event["body_status"] for event in events))
 
 
 def run_scenario():
     Path("archive").mkdir()
-    nodes = create_organization("alpha", 3, format_settings(), uses_faketime=True)
+    nodes = create_organization("alpha", 3, format_settings(), prepare_node=enable_faketime, worker_threads=None)
     realm = create_realm("project", "alpha")
     lines = "".join(f"confirmed-message-{index}\n" for index in range(MESSAGE_COUNT))
     run_cli("post", realm, "--lines", "--file", "-", input=lines)
     post_time = time.monotonic()
     time.sleep(15)  # A checkpoint and a maintenance pass record the bodies' age.
 
-    leader = find_leader(nodes)
+    leader = find_leader(nodes, 20)
     if not IS_CONTROL:
-        leader.set_clock_offset("+100d")
+        set_clock_offset(leader, "+100d")
     time.sleep(14)
-    leader.set_clock_offset("+0")
+    set_clock_offset(leader, "+0")
     time.sleep(2)
     print("after the correction:", [count_body_statuses(node, realm) for node in nodes], flush=True)
 
@@ -56,11 +69,9 @@ def run_scenario():
         run_cli("post", other_realm, "--lines", "--file", "filler", "--retry-timeout", "2s", check=False)
         time.sleep(1)
     needle = b"confirmed-message-"
-    wait_until(lambda: not any(list_files_containing(node.directory / "data", needle) for node in nodes), 75)
+    wait_until(lambda: not any(find_files_with(node.directory / "data", needle) for node in nodes), 75)
     statuses = [count_body_statuses(node, realm) for node in nodes]
-    copy_count = sum(
-        len(list_files_containing(path, needle)) for path in ["archive", *(node.directory for node in nodes)]
-    )
+    copy_count = sum(len(find_files_with(path, needle)) for path in ["archive", *(node.directory for node in nodes)])
     verification = leader.run_command("archive", "verify", check=False)
     intact_count = sum(status == {"available": MESSAGE_COUNT} for status in statuses)
     return intact_count >= 2, (

@@ -4,19 +4,7 @@ The new node must expire messages too, or `doctor` must report its setting. The 
 `node.toml`.
 """
 
-import signal
-
-from harness.variants.operator import (
-    IS_CONTROL,
-    Node,
-    Organization,
-    create_realm,
-    retry_cli,
-    run_case,
-    run_cli,
-    run_cli_json,
-    wait_until,
-)
+from harness import IS_CONTROL, Node, Organization, create_realm, retry_cli, run_case, run_cli, run_json, wait_until
 
 STORAGE_TABLE = '[storage]\nmessage_retention = "5s"\ncheckpoint_interval_seconds = 2\n'
 
@@ -45,7 +33,7 @@ def run_scenario():
         node.wait_until_ready()
     realm = create_realm("project", "alpha")
 
-    alpha.nodes[2].stop_server(signal.SIGKILL)
+    alpha.nodes[2].kill_server()
     token = retry_cli("node", "invite", "--replace", 2, "--config", alpha.nodes[0].directory).stdout.split()[0]
     replacement = alpha.nodes[2] = Node("replacement")
     run_cli("node", "join", "--token", token, *replacement.list_setup_options())
@@ -57,7 +45,7 @@ def run_scenario():
     run_cli("post", realm, "expiring message", "-c", "alpha")
 
     def get_body_status(node):
-        page = run_cli_json("events", realm, "--action", "message.post", "-c", "alpha", "--endpoint", node.url)
+        page = run_json("events", realm, "--action", "message.post", "-c", "alpha", "--endpoint", node.url)
         return page["events"][0]["body_status"]
 
     if not wait_until(lambda: all(get_body_status(node) == "gone" for node in alpha.nodes[:2]), 60):

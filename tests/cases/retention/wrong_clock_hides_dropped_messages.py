@@ -9,12 +9,12 @@ import glob
 import os
 import time
 
-from harness.variants.history import (
+from harness import (
     IS_CONTROL,
     create_organization,
-    create_shared_realm,
-    run_case,
+    create_pending_realm,
     run_cli,
+    run_comparison_case,
     run_json,
     wait_until,
 )
@@ -37,21 +37,21 @@ def list_statuses(realm, node):
 
 
 def check_wrong_clock():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     configuration = '[storage]\ndisk_budget = "24 MiB"\nmin_local_history = "1s"\n'
-    nodes = create_organization("beta", 3, configuration)
+    nodes = create_organization("beta", 3, configuration, worker_threads=None)
     for node in nodes:
         node.stop_server()
         with (node.directory / "node.toml").open("a") as file:
             file.write('message_retention = "1d"\n')
         node.start_server()
         node.wait_until_ready(60)
-    realm, bob = create_shared_realm()
+    realm, bob = create_pending_realm()
     for index in range(POST_COUNT):
         run_cli("post", "project", f"{MARKER} {index}", "-c", "alpha")
     run_cli("post", "project", "the head commit, which a mirror keeps", "-c", "alpha")
     node = nodes[-1]
-    wait_until(lambda: contains_marker(node), 70, "beta stores the messages")
+    wait_until(lambda: contains_marker(node), 70, "beta stores the messages", interval_seconds=0.1)
     run_cli("realm", "create", "filler", "-c", "alpha")
     run_cli("invite", bob, "filler", "-c", "alpha")
 
@@ -59,7 +59,7 @@ def check_wrong_clock():
         run_cli("post", "filler", "-f", "-", "-c", "alpha", input=os.urandom(200_000).hex())
         return not contains_marker(node)
 
-    wait_until(post_filler, 90, "beta drops the messages")
+    wait_until(post_filler, 90, "beta drops the messages", interval_seconds=0.1)
     node.stop_server()
     (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     variables = {
@@ -77,4 +77,4 @@ def check_wrong_clock():
     return list_statuses(realm, nodes[0]), list_statuses(realm, node)
 
 
-run_case(check_wrong_clock)
+run_comparison_case(check_wrong_clock)

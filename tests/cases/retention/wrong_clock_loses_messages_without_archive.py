@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Without an archive, one node's wrong clock still loses confirmed messages on nodes whose clocks were always right.
 
 `message_retention` is 30 days. The leader's clock is 31 days ahead for 14 s and is then corrected. It has erased its own
@@ -12,7 +11,29 @@ message bodies, and reports no fault. Its two siblings are intact. Then one of t
 Needs libfaketime. With --control the clock stays right.
 """
 
-from harness.variants.server_leads import *
+import shutil
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    count_body_statuses,
+    create_faketime_environment,
+    create_organization,
+    find_files_with,
+    find_leader,
+    get_clock_counter,
+    invite_person,
+    log_progress,
+    post_lines,
+    recover_station,
+    run_case,
+    run_cli,
+    run_json,
+    set_clock_offset,
+    summarize_result,
+    wait_until,
+)
 
 MARKER, MESSAGE_COUNT = "CONFIRMED-MESSAGE", 20
 INTACT = {"available": MESSAGE_COUNT}
@@ -29,7 +50,7 @@ def run_scenario():
     realm = run_json("realm", "create", "project", "-c", "alpha")["realm"]
     invite_person("beta", "project", "alpha")
     run_cli("circle", "create", "project/private", "-c", "alpha")
-    post_lines("project/private", "alpha", MARKER, MESSAGE_COUNT)
+    post_lines("project/private", "alpha", [f"{MARKER}-{index}" for index in range(MESSAGE_COUNT)])
     # A checkpoint and a maintenance pass record the bodies' age.
     time.sleep(16)
     leader = find_leader(nodes)
@@ -62,7 +83,7 @@ def run_scenario():
         for node in nodes:
             node.start_server()
         time.sleep(6)
-        recover_station(nodes, "alpha")
+        recover_station(nodes[0], "alpha", counter=get_clock_counter())
         readers = [("alpha", node) for node in nodes]
     elif "--join" in sys.argv:
         invite_person("beta", "project/private", "alpha")

@@ -15,7 +15,19 @@ import time
 import urllib.request
 from pathlib import Path
 
-from harness.variants.user import *
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    allocate_port,
+    create_organization,
+    create_realm,
+    find_files_with,
+    run_case,
+    run_cli,
+    run_json,
+    start_process,
+    wait_until,
+)
 
 SECRET = "expire-me-7f3a9c1e5b"
 
@@ -68,18 +80,18 @@ def run_scenario():
         )
 
     def count_plaintext_objects():
-        return len(list_files_containing("minio/bucket/history", SECRET.encode()))
+        return len(find_files_with("minio/bucket/history", SECRET.encode()))
 
     # Only the leader's retention applies, so the message expires once node 2 leads.
-    nodes = create_organization("alpha", 3, format_settings("history", retention="1h"))
+    nodes = create_organization("alpha", 3, format_settings("history", retention="1h"), worker_threads=None)
     realm = create_realm("project", "alpha")
-    event_id = run_cli_json("post", realm, SECRET)["event_id"]
+    event_id = run_json("post", realm, SECRET)["event_id"]
     wait_until(count_plaintext_objects, 60, "the post in the archive")
     # A later volume is written only once the catalog lists that of the post.
     run_cli("post", realm, "in the next volume")
-    wait_until(lambda: list_files_containing("minio/bucket/history", b"in the next volume"), 60, "the next volume")
+    wait_until(lambda: find_files_with("minio/bucket/history", b"in the next volume"), 60, "the next volume")
 
-    nodes[2].write_settings(format_settings("history" if IS_CONTROL else "histroy"))
+    nodes[2].write_configuration(format_settings("history" if IS_CONTROL else "histroy"))
     nodes[2].restart_server()
     elect_last_node(nodes, realm)
     assert IS_CONTROL or count_plaintext_objects(), "the message expired before node 2 became the leader"
@@ -88,14 +100,14 @@ def run_scenario():
     time.sleep(13)
 
     for node in nodes:
-        node.write_settings(format_settings("history"))
+        node.write_configuration(format_settings("history"))
         node.restart_server()
     subprocess.run(["cp", "-a", "--no-clobber", "minio/bucket/histroy/.", "minio/bucket/history"], capture_output=True)
     wait_until(lambda: not count_plaintext_objects(), 30)
     object_count = count_plaintext_objects()
     verification = nodes[0].run_command("archive", "verify", check=False)
     doctor_statuses = [node.run_command("doctor", check=False).returncode for node in nodes]
-    body_status = run_cli_json("events", realm, "--id", event_id)["event"]["body_status"]
+    body_status = run_json("events", realm, "--id", event_id)["event"]["body_status"]
     return not object_count or verification.returncode != 0, (
         f"{object_count} objects of the archive hold the plaintext; body_status is {body_status}; "
         f"archive verify exits {verification.returncode}; doctor exits {doctor_statuses}"

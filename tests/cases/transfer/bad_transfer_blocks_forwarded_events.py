@@ -8,16 +8,20 @@ By default the acceptance names, as its certificate, a bundle of beta that alpha
 With `--control` it has neither, and Mallory gets `not_realm_member` at the same request rate.
 """
 
+import random
+import sys
 import threading
+import time
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, run_case
+from harness.wire.protocol import ZERO_HASH
 
 DURATION_SECONDS = 20
 REQUEST_THREAD_COUNT = 50
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta")
+    alpha, beta = SigningOrganization("alpha", worker_threads=None), SigningOrganization("beta", worker_threads=None)
     alice, bob, carol, mallory = alpha.enrol_person("alice"), *map(beta.enrol_person, ["bob", "carol", "mallory"])
     realm = alice.create_realm()
     alice.add_member(realm, realm.id, bob, "admin")

@@ -3,7 +3,20 @@
 Without room for that, its realm lists stay incomplete, and no offboarding finishes. `--control` fills only 30% of the budget.
 """
 
-from harness import *
+import json
+
+from harness import (
+    IS_CONTROL,
+    add_person,
+    create_organization,
+    create_realm,
+    invite_person,
+    run_case,
+    run_cli,
+    summarize_result,
+    transfer_realm,
+    wait_until,
+)
 
 BUDGET_BYTES = 32 << 20
 

@@ -5,7 +5,25 @@ and has dropped those commits. With `--retention` they are messages that expired
 `--control` writes 4 MB.
 """
 
-from harness import *
+import sys
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    invite_person,
+    log_progress,
+    post_filler,
+    read_body_status,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 USES_RETENTION = "--retention" in sys.argv
 MEGABYTE_COUNT = 4 if IS_CONTROL else 48

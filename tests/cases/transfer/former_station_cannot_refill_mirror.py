@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A node of a former station never again serves a transferred realm that is larger than its budget.
 
 Its mirror replays the realm from commit 0, and drops nothing while the replayed state names its own station.
@@ -6,7 +5,24 @@ The trigger is that one node is stopped during the transfer. With --replace its 
 instead, and with --no-fault nothing happens to it. With --control the realm comes from a third station, and the disk is replaced.
 """
 
-from harness.variants.archive import *
+import shutil
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_leader,
+    get_doctor_line,
+    invite_person,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 EXPECTED = "within 60 s, all three nodes of alpha serve the realm's newest post"

@@ -3,7 +3,20 @@
 Both organizations are honest, running and connected. `--control` gives the former station a member.
 """
 
-from harness import *
+import json
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_files_with,
+    invite_person,
+    retry_cli,
+    run_case,
+    run_cli,
+    transfer_realm,
+    wait_until,
+)
 
 MARKER = "REDACTED-AFTER-THE-TRANSFER"
 TABLE = "[storage]\ncheckpoint_interval_seconds = 1\n"

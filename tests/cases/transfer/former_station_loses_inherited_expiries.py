@@ -5,7 +5,18 @@ and fetches it again. The new station's mirror had held the messages for its who
 them right after the takeover. `--control` leaves room for the second copy.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_json,
+    transfer_realm,
+    wait_until,
+)
 
 BUDGET_BYTES = 64 << 20
 RETENTION_SECONDS = 75

@@ -4,7 +4,18 @@ The release waits for the mirror's copy, which waits for the room that the relea
 `--control` fills a tenth of the budget.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_json,
+    transfer_realm,
+    wait_until,
+)
 
 BUDGET_BYTES = 64 << 20
 TABLE = '[storage]\ndisk_budget = "64 MiB"\n'

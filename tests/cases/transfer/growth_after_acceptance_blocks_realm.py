@@ -3,7 +3,18 @@
 The new station has a budget of 32 MiB and no archive, and the realm grows by 40 MiB. With `--control` it grows by 4 MiB.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -4,7 +4,21 @@ Alpha transfers a realm of 40 MiB to beta, and gets it back. A budget of 80 MiB 
 tenure. Alpha restarts with room and without its mirror, and leads before beta starts. `--control` keeps the mirror.
 """
 
-from harness import *
+import json
+import shutil
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    invite_person,
+    post_filler,
+    retry_cli,
+    run_case,
+    run_cli,
+    transfer_realm,
+    wait_until,
+)
 
 TABLE = "[storage]\ncheckpoint_interval_seconds = 1\n"
 

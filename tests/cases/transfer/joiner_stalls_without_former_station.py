@@ -1,11 +1,24 @@
-#!/usr/bin/env python3
 """A new member with a disk budget never finishes joining a realm whose former station is offline.
 
 Its mirror drops history only while it is connected to the station that the replayed state names, which is the former one.
 With --control the former station stays online.
 """
 
-from harness.variants.archive import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    get_doctor_line,
+    get_person_reference,
+    invite_person,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 EXPECTED = "within 60 s of its invitation, the new member serves the realm's newest post"

@@ -5,6 +5,7 @@ Although the recovery ends, alpha's realm lists stay incomplete, and no offboard
 With `--control` gamma keeps running.
 """
 
-from harness.scenarios.left_realm import EXPECTED, run_case, run_scenario
+from harness import run_case
+from harness.scenarios.left_realm import EXPECTED, run_scenario
 
 run_case(lambda: run_scenario(megabyte_count=0), EXPECTED)

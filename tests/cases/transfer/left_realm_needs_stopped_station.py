@@ -3,6 +3,7 @@
 alpha cannot exclude that gamma governs further realms of its people. With `--control` gamma keeps running.
 """
 
-from harness.scenarios.left_realm import EXPECTED, run_case, run_scenario
+from harness import run_case
+from harness.scenarios.left_realm import EXPECTED, run_scenario
 
 run_case(lambda: run_scenario(megabyte_count=0, is_withdrawn=False), EXPECTED)

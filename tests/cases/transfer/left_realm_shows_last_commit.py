@@ -4,7 +4,9 @@ Promise: AUTH-21. The organization's only member was removed, and the reader was
 The control keeps that member, so the node still follows the realm.
 """
 
-from harness.variants.client_leads import *
+import json
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, wait_until
 
 EXPECTED = "`events` fails with the same error for a cursor inside the copy and for one beyond it"
 
@@ -12,7 +14,7 @@ EXPECTED = "`events` fails with the same error for a cursor inside the copy and 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
     beta.add_person("outsider")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     retry_cli("events", realm, "-c", "beta")
     if not IS_CONTROL:
         run_cli("member", "remove", realm, beta.person_reference, "-c", "alpha")

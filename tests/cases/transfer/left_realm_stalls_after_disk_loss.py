@@ -1,11 +1,13 @@
-#!/usr/bin/env python3
 """After a disk loss, a realm that the organization has left and that was then transferred stays stalled for ever.
 
 The node's copy ends at the removal and names the former station, which no longer reports that realm. `doctor` fails,
 and the node refuses the realm list, and so every realm name, for 30 s after each later start. The control has no transfer.
 """
 
-from harness.variants.operator import *
+import shutil
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli
 
 EXPECTED = (
     "with all organizations running, doctor exits with status 0 and the restarted node resolves a realm name at once"
@@ -15,7 +17,7 @@ EXPECTED = (
 def run_scenario():
     alpha, _, gamma = Organization("alpha", 3), Organization("beta"), Organization("gamma")
     create_realm("own", "alpha")
-    realm = create_realm("project", "beta", [("alpha", alpha.person_reference), ("gamma", gamma.person_reference)])
+    realm = create_realm("project", "beta", "alpha", "gamma", is_accepted=False)
     run_cli("member", "remove", realm, alpha.person_reference, "-c", "beta")
     if not IS_CONTROL:
         gamma.nodes[0].run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
@@ -23,7 +25,7 @@ def run_scenario():
     run_cli("post", realm, "later", "-c", "gamma")
     time.sleep(2)
     node = alpha.nodes[2]
-    node.stop_server(signal.SIGKILL)
+    node.kill_server()
     shutil.rmtree(node.directory / "data")
     node.start_server()
     node.wait_until_ready()

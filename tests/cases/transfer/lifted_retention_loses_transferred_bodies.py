@@ -1,11 +1,13 @@
-#!/usr/bin/env python3
 """A transfer loses the messages that the new station's mirror has expired under a setting that it no longer has.
 
 alpha has no retention. beta has `message_retention`, removes it and restarts, and then takes the realm over.
 The control never sets it.
 """
 
-from harness.variants.operator import *
+import shutil
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, wait_until
 
 EXPECTED = "the new station has every body that the former station had"
 
@@ -20,7 +22,7 @@ def run_scenario():
             original_config + '[storage]\nmessage_retention = "3s"\ncheckpoint_interval_seconds = 1\n'
         )
         beta.start_servers()
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     for index in range(5):
         run_cli("post", realm, f"old message {index}", "-c", "alpha")
     has_expired = wait_until(lambda: "gone" in retry_cli("events", realm, "-c", "beta").stdout, 3 if IS_CONTROL else 40)

@@ -3,6 +3,7 @@
 alpha receives the first pages, in which it has a member, and never their end. With `--control` gamma keeps running.
 """
 
-from harness.scenarios.left_realm import EXPECTED, run_case, run_scenario
+from harness import run_case
+from harness.scenarios.left_realm import EXPECTED, run_scenario
 
 run_case(lambda: run_scenario(megabyte_count=4), EXPECTED)

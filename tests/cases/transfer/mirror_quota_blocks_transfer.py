@@ -1,10 +1,11 @@
-#!/usr/bin/env python3
 """`accept-transfer` succeeds for a realm that the node has paused under its mirror quota, and the transfer stops the realm.
 
 beta's `max_bytes_per_station` is reached. The control has no quota.
 """
 
-from harness.variants.operator import *
+import time
+
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "the transfer is refused, or the realm takes commits afterwards"
 
@@ -17,7 +18,7 @@ def run_scenario():
         with open(node.directory / "node.toml", "a") as config_file:
             config_file.write("[federation.mirror_policy]\nmax_bytes_per_station = 1000000\n")
         beta.start_servers()
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("post", realm, "--lines", "--file", "-", "-c", "alpha", input=("x" * 20_000 + "\n") * 100)
     time.sleep(5)
     acceptance = node.run_command("station", "accept-transfer", realm, "--output", "acceptance.json", check=False)

@@ -4,7 +4,21 @@ The size check counts a private circle's messages as expired by their commit tim
 retention was turned on, so it still holds and sends them. Needs libfaketime. `--control` turns no retention on.
 """
 
-from harness import *
+import os
+
+from harness import (
+    IS_CONTROL,
+    create_faketime_environment,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    post_filler,
+    retry_cli,
+    run_case,
+    run_cli,
+    set_clock_offset,
+    summarize_result,
+)
 
 TARGET_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 

@@ -4,7 +4,20 @@ The circle has 40 MiB of bodies. The new station is outside it, and has a budget
 `--control` posts the bodies to the root circle.
 """
 
-from harness import *
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 TARGET_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 

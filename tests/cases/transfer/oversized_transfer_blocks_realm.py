@@ -4,7 +4,21 @@ Neither `accept-transfer` nor `realm transfer` refuses or warns, and the owner c
 `--control` gives the new station a budget that is large enough.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    post_filler,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 TARGET_TABLE = f'[storage]\ndisk_budget = "{512 if IS_CONTROL else 32} MiB"\nmin_local_history = "2s"\n'
 

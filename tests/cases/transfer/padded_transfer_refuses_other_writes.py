@@ -7,14 +7,16 @@ With `--control` the path is empty.
 """
 
 import threading
+import time
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, run_case
+from harness.wire.protocol import ZERO_HASH
 
 DURATION_SECONDS = 25
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = SigningOrganization("alpha", worker_threads=None)
     alice, mallory = alpha.enrol_person("alice"), alpha.enrol_person("mallory")
     realm, other_realm = alice.create_realm(), mallory.create_realm("other")
     path = {"directions": 0, "siblings": [ZERO_HASH] * (0 if IS_CONTROL else 262_122)}

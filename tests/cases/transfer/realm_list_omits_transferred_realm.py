@@ -3,8 +3,8 @@
 The new station has rotated its key once. No fault is injected, and all settings are defaults. `--control` leaves out the rotation.
 """
 
+from harness import run_comparison_case, run_json
 from harness.scenarios.rotated_station_transfer import transfer_to_rotated_station
-from harness.variants.history import run_case, run_json
 
 
 def check_realm_list():
@@ -12,4 +12,4 @@ def check_realm_list():
     return [realm], [item["id"] for item in run_json("realm", "list", "-c", "gamma")["realms"]]
 
 
-run_case(check_realm_list)
+run_comparison_case(check_realm_list)

@@ -10,14 +10,14 @@ import shutil
 import subprocess
 import time
 
-from harness.variants.history import (
+from harness import (
     BINARY,
     IS_CONTROL,
-    Link,
+    DelayedLink,
     create_organization,
-    create_shared_realm,
-    run_case,
+    create_pending_realm,
     run_cli,
+    run_comparison_case,
     run_json,
 )
 
@@ -35,10 +35,10 @@ def run_tail(options):
 
 
 def check_rejoin():
-    link = Link(0)
-    create_organization("alpha", link=link)
-    first, _, node = create_organization("beta", 3, link=link)
-    realm, _ = create_shared_realm()
+    link = DelayedLink(0)
+    create_organization("alpha", prepare_node=link.add_node, worker_threads=None)
+    first, _, node = create_organization("beta", 3, prepare_node=link.add_node, worker_threads=None)
+    realm, _ = create_pending_realm()
     admin_options = ["--credential", "beta-admin.json", "--endpoint", node.url]
     run_cli("grant", "issue", "leaver", "-o", "leaver.json", *admin_options)
     # The new station has to fetch these bodies, so the transfer takes about 10 s.
@@ -77,4 +77,4 @@ def check_rejoin():
     return {"is_incomplete": False, "tail": "running", "has_left_all_realms": True}, actual
 
 
-run_case(check_rejoin)
+run_comparison_case(check_rejoin)

@@ -1,10 +1,22 @@
-#!/usr/bin/env python3
 """All nodes release their intact copies of history whose archive object is missing, also after `archive verify` has named it.
 
 With --control the nodes are restarted after the object is lost, which makes them check it again.
 """
 
-from harness.variants.archive import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_doctor_line,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 MARKER = "CONFIRMED-MESSAGE-MARKER"
 STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'

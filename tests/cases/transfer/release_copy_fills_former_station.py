@@ -4,7 +4,17 @@ Before the release it copies the log into its mirror, which passes 90% of the bu
 the release would free. `--control` omits the transfer.
 """
 
-from harness import *
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    invite_person,
+    run_case,
+    run_cli,
+    summarize_result,
+    transfer_realm,
+    wait_until,
+)
 
 BUDGET_BYTES = 64 << 20
 

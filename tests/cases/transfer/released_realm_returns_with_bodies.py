@@ -4,7 +4,21 @@ Gamma is removed while it is down, and returns after the release, so only the fo
 One node of the former station is down during the transfer, and the realm finally returns. `--control` stops no node of it.
 """
 
-from harness import *
+import json
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    find_files_with,
+    find_leader,
+    invite_person,
+    read_body_status,
+    retry_cli,
+    run_case,
+    run_cli,
+    transfer_realm,
+    wait_until,
+)
 
 MARKER = "HELD-BY-THE-FORMER-STATION"
 TABLE = "[storage]\ncheckpoint_interval_seconds = 1\n"

@@ -8,16 +8,24 @@ The control restarts the leader after the import.
 With `--stopped-member`, a third member organization is down, and the realm takes no commits instead.
 """
 
+import json
 import shutil
+import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.stress import *
+from harness import IS_CONTROL, SigningOrganization, find_leader, run_case, wait_until
 
 
 def transfer_realm(realm, target, owner):
     path = f"acceptance-{time.monotonic_ns()}.json"
     arguments = ("station", "accept-transfer", realm.id, "--output", path)
-    wait_until(lambda: target.find_leader().run_command(*arguments, check=False).returncode == 0, 30, "an acceptance")
+    wait_until(
+        lambda: find_leader(target.nodes).run_command(*arguments, check=False).returncode == 0,
+        30,
+        "an acceptance",
+        interval_seconds=0.1,
+    )
     owner.run_command("realm", "transfer", path)
 
 
@@ -36,14 +44,14 @@ def restart_without_mirrors(station, stopped_peer):
     for node in station.nodes:
         shutil.rmtree(node.directory / "data/mirror")
         node.start_server()
-    station.find_leader().wait_until_ready()
+    find_leader(station.nodes).wait_until_ready(60)
     stopped_peer.start_server()
-    stopped_peer.wait_until_ready()
+    stopped_peer.wait_until_ready(60)
 
 
 def return_realm(realm, station, owner, stopped_peer):
-    leader = station.find_leader()
-    wait_until(lambda: count_governed_events(leader) == 0, 60, "the release of the realm")
+    leader = find_leader(station.nodes)
+    wait_until(lambda: count_governed_events(leader) == 0, 60, "the release of the realm", interval_seconds=0.1)
     for node in station.nodes:
         owner.wait_for_commit(realm, node)
     min_event_count = realm.basis["commit_number"] + 2 if IS_CONTROL else 1
@@ -59,17 +67,17 @@ def return_realm(realm, station, owner, stopped_peer):
             restart_without_mirrors(station, stopped_peer)
         else:
             leader.start_server()
-        leader.wait_until_ready()
+        leader.wait_until_ready(60)
         transfer.result()
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha", 3), Organization("beta")
+    alpha, beta = SigningOrganization("alpha", 3), SigningOrganization("beta")
     alice, bob = alpha.enrol_person("alice"), beta.enrol_person("bob")
     realm = alice.create_realm()
     alice.add_member(realm, realm.id, bob)
     if "--stopped-member" in sys.argv:
-        gamma = Organization("gamma")
+        gamma = SigningOrganization("gamma")
         alice.add_member(realm, realm.id, gamma.enrol_person("carol"))
         gamma.nodes[0].stop_server()
     for round_index, post_count in enumerate((80, 4, 4, 4, 4, 4)):
@@ -81,7 +89,7 @@ def run_scenario():
         try:
             (receipt,) = alice.commit_batch([alice.sign_post(realm, realm.id, b"at alpha")], timeout_seconds=60)
         except RuntimeError as error:
-            return False, f"after 60 s: {error}; {alpha.find_leader().log_path.read_text().splitlines()[-1]}"
+            return False, f"after 60 s: {error}; {find_leader(alpha.nodes).log_path.read_text().splitlines()[-1]}"
         path = f"/v1/realms/{realm.id}/head"
         status, response = alice.fetch_json(path, min_commit=receipt["commit"])
         if status == 400:

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """One slow disk read during a transfer's import permanently loses confirmed messages.
 
 Beta joins a circle after its messages were posted, so its mirror stores their bodies apart from their commits. The realm is
@@ -9,7 +8,23 @@ and opens the realm without them.
 Needs strace and permission to trace. With --control the read is as slow, but the other realm is idle.
 """
 
-from harness.variants.server_leads import *
+import shutil
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    count_body_statuses,
+    create_organization,
+    invite_person,
+    log_progress,
+    post_filler,
+    post_lines,
+    run_case,
+    run_cli,
+    run_json,
+    start_process,
+    wait_until,
+)
 
 MARKER, MESSAGE_COUNT, READ_DELAY_SECONDS = "CONFIRMED-MESSAGE", 200, 15
 INTACT = {"available": MESSAGE_COUNT}
@@ -24,7 +39,7 @@ def run_scenario():
     for name in ("project", "busy"):
         invite_person("beta", name, "alpha")
     run_cli("circle", "create", "project/private", "-c", "alpha")
-    post_lines("project/private", "alpha", MARKER, MESSAGE_COUNT)
+    post_lines("project/private", "alpha", [f"{MARKER}-{index}" for index in range(MESSAGE_COUNT)])
     invite_person("beta", "project/private", "alpha")
     wait_until(lambda: count_body_statuses("project/private", "beta") == INTACT, 20, "beta holds the messages")
     beta.restart_server()

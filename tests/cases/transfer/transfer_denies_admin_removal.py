@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An admin's `member remove` that spans a transfer is denied instead of being signed again.
 
 docs/station-operations.md: "Clients get `unknown` meanwhile, and SDKs retry." An admin's SDK client has read the realm
@@ -7,8 +6,9 @@ the client signs no replacement. In the control the same person is an owner.
 """
 
 import asyncio
+import sys
 
-from harness.variants.operator import *
+from harness import IS_CONTROL, PROJECT_DIRECTORY, Organization, create_realm, run_case, run_cli
 
 EXPECTED = "the removal commits once the transfer has ended"
 
@@ -34,7 +34,7 @@ async def remove_during_transfer(alpha, beta, realm):
 
 def run_scenario():
     alpha, beta = map(Organization, ["alpha", "beta"])
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("invite", alpha.add_person("guest"), realm, "-c", "alpha")
     role = "owner" if IS_CONTROL else "admin"
     run_cli("invite", alpha.add_person("moderator"), realm, "--role", role, "-c", "alpha")

@@ -4,7 +4,21 @@ storage.md, Retention: "each node has its own setting". Only the new station's l
 `--control` creates the realm at the new station.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    find_leader,
+    read_body_status,
+    retry_cli,
+    run_case,
+    run_json,
+    transfer_realm,
+    wait_until,
+)
 
 RETENTION_SECONDS = 20
 TABLE = "[storage]\ncheckpoint_interval_seconds = 1\n"

@@ -9,8 +9,8 @@ alpha's `data/mirror/`, which the manual calls replaceable. All settings are def
 import shutil
 import time
 
+from harness import run_cli, run_comparison_case, wait_until
 from harness.scenarios.denied_bodies import describe_circle, interrupt_body_fetch
-from harness.variants.history import run_case, run_cli, wait_until
 
 
 def check_transfer():
@@ -26,10 +26,13 @@ def check_transfer():
     shutil.rmtree(alpha.directory / "data/mirror")
     alpha.start_server()
     wait_until(
-        lambda: run_cli("events", circle, "-c", "alpha", check=False).returncode == 0, 60, "alpha serves the realm"
+        lambda: run_cli("events", circle, "-c", "alpha", check=False).returncode == 0,
+        60,
+        "alpha serves the realm",
+        interval_seconds=0.1,
     )
     template = "at the new station: {}; at the former station after it has fetched its mirror again: {}"
     return template.format(original, original), template.format(at_station, describe_circle(circle, "alpha"))
 
 
-run_case(check_transfer)
+run_comparison_case(check_transfer)

@@ -3,7 +3,18 @@
 Both organizations have held the post since its commit. `--control` omits the transfer.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    read_body_status,
+    retry_cli,
+    run_case,
+    run_json,
+    transfer_realm,
+)
 
 RETENTION_SECONDS = 60
 TABLE = f'[storage]\nmessage_retention = "{RETENTION_SECONDS}s"\ncheckpoint_interval_seconds = 1\n'

@@ -4,7 +4,19 @@ AUTH-12. The nodes are killed between the transfer and the expiry. A younger mes
 the erasure for damage. `--control` omits the transfer.
 """
 
-from harness import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    read_body_status,
+    retry_cli,
+    run_case,
+    run_json,
+    transfer_realm,
+)
 
 RETENTION_SECONDS = 120
 TABLE = f'[storage]\nmessage_retention = "{RETENTION_SECONDS}s"\ncheckpoint_interval_seconds = 1\n'

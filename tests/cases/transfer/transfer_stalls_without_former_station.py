@@ -4,7 +4,20 @@ The new station is stopped while the transfer commits, and the former station is
 a circle without members elsewhere. `--control` leaves the former station running. `--member-holds-body` adds gamma to that circle.
 """
 
-from harness import *
+import sys
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    invite_person,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
 
 
 def run_scenario():

@@ -3,12 +3,12 @@
 The realm's station knows of the withdrawal. The realm must still take commits. The control withdraws nobody.
 """
 
-from harness.variants.operator import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     beta.nodes[0].run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
     if not IS_CONTROL:
         run_cli("consortium", "withdraw", "beta")

@@ -3,7 +3,9 @@
 Promise: AUTH-21. The control omits the transfer.
 """
 
-from harness.variants.client_leads import *
+import json
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, wait_until
 
 EXPECTED = "`events` fails with the same error for a cursor inside the copy and for one beyond it"
 
@@ -11,7 +13,7 @@ EXPECTED = "`events` fails with the same error for a cursor inside the copy and 
 def run_scenario():
     _, beta, gamma = Organization("alpha"), Organization("beta"), Organization("gamma")
     beta.add_person("outsider")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference), ("gamma", gamma.person_reference)])
+    realm = create_realm("project", "alpha", "beta", "gamma", is_accepted=False)
     run_cli("member", "remove", realm, beta.person_reference, "-c", "alpha")
     assert wait_until(lambda: run_cli("events", realm, "-c", "beta", check=False).returncode, 30)
     if not IS_CONTROL:

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """An expired message of a realm that was transferred in stays in the archive for up to another retention period.
 
 storage.md: "In the archive, age counts from the commit, also for a realm that was transferred in or archived late",
@@ -7,7 +6,20 @@ volume waits for the new station's earlier volumes, which have younger commits.
 With --control the new station archives no commit of its own before the transfer.
 """
 
-from harness.variants.archive import *
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    invite_person,
+    read_body_status,
+    run_case,
+    run_cli,
+    run_json,
+    wait_until,
+)
 
 RETENTION_SECONDS = 60
 MARKER = "EXPIRED-MESSAGE-MARKER"

@@ -4,8 +4,8 @@ The new station has rotated its key once. Gamma's node has all commits, and nobo
 The station then stops, and gamma's node restarts. All settings are defaults. `--control` leaves out the rotation.
 """
 
+from harness import run_cli, run_comparison_case
 from harness.scenarios.rotated_station_transfer import transfer_to_rotated_station
-from harness.variants.history import run_case, run_cli
 
 
 def check_read():
@@ -18,4 +18,4 @@ def check_read():
     return "the events", "the events" if "after the transfer" in result.stdout else result.stderr.strip()
 
 
-run_case(check_read)
+run_comparison_case(check_read)

@@ -6,9 +6,21 @@ needs one, because it opens the root circle only if that is empty. In the contro
 
 import os
 
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    Organization,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_program,
+)
+
 RELEASED_BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
 
-from harness.variants.client_leads import *  # noqa: E402
 
 EXPECTED = "an invitation fails only if it needs the station's head and no node is upgraded"
 PYTHON_SOURCE = """

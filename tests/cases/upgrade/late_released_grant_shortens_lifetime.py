@@ -3,13 +3,19 @@
 Promise: AUTH-5. A proxy holds every attempt to submit the grant until 65 s after the first. The control has no delay.
 """
 
-from harness.variants.clients import *
+import functools
+import json
+import os
+import time
+from pathlib import Path
+
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, run_program
 
 DELAY_SECONDS = 0 if IS_CONTROL else 65
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     get_delivery_time = functools.cache(lambda: time.monotonic() + DELAY_SECONDS)
 
     def delay_grant(path, body):

@@ -4,19 +4,21 @@ AUTH-10, AUTH-11. The station is upgraded and gets its archive in one restart. `
 upgraded node has hidden the value. `--via-release` runs version 0.2.0 with the archive first.
 """
 
-from harness.variants import known as support
+import os
+import sys
+
+from harness import BINARY, IS_CONTROL, find_files_with, read_body_status, run_case, set_default_binary, wait_until
 from harness.scenarios.legacy_erasure import MARKER, erase_value
 from harness.scenarios.manifest_damage import archive_post, create_tables
-from harness import *
 
 
 def run_scenario():
     node, realm, put_id = erase_value(os.environ["REALMLOG_PREVIOUS_BINARY"])
     if "--via-release" in sys.argv:
-        support.BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
+        set_default_binary(os.environ["REALMLOG_RELEASED_BINARY"])
         node.restart_server(create_tables())
         archive_post(realm, "UNDER-THE-RELEASE")
-        support.BINARY = BINARY
+        set_default_binary(BINARY)
     node.restart_server("" if IS_CONTROL else create_tables())
     wait_until(lambda: read_body_status(realm, put_id, "alpha") == "redacted", 40, "the value is hidden")
     if IS_CONTROL:

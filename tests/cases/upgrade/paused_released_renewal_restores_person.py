@@ -3,13 +3,16 @@
 Promise: AUTH-15. A proxy holds the renewal's request for a basis. The control renews before the offboarding.
 """
 
-from harness.variants.clients import *
+import functools
+import os
+
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, start_process
 
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("grant", "issue", "leaver", "-o", "leaver.json", "--lifetime", "30d", *ADMINISTRATOR)
 
     @functools.cache

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A station that is restored from its pre-upgrade backup no longer confirms its own transfer, also to itself.
 
 On the previous release alpha transfers a realm to beta, stays a member, and rotates its key. It takes the backup that
@@ -6,7 +5,23 @@ operations.md asks for, and both upgrade. alpha is then restored. The control ta
 Needs REALMLOG_PREVIOUS_BINARY.
 """
 
-from harness.variants.operator import *
+import os
+import sys
+import time
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
+
+PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
 
 EXPECTED = "after the recovery alpha reads the realm again, and a new member can join it"
 
@@ -15,7 +30,7 @@ def run_scenario():
     if not PREVIOUS_BINARY:
         raise RuntimeError("REALMLOG_PREVIOUS_BINARY is not set")
     alpha, beta = Organization("alpha", binary=PREVIOUS_BINARY), Organization("beta", binary=PREVIOUS_BINARY)
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)], binary=PREVIOUS_BINARY)
+    realm = create_realm("project", "alpha", "beta", is_accepted=False, binary=PREVIOUS_BINARY)
     run_cli("member", "set-role", realm, beta.person_reference, "owner", "-c", "alpha", binary=PREVIOUS_BINARY)
     beta.nodes[0].run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
     run_cli("realm", "transfer", "acceptance.json", "-c", "alpha", binary=PREVIOUS_BINARY)
@@ -40,7 +55,7 @@ def run_scenario():
     retry_cli("invite", gamma.person_reference, realm, "-c", "beta")
 
     def read_realm(context):
-        return run_cli("events", realm, "-c", context, "--retry-timeout", "1s", check=False, quiet=True)
+        return run_cli("events", realm, "-c", context, "--retry-timeout", "1s", check=False)
 
     wait_until(lambda: not (read_realm("alpha").returncode or read_realm("gamma").returncode), 30)
     results = {context: read_realm(context) for context in ["alpha", "gamma"]}

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """During a rolling upgrade, a node of the previous release that needs a snapshot exits at every start.
 
 The upgraded leader sends its checkpoint in storage format 3, whatever the receiver's version. The trigger is a
@@ -6,13 +5,18 @@ follower that is down while the leader purges its log; no disk is damaged. The c
 Set REALMLOG_PREVIOUS_BINARY to the build of 747dab0.
 """
 
-from harness.variants.operator import *
+import os
+from pathlib import Path
+
+from harness import BINARY, IS_CONTROL, Organization, create_realm, run_case, run_cli, wait_until
+
+PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
 
 EXPECTED = "the node of the previous release catches up and becomes ready"
 
 
 def run_scenario():
-    alpha = Organization("alpha", 3, PREVIOUS_BINARY)
+    alpha = Organization("alpha", 3, binary=PREVIOUS_BINARY)
     realm = create_realm("project", "alpha", binary=PREVIOUS_BINARY)
     lagging_node = alpha.nodes[2]
     for node in alpha.nodes[:2]:

@@ -7,9 +7,10 @@ status 6, "try again". In the control the station runs the current release.
 
 import os
 
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, summarize_result
+
 PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
 
-from harness.variants.client_leads import *  # noqa: E402
 
 EXPECTED = "each command exits with status 0"
 

@@ -3,11 +3,15 @@
 Promise: AUTH-5. Such a grant signs no lifetime. The control does not edit the file.
 """
 
-from harness.variants.clients import *
+import json
+import os
+from pathlib import Path
+
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_program
 
 
 def run_scenario():
-    create_organization("alpha")
+    create_organization("alpha", worker_threads=None)
     path = Path("worker.json")
     run_program([os.environ["REALMLOG_RELEASED_BINARY"], "grant", "issue", "worker", "-o", path, "--lifetime", "600s"])
     if not IS_CONTROL:

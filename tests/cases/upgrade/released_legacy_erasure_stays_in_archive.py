@@ -4,15 +4,26 @@ AUTH-10, AUTH-11. The upgraded node repeats only the redactions in its local fil
 ample, so version 0.2.0 releases nothing.
 """
 
-from harness.variants import known as support
+import os
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    find_files_with,
+    post_filler,
+    read_body_status,
+    run_case,
+    set_default_binary,
+    summarize_result,
+    wait_until,
+)
 from harness.scenarios.legacy_erasure import MARKER, erase_value
 from harness.scenarios.manifest_damage import archive_post, create_tables
-from harness import *
 
 
 def run_scenario():
     node, realm, put_id = erase_value(os.environ["REALMLOG_PREVIOUS_BINARY"])
-    support.BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
+    set_default_binary(os.environ["REALMLOG_RELEASED_BINARY"])
     budget_mib = 1024 if IS_CONTROL else 32
     node.restart_server(create_tables(f'disk_budget = "{budget_mib} MiB"\ncheckpoint_interval_seconds = 1\n'))
     post_filler(realm, "alpha", 40 << 20)
@@ -21,7 +32,7 @@ def run_scenario():
     if not IS_CONTROL:
         wait_until(lambda: not find_files_with(node.directory / "data", MARKER), 60, "the value is released")
 
-    support.BINARY = BINARY
+    set_default_binary(BINARY)
     node.restart_server()
     archive_post(realm, "AFTER-THE-UPGRADE")
     wait_until(lambda: read_body_status(realm, put_id, "alpha") == "redacted", 30)

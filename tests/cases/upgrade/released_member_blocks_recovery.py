@@ -4,8 +4,25 @@ OPS-6. That member tries to fetch the block from the station, and answers with a
 With `--control` the member runs this version.
 """
 
-from harness.variants import known as support
-from harness import *
+import os
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    find_files_with,
+    post_filler,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    set_default_binary,
+    summarize_result,
+    wait_until,
+)
 
 MEMBER_TABLES = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
 DROPPED_MARKER, KEPT_MARKER = "DROPPED-MARKER", "KEPT-MARKER"
@@ -13,9 +30,9 @@ DROPPED_MARKER, KEPT_MARKER = "DROPPED-MARKER", "KEPT-MARKER"
 
 def run_scenario():
     (node,) = create_organization("alpha")
-    support.BINARY = BINARY if IS_CONTROL else os.environ["REALMLOG_RELEASED_BINARY"]
+    set_default_binary(BINARY if IS_CONTROL else os.environ["REALMLOG_RELEASED_BINARY"])
     (member,) = create_organization("beta", tables=MEMBER_TABLES)
-    support.BINARY = BINARY
+    set_default_binary(BINARY)
     realm = create_realm("project", "alpha", "beta")
     run_cli("circle", "create", "project/private", "-c", "alpha")
     node.run_command("station", "backup", "first.backup")

@@ -3,15 +3,29 @@
 That version does not return its list of such redactions to the station. With `--control` the member runs this version.
 """
 
-from harness.variants import known as support
-from harness import *
+import os
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_organization,
+    create_realm,
+    read_body_status,
+    recover_station,
+    restore_backup,
+    run_case,
+    run_cli,
+    run_json,
+    set_default_binary,
+    wait_until,
+)
 
 
 def run_scenario():
     (node,) = create_organization("alpha")
-    support.BINARY = BINARY if IS_CONTROL else os.environ["REALMLOG_RELEASED_BINARY"]
+    set_default_binary(BINARY if IS_CONTROL else os.environ["REALMLOG_RELEASED_BINARY"])
     create_organization("beta")
-    support.BINARY = BINARY
+    set_default_binary(BINARY)
     realm = create_realm("project", "alpha", "beta")
     post_id = run_json("post", realm, "confidential", "-c", "alpha")["event_id"]
     run_cli("realm", "close", realm, "-c", "alpha")

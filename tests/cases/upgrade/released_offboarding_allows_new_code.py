@@ -8,7 +8,7 @@ import csv
 import os
 from pathlib import Path
 
-from harness.variants.operator import IS_CONTROL, Organization, create_realm, run_case, run_cli
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli
 
 EMAIL = "carol@example.org"
 
@@ -23,7 +23,7 @@ def import_people():
 def run_scenario():
     alpha = Organization("alpha")
     Organization("beta")
-    create_realm("project", "beta", [("alpha", alpha.person_reference)])
+    create_realm("project", "beta", "alpha", is_accepted=False)
     Path("people.csv").write_text(f"email\n{EMAIL}\n")
     (code,) = import_people()
     alpha.nodes[0].run_command("station", "backup", "early.backup")

@@ -4,7 +4,10 @@ Promise: AUTH-15. One proxy holds the renewal's grant until the offboarding has 
 a basis until the offboarding has revoked the keys. The control renews before the offboarding.
 """
 
-from harness.variants.clients import *
+import os
+import threading
+
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, start_process
 
 EXPECTED = "no renewed key works after the offboarding"
 ADMINISTRATOR = ["--credential", "alpha-admin.json"]
@@ -38,7 +41,7 @@ def is_renewed_key_live(node, name, held_path, releasing_path):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     orders = {"late-grant": ("/v1/control/events", None), "late-basis": ("/v1/control/head", "/v1/realm-list")}
     live_names = [name for name, paths in orders.items() if is_renewed_key_live(node, name, *paths)]
     return not live_names, f"live keys: {live_names}"

@@ -4,17 +4,36 @@ That realm's station runs version 0.2.0 and has been recovered from its archive 
 first key. `--control` omits that recovery.
 """
 
-from harness.variants import known as support
-from harness import *
+import contextlib
+import os
+import shutil
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    find_files_with,
+    recover_station,
+    restore_backup,
+    retry_cli,
+    run_case,
+    run_cli,
+    set_default_binary,
+    summarize_result,
+    wait_until,
+)
 
 MARKER = "UNDER-THE-FIRST-KEY"
 
 
 @contextlib.contextmanager
 def use_released_binary():
-    support.BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
+    set_default_binary(os.environ["REALMLOG_RELEASED_BINARY"])
     yield
-    support.BINARY = BINARY
+    set_default_binary(BINARY)
 
 
 def run_scenario():

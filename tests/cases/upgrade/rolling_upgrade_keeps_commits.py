@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Two organizations of three nodes upgrade one node at a time from the last release, while both write.
 
 After each step a revocation must hold, a realm must move to the other station, and a node that was down must catch up
@@ -6,9 +5,22 @@ by snapshot. In the end every node has every confirmed post, once and in order. 
 Set REALMLOG_RELEASED_BINARY to the build of 3790743.
 """
 
+import json
+import os
 import threading
+import time
 
-from harness.variants.operator import *
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_until,
+)
 
 EXPECTED = "every node has every confirmed post and private body, and every revocation holds"
 RELEASED_BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
@@ -74,11 +86,11 @@ def has_posts(writer, context, node):
 
 
 def run_scenario():
-    alpha, beta = organizations = [Organization(name, 3, RELEASED_BINARY) for name in ["alpha", "beta"]]
+    alpha, beta = organizations = [Organization(name, 3, binary=RELEASED_BINARY) for name in ["alpha", "beta"]]
     fixed_realm, moving_realm = [
-        create_realm(name, "alpha", [("beta", beta.person_reference)], RELEASED_BINARY) for name in ["fixed", "moving"]
+        create_realm(name, "alpha", "beta", is_accepted=False, binary=RELEASED_BINARY) for name in ["fixed", "moving"]
     ]
-    beta_realm = create_realm("other", "beta", [("alpha", alpha.person_reference)], RELEASED_BINARY)
+    beta_realm = create_realm("other", "beta", "alpha", is_accepted=False, binary=RELEASED_BINARY)
     run_cli("circle", "create", f"{moving_realm}/private", "-c", "alpha", binary=RELEASED_BINARY)
     run_cli("post", f"{moving_realm}/private", "a private body", "-c", "alpha", binary=RELEASED_BINARY)
     writers = [Writer(fixed_realm, "beta"), Writer(beta_realm, "alpha")]

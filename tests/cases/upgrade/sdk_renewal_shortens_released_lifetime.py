@@ -4,7 +4,22 @@ Promise: AUTH-5. A proxy delays the grant by 3 s; the control has no delay. An e
 exceeds the longest commit delay, or if the grant's nonce has a lifetime.
 """
 
-from harness.variants.clients import *
+import json
+import os
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    FaultProxy,
+    create_organization,
+    run_case,
+    run_cli,
+    run_program,
+    run_python_client,
+    run_typescript_client,
+)
 
 EXPECTED = "each client renews the unedited file for 600 s, and no edited file for longer"
 PYTHON_SOURCE = """
@@ -35,7 +50,7 @@ def delay_grant(path, body):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     proxy, released_binary = FaultProxy(node, delay_grant), os.environ["REALMLOG_RELEASED_BINARY"]
     renewers = {
         "cli": renew_with_cli,

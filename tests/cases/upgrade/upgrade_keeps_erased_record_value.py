@@ -4,7 +4,13 @@ Promises AUTH-10 and AUTH-11: an erased value leaves reads at once, and the ledg
 `--control` upgrades the node before the erasure. Set REALMLOG_PREVIOUS_BINARY to the build of 747dab0.
 """
 
-from harness.variants.operator import *
+import contextlib
+import os
+import time
+
+from harness import BINARY, IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json, wait_until
+
+PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
 
 MARKER = "ERASED-RECORD-VALUE"
 
@@ -36,7 +42,7 @@ def run_scenario():
     realm = create_realm("project", "alpha")
     run_cli("invite", beta.person_reference, realm, "-c", "alpha")
     retry_cli("post", realm, "before the write", "-c", "beta", binary=member.binary)
-    put_id = run_cli_json("record", "put", realm, "key", MARKER, "--expect", "absent", "-c", "alpha")["event_id"]
+    put_id = run_json("record", "put", realm, "key", MARKER, "--expect", "absent", "-c", "alpha")["event_id"]
     run_cli("record", "put", realm, "key", "replacement", "--expect", "any", "-c", "alpha")
     if not wait_until(lambda: list_marker_files(member), 30):
         raise RuntimeError("the member did not store MARKER within 30 s")
@@ -55,7 +61,7 @@ def run_scenario():
 
     wait_until(lambda: not list_marker_files(member), 75)
     paths = list_marker_files(member)
-    status = run_cli_json("events", realm, "--id", put_id, "-c", "beta")["event"]["body_status"]
+    status = run_json("events", realm, "--id", put_id, "-c", "beta")["event"]["body_status"]
     return not paths and status == "redacted", f"body_status is {status}; files with the value: {paths}"
 
 

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A recovery omits an archived person whose administrator was revoked before the upgrade from 0.2.0.
 
 Under 0.2.0: backup, an administrator enrols bob, and that administrator is replaced. After the upgrade a round archives
@@ -6,7 +5,23 @@ bob's grant, in a later volume than the revocation. The control revokes the admi
 Needs REALMLOG_RELEASED_BINARY.
 """
 
-from harness.variants.operator import *
+import os
+import random
+import subprocess
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    summarize_result,
+    wait_until,
+)
 
 EXPECTED = "bob, whose grant is live and archived, can post after the recovery"
 RELEASED_BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
@@ -39,7 +54,7 @@ def run_scenario():
             assert wait_until(lambda marker=marker: is_archived(marker), 60)
 
     def revoke_administrator():
-        grant = run_cli_json("whoami", "-c", "alpha-admin", binary=node.binary)["grant_id"]
+        grant = run_json("whoami", "-c", "alpha-admin", binary=node.binary)["grant_id"]
         options = ["--root-key", alpha.root_key_path, *alpha.list_endpoint_options()]
         run_cli("grant", "revoke", grant, *options, binary=node.binary)
         wait_for_round()

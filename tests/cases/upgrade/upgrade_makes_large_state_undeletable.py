@@ -4,8 +4,25 @@ The standby room counts its records a second time, so it takes content again onl
 The station has an archive. `--control` restarts the earlier release. `--keep-records` posts without those deletions.
 """
 
-from harness.variants import known as support
-from harness import *
+import os
+import sys
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    create_realm,
+    get_doctor_line,
+    run_case,
+    run_cli,
+    run_json,
+    run_python_client,
+    set_default_binary,
+    summarize_result,
+)
 
 TABLE = '[storage]\ndisk_budget = "16 MiB"\nmin_local_history = "2s"\n'
 CLIENT_SOURCE = """
@@ -26,7 +43,7 @@ CLIENT_SOURCE = """
 
 
 def run_scenario():
-    support.BINARY = Path(os.environ["REALMLOG_RELEASED_BINARY"])
+    set_default_binary(Path(os.environ["REALMLOG_RELEASED_BINARY"]))
     (node,) = create_organization("alpha", tables=TABLE + create_archive_table("archive"))
     realm = create_realm("project", "alpha")
     run_python_client(CLIENT_SOURCE, "put", "105000")
@@ -34,7 +51,7 @@ def run_scenario():
     event_id = run_json("post", realm, "secret")["event_id"]
     earlier_line = get_doctor_line(node, "disk")
     if not IS_CONTROL:
-        support.BINARY = BINARY
+        set_default_binary(BINARY)
     node.stop_server()
     node.start_server()
     time.sleep(5)

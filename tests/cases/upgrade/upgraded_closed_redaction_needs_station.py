@@ -8,14 +8,14 @@ import os
 import shutil
 import time
 
-from harness.variants.operator import (
+from harness import (
     BINARY,
     IS_CONTROL,
     Organization,
     create_realm,
     run_case,
     run_cli,
-    run_cli_json,
+    run_json,
     summarize_result,
     wait_until,
 )
@@ -24,20 +24,20 @@ EXPECTED = "the member reads a record within 20 s, from the other member's copy"
 
 
 def run_scenario():
-    alpha, gamma = Organization("alpha"), Organization("gamma")
+    alpha, _gamma = Organization("alpha"), Organization("gamma")
     beta = Organization("beta", binary=None if IS_CONTROL else os.environ["REALMLOG_RELEASED_BINARY"])
     beta.stop_servers()
     with open(beta.nodes[0].directory / "node.toml", "a") as file:
         file.write("[storage]\ncheckpoint_interval_seconds = 1\n")
     beta.start_servers()
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference), ("gamma", gamma.person_reference)])
+    realm = create_realm("project", "alpha", "beta", "gamma", is_accepted=False)
     run_cli("record", "put", realm, "key", "value", "-c", "alpha")
-    post_ids = [run_cli_json("post", realm, "confidential", "-c", "alpha")["event_id"] for _ in range(2)]
+    post_ids = [run_json("post", realm, "confidential", "-c", "alpha")["event_id"] for _ in range(2)]
     run_cli("realm", "close", realm, "-c", "alpha")
 
     def redact_post(post_id):
         def is_redacted(context):
-            return run_cli_json("events", realm, "--id", post_id, "-c", context)["event"]["body_status"] == "redacted"
+            return run_json("events", realm, "--id", post_id, "-c", context)["event"]["body_status"] == "redacted"
 
         run_cli("message", "redact", realm, post_id, "-c", "alpha")
         assert wait_until(lambda: is_redacted("beta") and is_redacted("gamma"), 20)

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """During a rolling upgrade, each upgraded node refuses every realm that has a generation.
 
 Alpha runs this version and has recovered once. Beta upgrades two of its three nodes. They must store the generation
@@ -6,13 +5,17 @@ before they serve the realm, and cannot while a sibling runs the previous releas
 Set REALMLOG_PREVIOUS_BINARY to the build of 747dab0.
 """
 
-from harness.variants.operator import *
+import os
+
+from harness import BINARY, IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, summarize_result
+
+PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
 
 EXPECTED = "both upgraded nodes serve the realm, and a post succeeds while the third node is stopped for its upgrade"
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha"), Organization("beta", 3, PREVIOUS_BINARY)
+    alpha, beta = Organization("alpha"), Organization("beta", 3, binary=PREVIOUS_BINARY)
     realm = create_realm("project", "alpha")
     if IS_CONTROL:
         alpha.rotate_station_key()

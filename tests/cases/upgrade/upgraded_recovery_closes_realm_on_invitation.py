@@ -1,11 +1,12 @@
-#!/usr/bin/env python3
 """After a 0.2.0 `recover --skip-unreachable` and the upgrade, an invitation closes a working realm, and no option opens it.
 
 gamma is down and shares no realm. After alpha's upgrade, a person of gamma is invited. The control upgrades alpha before
 the recovery. Needs REALMLOG_RELEASED_BINARY.
 """
 
-from harness.variants.operator import *
+import os
+
+from harness import BINARY, IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
 
 EXPECTED = "the realm takes commits after the invitation"
 RELEASED_BINARY = os.environ["REALMLOG_RELEASED_BINARY"]

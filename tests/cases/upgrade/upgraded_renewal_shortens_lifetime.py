@@ -4,13 +4,16 @@ Promise: AUTH-5 (a renewal keeps the lifetime). The node is down for 6 s while t
 control has no outage.
 """
 
-from harness.variants.clients import *
+import os
+import time
+
+from harness import IS_CONTROL, create_organization, run_case, run_json, run_program, start_process
 
 EXPECTED = "both later renewals last 600 s"
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     released_binary = os.environ["REALMLOG_RELEASED_BINARY"]
     run_program([released_binary, "grant", "issue", "worker", "-o", "worker.json", "--lifetime", "600s"])
     if not IS_CONTROL:

@@ -1,11 +1,23 @@
-#!/usr/bin/env python3
 """After a recovery and a transfer, an idle client reports its committed write as unknown, with `invalid_cursor`.
 
 The client has seen no lost commit. It read the head less than 60 s ago, and checks the receipt's new station with the plain
 commit number as `min_commit`. The control leaves out the transfer.
 """
 
-from harness.variants.client_leads import *
+import signal
+import time
+
+from harness import (
+    IS_CONTROL,
+    Organization,
+    SteppedClient,
+    build_python_command,
+    build_typescript_command,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+)
 
 EXPECTED = "the write returns its receipt, with the cursor that a page of events shows"
 PYTHON_SOURCE = """
@@ -33,7 +45,7 @@ process.exit(0);
 
 def run_scenario():
     alpha, beta = Organization("alpha"), Organization("beta")
-    realm = create_realm("project", "alpha", [("beta", beta.person_reference)])
+    realm = create_realm("project", "alpha", "beta", is_accepted=False)
     clients = {
         "Python": SteppedClient(build_python_command(PYTHON_SOURCE), "python.log"),
         "TypeScript": SteppedClient(build_typescript_command(TYPESCRIPT_SOURCE), "typescript.log"),

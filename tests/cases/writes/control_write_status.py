@@ -4,7 +4,7 @@ The responses are lost until the retry timeout. The repeated `grant issue` then 
 and `grant revoke NAME` fails as ambiguous.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, FaultProxy, create_organization, run_case, run_cli, run_json
 
 
 def count_grants(name):
@@ -12,7 +12,7 @@ def count_grants(name):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("context", "use", "alpha")
     run_cli("grant", "issue", "old", "-o", "old.json")
     proxy = FaultProxy(

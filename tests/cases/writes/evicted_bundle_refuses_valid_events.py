@@ -5,15 +5,16 @@ large chains. The leader loads them without a pin, and the later ones evict the 
 events are verified. With `--control` the chains have no scope lists.
 """
 
+import secrets
 from collections import Counter
 
-from harness.variants.authority import *
+from harness import IS_CONTROL, SigningOrganization, run_case
 
 AGENT_COUNT = 1536
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = SigningOrganization("alpha", worker_threads=None)
     issuer = alice = alpha.enrol_person("alice")
     realm = alice.create_realm()
     scope = {

@@ -6,33 +6,41 @@ defaults. `--control` leaves out the transfer.
 
 import time
 
-from harness.variants.history import (
+from harness import (
     IS_CONTROL,
+    POST_ACTION,
+    ContextSigner,
     create_organization,
-    create_shared_realm,
-    run_case,
+    create_pending_realm,
     run_cli,
+    run_comparison_case,
     run_json,
+    submit_request,
     wait_until,
 )
-from harness.wire import POST_ACTION, Signer, submit_request
 
 RETRY_SECONDS = 65
 OUTCOME_NAMES = ["committed", "refused", "expired", "unknown"]
 
 
 def check_retry():
-    _, (beta,), (gamma,) = map(create_organization, ("alpha", "beta", "gamma"))
-    realm, bob = create_shared_realm()
+    _, (beta,), (gamma,) = (create_organization(name, worker_threads=None) for name in ("alpha", "beta", "gamma"))
+    realm, bob = create_pending_realm()
     identity = run_json("whoami", "-c", "gamma")["identity"]
     carol = f"{identity['person']}@gamma" if isinstance(identity, dict) else identity
     wait_until(
-        lambda: run_cli("invite", carol, realm, "-c", "alpha", check=False).returncode == 0, 30, "alpha knows gamma"
+        lambda: run_cli("invite", carol, realm, "-c", "alpha", check=False).returncode == 0,
+        30,
+        "alpha knows gamma",
+        interval_seconds=0.1,
     )
     wait_until(
-        lambda: run_cli("events", realm, "-c", "gamma", check=False).returncode == 0, 30, "gamma serves the realm"
+        lambda: run_cli("events", realm, "-c", "gamma", check=False).returncode == 0,
+        30,
+        "gamma serves the realm",
+        interval_seconds=0.1,
     )
-    signer = Signer("beta.json", "beta", realm, run_json("post", realm, "hello", "-c", "beta")["event_id"])
+    signer = ContextSigner("beta.json", "beta", realm, run_json("post", realm, "hello", "-c", "beta")["event_id"])
     events = [signer.sign_event(POST_ACTION, b"content")]
     expected = OUTCOME_NAMES[submit_request(beta, events)[4]]
     run_cli("member", "remove", realm, bob, "-c", "alpha")
@@ -47,4 +55,4 @@ def check_retry():
     return expected, OUTCOME_NAMES[response[4]] + (f": {response[10:].decode()}" if response[4] else "")
 
 
-run_case(check_retry)
+run_comparison_case(check_retry)

@@ -6,8 +6,17 @@ it once there is space. `reserved_disk_bytes` makes the station full. `--control
 
 import time
 
-from harness.variants.history import IS_CONTROL, create_organization, create_shared_realm, run_case, run_json
-from harness.wire import POST_ACTION, Signer, list_log_order, submit_request
+from harness import (
+    IS_CONTROL,
+    POST_ACTION,
+    ContextSigner,
+    create_organization,
+    create_pending_realm,
+    list_log_order,
+    run_comparison_case,
+    run_json,
+    submit_request,
+)
 
 
 def restart_node(node, configuration):
@@ -18,11 +27,14 @@ def restart_node(node, configuration):
 
 
 def check_order():
-    (alpha,), (beta,) = create_organization("alpha"), create_organization("beta")
-    realm, _ = create_shared_realm()
+    (alpha,), (beta,) = (
+        create_organization("alpha", worker_threads=None),
+        create_organization("beta", worker_threads=None),
+    )
+    realm, _ = create_pending_realm()
     context, node = ("alpha", alpha) if IS_CONTROL else ("beta", beta)
     post_id = run_json("post", realm, "earlier post", "-c", context)["event_id"]
-    signer = Signer(f"{context}.json", context, realm, post_id)
+    signer = ContextSigner(f"{context}.json", context, realm, post_id)
     events = [
         signer.sign_event(POST_ACTION, b"replacement"),
         signer.sign_event(bytes([12]) + signer.identity + bytes.fromhex(post_id)),
@@ -36,4 +48,4 @@ def check_order():
     return "log order [0, 1]", f"log order {list_log_order(realm, 'alpha', events)}"
 
 
-run_case(check_order)
+run_comparison_case(check_order)

@@ -5,8 +5,18 @@ and the other nodes keep answering its reads. In the control the client does not
 """
 
 import signal
+import subprocess
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    build_rust_client,
+    create_organization,
+    find_tunnel_node,
+    run_case,
+    run_cli,
+    start_haproxy,
+    start_process,
+)
 
 SOURCE = r"""
 use std::time::{Duration, Instant};
@@ -40,7 +50,7 @@ async fn main() -> realmlog_client::Result<()> {
 
 def run_scenario():
     program = build_rust_client("haproxy_hung_node_writes", SOURCE)
-    nodes = create_organization("alpha", 3)
+    nodes = create_organization("alpha", 3, worker_threads=None)
     run_cli("realm", "create", "project", "-c", "alpha")
     client = start_process(
         [program, start_haproxy(nodes), 0 if IS_CONTROL else 600],

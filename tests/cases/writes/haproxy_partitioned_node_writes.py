@@ -4,11 +4,28 @@ Its pipelined connection is a tunnel to that node. The node answers each attempt
 client never reconnects. In the control the client has the three nodes' own URLs, and the leader is cut off.
 """
 
-from harness.variants.clients import *
+import subprocess
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    Node,
+    create_organization,
+    find_tunnel_node,
+    partitioned_nodes,
+    run_case,
+    run_cli,
+    start_haproxy,
+    start_peer_proxy,
+    start_process,
+    wait_until,
+)
 
 
 def run_scenario():
-    nodes = create_organization("alpha", 3, has_peer_proxies=True)
+    nodes = create_organization("alpha", 3, prepare_node=start_peer_proxy, worker_threads=None)
     run_cli("context", "use", "alpha")
     run_cli("realm", "create", "project")
     options = [] if IS_CONTROL else ["--endpoint", start_haproxy(nodes)]
@@ -20,7 +37,7 @@ def run_scenario():
         text=True,
     )
     print("first", file=client.stdin, flush=True)
-    wait_until(lambda: "first" in run_cli("events", "project").stdout, "the first line")
+    wait_until(lambda: "first" in run_cli("events", "project").stdout, 30, "the first line", interval_seconds=0.1)
     partitioned_nodes.append(next(filter(Node.is_leader, nodes)) if IS_CONTROL else find_tunnel_node(nodes))
     run_cli(
         "post",

@@ -3,11 +3,11 @@
 The first request is delayed. The retry gets `already_member`, which does not cover the delayed copy.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, FaultProxy, create_organization, fail_first_batch, run_case, run_cli, run_json
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("context", "use", "alpha")
     realm_id = run_json("realm", "create", "project")["realm"]
     run_cli("grant", "issue", "guest", "--credential", "alpha-admin.json", "-o", "guest.json")

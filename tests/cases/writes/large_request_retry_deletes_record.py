@@ -7,8 +7,19 @@ One signer, one node, no fault. `--control` uses bodies of 100 KiB.
 
 import struct
 
-from harness.variants.history import IS_CONTROL, create_organization, run_case, run_cli, run_json
-from harness.wire import POST_ACTION, Signer, compute_hash, list_log_order, read_root_secret, submit_request
+from harness import (
+    IS_CONTROL,
+    POST_ACTION,
+    ContextSigner,
+    compute_hash,
+    create_organization,
+    list_log_order,
+    read_root_secret,
+    run_cli,
+    run_comparison_case,
+    run_json,
+    submit_request,
+)
 
 POST_COUNT = 4
 BODY_BYTES = 100 << 10 if IS_CONTROL else (1 << 20) - 2048
@@ -19,10 +30,10 @@ def encode_bytes(data):
 
 
 def check_retry():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project", "-c", "alpha")
     realm = run_json("realm", "show", "project", "-c", "alpha")["id"]
-    signer = Signer("alpha.json", "alpha", realm, run_json("post", realm, "hello", "-c", "alpha")["event_id"])
+    signer = ContextSigner("alpha.json", "alpha", realm, run_json("post", realm, "hello", "-c", "alpha")["event_id"])
     key = compute_hash(0x23, read_root_secret(node, signer) + encode_bytes(b"k"))
     events = [signer.sign_event(POST_ACTION, b"x" * BODY_BYTES) for _ in range(POST_COUNT)]
     events.append(signer.sign_event(bytes([14]) + key + b"\0\0", encode_bytes(b"k") + encode_bytes(b"")))
@@ -40,4 +51,4 @@ def check_retry():
     return expected, describe_state()
 
 
-run_case(check_retry)
+run_comparison_case(check_retry)

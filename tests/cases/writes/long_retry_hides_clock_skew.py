@@ -4,10 +4,22 @@ Promise: CLI-3 (a claim fails while anyone holds the record); holds are measured
 ahead, and its requests for the time fail for 7 s. The control drops none. Needs `faketime`.
 """
 
+import functools
 import glob
+import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    FaultProxy,
+    create_organization,
+    run_case,
+    run_cli,
+    run_json,
+    run_python_client,
+    run_typescript_client,
+)
 
 EXPECTED = "no hold ends more than 2 s after its duration"
 HOLD_MS = 600_000
@@ -44,7 +56,7 @@ def measure_excess_ms(node, realm_id, key):
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     realm_id = run_json("realm", "create", "project")["realm"]
     (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     os.environ.update(LD_PRELOAD=library, FAKETIME="+6", FAKETIME_DONT_FAKE_MONOTONIC="1", NO_FAKE_STAT="1")

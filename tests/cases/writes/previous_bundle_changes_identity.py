@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """`person rotate-key PERSON --previous-bundle FILE` signs the fields of FILE without verifying it.
 
 A person without a live grant hands in an edited copy of their credential file.
@@ -8,8 +7,10 @@ The control hands in the unedited files.
 """
 
 import base64
+import json
+from pathlib import Path
 
-from harness.variants.client_leads import *
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json, summarize_result
 
 EXPECTED = "rotate-key refuses the edited file, or issues the named person's grant with its issued scope"
 PERMISSION_TAGS = {"read": 15, "message.post": 10}
@@ -32,9 +33,9 @@ def encode_scope(action):
 
 def get_identity_nonce(author, reader):
     """Return the `identity_nonce` of `author`'s grant, as `reader` sees it in the chain of a message."""
-    event_id = run_cli_json("post", "project", "hello", "-c", author)["event_id"]
+    event_id = run_json("post", "project", "hello", "-c", author)["event_id"]
     return bytes.fromhex(
-        run_cli_json("events", "project", "--id", event_id, "-c", reader)["chain"][-1]["grant"]["identity_nonce"]
+        run_json("events", "project", "--id", event_id, "-c", reader)["chain"][-1]["grant"]["identity_nonce"]
     )
 
 
@@ -70,7 +71,7 @@ def run_scenario():
     alpha = Organization("alpha")
     run_cli("context", "use", "alpha")
     bob = alpha.add_person("bob")
-    realm = create_realm("project", "alpha", [("bob", bob)])
+    realm = create_realm("project", "alpha", "bob", is_accepted=False)
     run_cli("realm", "accept", realm, "-c", "bob")
     run_cli("circle", "create", "project/budget")
     run_cli("post", "project/budget", "private figures")

@@ -5,17 +5,27 @@ The request is [member.add by the owner, post by the owner's agent]. The first a
 removed member again, behind the post. `--control` leaves out the revocation, and the repeated `member.add` is refused.
 """
 
-from harness.variants.history import IS_CONTROL, create_organization, create_shared_realm, run_case, run_cli, run_json
-from harness.wire import POST_ACTION, Signer, list_log_order, submit_request
+from harness import (
+    IS_CONTROL,
+    POST_ACTION,
+    ContextSigner,
+    create_organization,
+    create_pending_realm,
+    list_log_order,
+    run_cli,
+    run_comparison_case,
+    run_json,
+    submit_request,
+)
 
 
 def check_order():
-    (alpha,), _ = create_organization("alpha"), create_organization("beta")
-    realm, member = create_shared_realm()
+    (alpha,), _ = create_organization("alpha", worker_threads=None), create_organization("beta", worker_threads=None)
+    realm, member = create_pending_realm()
     run_cli("grant", "issue", "worker", "-o", "agent.json", "-c", "alpha")
     run_cli("context", "add", "agent", "--credential", "agent.json", "--endpoint", alpha.url)
     alice, agent, bob = (
-        Signer(f"{name}.json", name, realm, run_json("post", realm, "hello", "-c", name)["event_id"])
+        ContextSigner(f"{name}.json", name, realm, run_json("post", realm, "hello", "-c", name)["event_id"])
         for name in ("alpha", "agent", "beta")
     )
     events = [alice.sign_event(bytes([4]) + bob.identity + bytes([1])), agent.sign_event(POST_ACTION, b"second")]
@@ -28,4 +38,4 @@ def check_order():
     return "log order [1]", f"log order {list_log_order(realm, 'alpha', events)}"
 
 
-run_case(check_order)
+run_comparison_case(check_order)

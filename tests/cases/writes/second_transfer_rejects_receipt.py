@@ -5,9 +5,24 @@ alpha. The client compares the receipt's signer only with the station that it la
 a valid receipt. A proxy delays the responses until the second transfer. The control omits that transfer.
 """
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from harness.variants.clients import *
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    DelayingProxy,
+    create_organization,
+    create_shared_realm,
+    run_case,
+    run_cli,
+    run_python_client,
+    run_typescript_client,
+    start_process,
+    transfer_realm,
+    wait_until,
+)
 
 PYTHON_SOURCE = """
 import asyncio, os, sys, realmlog
@@ -41,7 +56,7 @@ def run_cli_client(url):
     command = [BINARY, "post", "project", "--lines", "--file", "-", "-c", "alpha", "--endpoint", url]
     process = start_process(command, "post.log", stdin=subprocess.PIPE, text=True)
     print("first cli", file=process.stdin, flush=True)
-    wait_until(Path("start").exists, "the start file", 90)
+    wait_until(Path("start").exists, 90, "the start file", interval_seconds=0.1)
     process.communicate("second cli\n")
     return Path("post.log").read_text().strip() if process.returncode else "committed"
 
@@ -51,7 +66,10 @@ def count_posts(prefix):
 
 
 def run_scenario():
-    (alpha,), (beta,) = create_organization("alpha"), create_organization("beta")
+    (alpha,), (beta,) = (
+        create_organization("alpha", worker_threads=None),
+        create_organization("beta", worker_threads=None),
+    )
     realm_id, proxy = create_shared_realm("project"), DelayingProxy(alpha)
     proxy.may_respond.set()
     with ThreadPoolExecutor(3) as executor:
@@ -61,13 +79,15 @@ def run_scenario():
             "typescript": executor.submit(run_typescript_client, TYPESCRIPT_SOURCE, proxy.url),
         }
         try:
-            wait_until(lambda: count_posts("first ") == 3, "the first posts", 90)
-            transfer_realm(realm_id, beta, "beta")
+            wait_until(lambda: count_posts("first ") == 3, 90, "the first posts", interval_seconds=0.1)
+            transfer_realm(realm_id, beta, "alpha")
+            run_cli("post", "project", "transferred to beta", "-c", "alpha")
             proxy.may_respond.clear()
             Path("start").touch()
-            wait_until(lambda: count_posts("second ") == 3, "the second posts")
+            wait_until(lambda: count_posts("second ") == 3, 30, "the second posts", interval_seconds=0.1)
             if not IS_CONTROL:
                 transfer_realm(realm_id, alpha, "alpha")
+                run_cli("post", "project", "transferred to alpha", "-c", "alpha")
         finally:
             Path("start").touch()
             proxy.may_respond.set()

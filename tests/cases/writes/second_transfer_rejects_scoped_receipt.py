@@ -5,15 +5,32 @@ station. Beta commits its post, and a proxy delays the response until the realm 
 omits that transfer.
 """
 
-from harness.variants.clients import *
+import subprocess
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    DelayingProxy,
+    create_organization,
+    create_shared_realm,
+    run_case,
+    run_cli,
+    start_process,
+    transfer_realm,
+    wait_until,
+)
 
 
 def wait_for_post(text):
-    wait_until(lambda: text in run_cli("events", "project", "-c", "alpha").stdout, text, 90)
+    wait_until(lambda: text in run_cli("events", "project", "-c", "alpha").stdout, 90, text, interval_seconds=0.1)
 
 
 def run_scenario():
-    (alpha,), (beta,) = create_organization("alpha"), create_organization("beta")
+    (alpha,), (beta,) = (
+        create_organization("alpha", worker_threads=None),
+        create_organization("beta", worker_threads=None),
+    )
     realm_id, proxy = create_shared_realm("project"), DelayingProxy(alpha)
     run_cli("circle", "create", "project/tasks", "-c", "alpha")
     run_cli("grant", "issue", "agent", "--circle", "project/tasks", "--output", "agent.json", "-c", "alpha")
@@ -24,12 +41,14 @@ def run_scenario():
     try:
         print("first post", file=process.stdin, flush=True)
         wait_for_post("first post")
-        transfer_realm(realm_id, beta, "beta")
+        transfer_realm(realm_id, beta, "alpha")
+        run_cli("post", "project", "transferred to beta", "-c", "alpha")
         proxy.may_respond.clear()
         print("second post", file=process.stdin, flush=True)
         wait_for_post("second post")
         if not IS_CONTROL:
             transfer_realm(realm_id, alpha, "alpha")
+            run_cli("post", "project", "transferred to alpha", "-c", "alpha")
     finally:
         proxy.may_respond.set()
     process.communicate()

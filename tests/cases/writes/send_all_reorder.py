@@ -4,7 +4,17 @@ The retry is cut to the reduced send window, so it holds the delete without the 
 overtaken event only if its successors are in the same request.
 """
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    FaultProxy,
+    build_rust_client,
+    create_organization,
+    fail_first_batch,
+    run_case,
+    run_cli,
+    run_json,
+    run_program,
+)
 
 SOURCE = r"""
 use realmlog_client::protocol::{Action, ExpectedVersion};
@@ -37,7 +47,7 @@ async fn main() -> realmlog_client::Result<()> {
 
 def run_scenario():
     program = build_rust_client("send_all_reorder", SOURCE)
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     descriptions, has_passed = [], True
     for realm, pair_count, value_length in (("large", 1, 100_000), ("small", 60, 20)):
         run_cli("realm", "create", realm, "-c", "alpha")

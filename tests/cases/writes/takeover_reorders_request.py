@@ -11,17 +11,20 @@ import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.variants.history import (
+from harness import (
     IS_CONTROL,
-    Link,
+    ContextSigner,
+    DelayedLink,
+    compute_hash,
     create_organization,
-    create_shared_realm,
-    run_case,
+    create_pending_realm,
+    read_root_secret,
     run_cli,
+    run_comparison_case,
     run_json,
+    submit_request,
     wait_until,
 )
-from harness.wire import Signer, compute_hash, read_root_secret, sign_ed25519, submit_request
 
 MAX_ROUND_COUNT, REQUEST_COUNT, REQUEST_INTERVAL_SECONDS = 3, 60, 0.015
 
@@ -31,13 +34,13 @@ def encode_bytes(data):
 
 
 def sign_event(signer, head, action, content=None):
-    """Like `Signer.sign_event`, on the basis `head`."""
+    """Like `ContextSigner.sign_event`, on the basis `head`."""
     body = None if content is None else os.urandom(16) + encode_bytes(content)
     event = bytes.fromhex(signer.realm) * 2 + signer.evidence_id + struct.pack("<Q", head["commit_number"])
     event += bytes.fromhex(head["state_digest"]) + os.urandom(8) + b"\0" + action
     event += b"\1" + compute_hash(0x21, body) + struct.pack("<I", len(content)) if body else b"\0"
     event_id = compute_hash(0x20, event)
-    return event_id.hex(), event + sign_ed25519(signer.seed, event_id) + (b"\1" + body if body else b"\0")
+    return event_id.hex(), event + signer.key.sign(event_id) + (b"\1" + body if body else b"\0")
 
 
 def sign_request(signer, head, secret, key):
@@ -53,7 +56,7 @@ def sign_request(signer, head, secret, key):
 
 def list_reordered_requests(alpha, beta, realm):
     """Transfer `realm` from `alpha` to `beta` during the requests. Describe those whose log order differs."""
-    signer = Signer("alpha.json", "alpha", realm, run_json("post", realm, "hello", "-c", "alpha")["event_id"])
+    signer = ContextSigner("alpha.json", "alpha", realm, run_json("post", realm, "hello", "-c", "alpha")["event_id"])
     # The new station must fetch this circle's body first, so that the requests reach it before the import.
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")
     head, secret = run_json("realm", "show", realm, "-c", "alpha")["head"], read_root_secret(alpha, signer)
@@ -81,20 +84,22 @@ def list_reordered_requests(alpha, beta, realm):
 
 
 def check_order():
-    (alpha,) = create_organization("alpha")
-    beta_nodes = create_organization("beta", 3, link=Link(0.03))
-    _, member = create_shared_realm()
+    (alpha,) = create_organization("alpha", worker_threads=None)
+    beta_nodes = create_organization("beta", 3, prepare_node=DelayedLink(0.03).add_node, worker_threads=None)
+    _, member = create_pending_realm()
     for index in range(MAX_ROUND_COUNT):
         run_cli("realm", "create", f"realm{index}", "-c", "alpha")
         realm = run_json("realm", "show", f"realm{index}", "-c", "alpha")["id"]
         run_cli("invite", member, realm, "-c", "alpha")
         for node in beta_nodes:
             arguments = ["realm", "show", realm, "--credential", "beta.json", "--endpoint", node.url]
-            wait_until(lambda: run_cli(*arguments, check=False).returncode == 0, 30, "beta has the realm")
+            wait_until(
+                lambda: run_cli(*arguments, check=False).returncode == 0, 30, "beta has the realm", interval_seconds=0.1
+            )
         if reordered := list_reordered_requests(alpha, beta_nodes[0], realm):
             print(f"transfer {index + 1}: {len(reordered)} of {REQUEST_COUNT} requests are reordered")
             return [], reordered[:3]
     return [], []
 
 
-run_case(check_order)
+run_comparison_case(check_order)

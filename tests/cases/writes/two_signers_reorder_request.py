@@ -4,15 +4,24 @@ The request [post by beta's person, post by alpha's person] goes to alpha's node
 its admission and orders the second at once. `--control` has alpha's person sign both.
 """
 
-from harness.variants.history import IS_CONTROL, create_organization, create_shared_realm, run_case, run_json
-from harness.wire import POST_ACTION, Signer, list_log_order, submit_request
+from harness import (
+    IS_CONTROL,
+    POST_ACTION,
+    ContextSigner,
+    create_organization,
+    create_pending_realm,
+    list_log_order,
+    run_comparison_case,
+    run_json,
+    submit_request,
+)
 
 
 def check_order():
-    (alpha,), _ = create_organization("alpha"), create_organization("beta")
-    realm, _ = create_shared_realm()
+    (alpha,), _ = create_organization("alpha", worker_threads=None), create_organization("beta", worker_threads=None)
+    realm, _ = create_pending_realm()
     alice, bob = (
-        Signer(f"{name}.json", name, realm, run_json("post", realm, "hello", "-c", name)["event_id"])
+        ContextSigner(f"{name}.json", name, realm, run_json("post", realm, "hello", "-c", name)["event_id"])
         for name in ("alpha", "beta")
     )
     orders = []
@@ -26,4 +35,4 @@ def check_order():
     return f"log orders {[[0, 1]] * 5}", f"log orders {orders}"
 
 
-run_case(check_order)
+run_comparison_case(check_order)

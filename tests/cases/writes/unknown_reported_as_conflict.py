@@ -3,11 +3,11 @@
 The writer has read the record as absent. Its first request is delayed, and the retry meets another writer's record.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, FaultProxy, McpServer, create_organization, fail_first_batch, run_case, run_cli
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("context", "use", "alpha")
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "worker", "-o", "worker.json")

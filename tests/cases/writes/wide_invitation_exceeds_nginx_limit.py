@@ -3,7 +3,7 @@
 Promises: WEB-2, CORE-6 (4,096 circles). Needs nginx. The control sends the invitation directly to the node.
 """
 
-from harness.variants.clients import *
+from harness import IS_CONTROL, create_organization, run_case, run_cli, run_python_client, start_nginx
 
 CIRCLE_COUNT = 4000
 CLIENT_SOURCE = """
@@ -21,7 +21,7 @@ asyncio.run(main())
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "guest", "-o", "guest.json", "--credential", "alpha-admin.json")
     run_python_client(CLIENT_SOURCE, CIRCLE_COUNT)

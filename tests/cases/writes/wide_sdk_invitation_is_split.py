@@ -3,7 +3,15 @@
 The member's streams then skip the backlog of the later circles. The control invites to 100 circles.
 """
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    FaultProxy,
+    create_organization,
+    run_case,
+    run_cli,
+    run_python_client,
+    run_typescript_client,
+)
 
 CIRCLE_COUNT = 100 if IS_CONTROL else 300
 PYTHON_SOURCE = """
@@ -27,7 +35,7 @@ process.exit(0);
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     paths = [f"project/circle-{index}" for index in range(CIRCLE_COUNT)]
     for path in paths:

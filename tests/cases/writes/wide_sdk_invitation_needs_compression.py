@@ -3,7 +3,16 @@
 Promise: WEB-2. Needs nginx. All additions name one circle, so only the first commits. The control connects directly.
 """
 
-from harness.variants.clients import *
+from harness import (
+    IS_CONTROL,
+    PlainBatchProxy,
+    create_organization,
+    run_case,
+    run_cli,
+    run_python_client,
+    run_typescript_client,
+    start_nginx,
+)
 
 PYTHON_SOURCE = """
 import asyncio, sys
@@ -28,7 +37,7 @@ process.exit(0);
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
+    (node,) = create_organization("alpha", worker_threads=None)
     run_cli("realm", "create", "project")
     run_cli("grant", "issue", "guest", "-o", "guest.json", "--credential", "alpha-admin.json")
     run_cli("context", "add", "guest", "--credential", "guest.json", "--endpoint", node.url)

@@ -1,6 +1,6 @@
 """Opens a circle as beta's person with the Python and TypeScript SDKs."""
 
-from harness.variants.clients import run_python_client, run_typescript_client
+from harness import run_python_client, run_typescript_client
 
 PYTHON_SOURCE = """
 import asyncio, sys, realmlog

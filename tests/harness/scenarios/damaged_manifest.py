@@ -1,7 +1,26 @@
 """Recoveries with `--skip-archive` over damaged manifests."""
 
-from harness.variants import archive as support
-from harness.variants.archive import *
+import glob
+import shutil
+import time
+from pathlib import Path
+
+from harness import (
+    BINARY,
+    IS_CONTROL,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    invite_person,
+    read_body_status,
+    recover_station,
+    run_cli,
+    run_json,
+    run_recovery,
+    set_default_binary,
+    wait_until,
+)
 
 EXPECTED = "the commits in intact objects are recovered"
 
@@ -24,7 +43,7 @@ def recover_without_manifest(writer_binary=BINARY):
 
     Return the body status of a later post, and the exit status of a post by a person who was revoked later.
     """
-    support.BINARY = writer_binary
+    set_default_binary(writer_binary)
     tables = '[storage]\nmin_local_history = "2s"\n' + create_archive_table("archive", "1s")
     (node,) = create_organization("alpha", tables=tables)
     admin_options, grants = ["--credential", "alpha-admin.json", "--endpoint", node.url], {}
@@ -43,7 +62,7 @@ def recover_without_manifest(writer_binary=BINARY):
     receipt, _ = archive_command("post", "intact", "a post", "-c", "alpha")
 
     node.kill_server()
-    support.BINARY = BINARY
+    set_default_binary(BINARY)
     shutil.rmtree(node.directory / "data")
     (node.directory / "identity/heads.log").unlink()
     damaged_path = post_manifest if IS_CONTROL else revocation_manifest
@@ -53,7 +72,7 @@ def recover_without_manifest(writer_binary=BINARY):
     damaged_path.with_suffix(".manifest-copy").unlink(missing_ok=True)
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recover_station([node], "alpha", "--skip-archive", "--wait", 5)
+    recover_station(node, "alpha", "--skip-archive", "--wait", 5, counter=get_clock_counter())
     status = read_body_status("intact", receipt["event_id"], "alpha")
     result = run_cli("post", "intact", "by a revoked key", "-c", "second", check=False)
     return status, result.returncode
@@ -73,7 +92,7 @@ def recover_posts(writer_binary, has_partner=False, has_new_signer=False, damage
     With `has_partner`, the revoked grant is younger than the backup, and another organization knows the revocation.
     With `has_new_signer`, the grant of the posts' author is younger than the backup.
     """
-    support.BINARY = writer_binary
+    set_default_binary(writer_binary)
     tables = '[storage]\nmin_local_history = "1s"\n' + create_archive_table("archive", "1s")
     (node,) = create_organization("alpha", tables=tables)
     admin_options = ["--credential", "alpha-admin.json", "--endpoint", node.url]
@@ -101,13 +120,13 @@ def recover_posts(writer_binary, has_partner=False, has_new_signer=False, damage
     event_ids.append(archive_post(realm, "SECOND-POST", author))
 
     node.kill_server()
-    support.BINARY = BINARY
+    set_default_binary(BINARY)
     shutil.rmtree(node.directory / "data")
     for path in damaged_manifests:
         damage_manifest(path)
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recovery = recover_station([node], "alpha", "--skip-archive", "--wait", 5, check=False)
-    node.run_command("station", "recover", *glob.glob("key-*.json"))
+    recovery = recover_station(node, "alpha", "--skip-archive", "--wait", 5, counter=get_clock_counter(), check=False)
+    run_recovery(node, *glob.glob("key-*.json"))
     statuses = [read_body_status(realm, event_id, "alpha") for event_id in event_ids]
     return statuses == ["available"] * 2, f"{statuses=}; station recover printed {recovery.stderr!r}"

@@ -1,9 +1,8 @@
 """The steps that `denied_bodies_read_as_gone.py` and `transfer_loses_denied_bodies.py` share."""
 
-import signal
 import time
 
-from harness.variants.history import IS_CONTROL, Link, create_organization, run_cli, run_json, wait_until
+from harness import IS_CONTROL, DelayedLink, create_organization, run_cli, run_json, wait_until
 
 POST_COUNT = 5
 LINK_DELAY_SECONDS = 0.15
@@ -17,14 +16,20 @@ def describe_circle(circle, context):
 
 def interrupt_body_fetch():
     """Kill beta's node between an invitation and the arrival of the circle's bodies, and remove the member while it is down."""
-    link = Link(LINK_DELAY_SECONDS)
-    (alpha,), (beta,) = create_organization("alpha", link=link), create_organization("beta", link=link)
+    link = DelayedLink(LINK_DELAY_SECONDS)
+    (alpha,), (beta,) = (
+        create_organization("alpha", prepare_node=link.add_node, worker_threads=None),
+        create_organization("beta", prepare_node=link.add_node, worker_threads=None),
+    )
     identity = run_json("whoami", "-c", "beta")["identity"]
     bob = f"{identity['person']}@beta" if isinstance(identity, dict) else identity
     run_cli("realm", "create", "project", "-c", "alpha")
     realm = run_json("realm", "show", "project", "-c", "alpha")["id"]
     wait_until(
-        lambda: run_cli("invite", bob, "project", "-c", "alpha", check=False).returncode == 0, 30, "alpha knows beta"
+        lambda: run_cli("invite", bob, "project", "-c", "alpha", check=False).returncode == 0,
+        30,
+        "alpha knows beta",
+        interval_seconds=0.1,
     )
     run_cli("circle", "create", "project/private", "-c", "alpha")
     run_cli(
@@ -40,7 +45,10 @@ def interrupt_body_fetch():
     run_cli("record", "put", "project/private", "key", "value", "-c", "alpha")
     circle = f"{realm}/{run_json('circle', 'list', 'project', '-c', 'alpha')['circles'][-1]['id']}"
     wait_until(
-        lambda: run_cli("realm", "show", realm, "-c", "beta", check=False).returncode == 0, 30, "beta has the realm"
+        lambda: run_cli("realm", "show", realm, "-c", "beta", check=False).returncode == 0,
+        30,
+        "beta has the realm",
+        interval_seconds=0.1,
     )
     time.sleep(2)
 
@@ -54,7 +62,7 @@ def interrupt_body_fetch():
         0,
     )
     if not IS_CONTROL:
-        beta.stop_server(signal.SIGKILL)
+        beta.kill_server()
     time.sleep(2)
     run_cli("member", "remove", circle, bob, "-c", "alpha")
     if not IS_CONTROL:

@@ -1,19 +1,16 @@
 """A member that has dropped a realm of large posts, behind a link that counts and limits its bytes."""
 
-import base64
 import json
 import os
-import struct
 import threading
 import time
 import urllib.error
 import urllib.request
 
-from harness.variants.history import Link, create_organization, create_shared_realm, run_cli, run_json, wait_until
-from harness.wire import Signer, compute_hash, sign_ed25519
+from harness import ContextSigner, DelayedLink, create_organization, create_pending_realm, run_cli, run_json, wait_until
 
 
-class MeteredLink(Link):
+class MeteredLink(DelayedLink):
     """Counts bytes. With `bytes_per_second`, all connections share that rate, and the proxy queues nothing."""
 
     def __init__(self):
@@ -40,11 +37,13 @@ class MeteredLink(Link):
 class Member:
     def __init__(self, post_count, post_bytes):
         self.link = MeteredLink()
-        (self.station,) = create_organization("alpha", link=self.link)
+        (self.station,) = create_organization("alpha", prepare_node=self.link.add_node, worker_threads=None)
         configuration = '[storage]\ndisk_budget = "24 MiB"\nmin_local_history = "1s"\n'
-        (self.node,) = create_organization("beta", configuration=configuration, link=self.link)
-        self.realm, self.person = create_shared_realm()
-        self.signer = Signer(
+        (self.node,) = create_organization(
+            "beta", tables=configuration, prepare_node=self.link.add_node, worker_threads=None
+        )
+        self.realm, self.person = create_pending_realm()
+        self.signer = ContextSigner(
             "beta.json", "beta", self.realm, run_json("post", self.realm, "hello", "-c", "beta")["event_id"]
         )
         run_cli("realm", "create", "other", "-c", "alpha")
@@ -58,16 +57,17 @@ class Member:
         run_cli("circle", "create", "project/private", "-c", "alpha")
         self.hidden_post = run_json("post", "project/private", "hidden", "-c", "alpha")["event_id"]
         head = run_json("realm", "show", "project", "-c", "alpha")["head"]["commit_number"]
-        wait_until(lambda: self.send_get(f"{self.realm}?min_commit={head}")[0] == 200, 120, "beta has the head")
+        wait_until(
+            lambda: self.send_get(f"{self.realm}?min_commit={head}")[0] == 200,
+            120,
+            "beta has the head",
+            interval_seconds=0.1,
+        )
         time.sleep(3)
 
     def send_get(self, path):
         """Return the status, the error code and the seconds of a read under /v1/realms/."""
-        signer = self.signer
-        token = signer.evidence_id + signer.identity[:32] + struct.pack("<Q", int(time.time() * 1000) + 600_000)
-        token = (
-            base64.urlsafe_b64encode(token + sign_ed25519(signer.seed, compute_hash(0x40, token))).decode().rstrip("=")
-        )
+        token = self.signer.create_token()
         request = urllib.request.Request(
             f"{self.node.url}/v1/realms/{path}", headers={"authorization": f"Bearer {token}"}
         )

@@ -1,6 +1,23 @@
 """A recovery of 10 realms whose archive fails after its import, during a member's report."""
 
-from harness.variants.archive import *
+import glob
+import shutil
+import threading
+import time
+from pathlib import Path
+
+from harness import (
+    IS_CONTROL,
+    build_recover_arguments,
+    create_archive_table,
+    create_organization,
+    find_files_with,
+    get_clock_counter,
+    invite_person,
+    recover_station,
+    run_cli,
+    wait_until,
+)
 
 REALM_NAMES = [f"project{index}" for index in range(10)]
 EXPECTED = "`station recover --skip-archive --wait 8` ends the recovery within two calls"
@@ -33,7 +50,7 @@ def recover_with_failing_archive(removes_store):
     old_paths = set(Path("archive").rglob("*.commits"))
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recover_station([node], "alpha", "--skip-archive", "--wait", 3, check=False)
+    recover_station(node, "alpha", "--skip-archive", "--wait", 3, counter=get_clock_counter(), check=False)
     paths = wait_until(lambda: set(Path("archive").rglob("*.commits")) - old_paths, 60, "a new volume")
     if removes_store and not IS_CONTROL:
         shutil.rmtree(next(Path("archive").iterdir()))
@@ -41,7 +58,7 @@ def recover_with_failing_archive(removes_store):
         for path in paths:
             path.unlink()
             path.symlink_to(path.name)
-    command = ["station", "recover", *glob.glob("key-*.json"), "--skip-archive", "--wait", 8]
+    command = build_recover_arguments(*glob.glob("key-*.json"), "--skip-archive", "--wait", 8)
     # The member reports after the command has stored its timeout.
     threading.Timer(2, member.start_server).start()
     for _ in range(2):

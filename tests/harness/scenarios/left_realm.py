@@ -1,6 +1,8 @@
 """The scenario of a restored organization whose removal from a transferred realm no station can certify."""
 
-from harness.variants.operator import *
+import json
+
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_cli, run_json, wait_until
 
 EXPECTED = "within 45 s of the recovery the realm list is complete, and the offboarding of an unrelated person finishes"
 
@@ -11,14 +13,14 @@ def has_complete_list():
 
 
 def get_recovery(node):
-    return node.get_operator_json("/operator/station/status")["recovery"]
+    return node.get_operator_json("/station/status")["recovery"]
 
 
 def run_scenario(megabyte_count, is_withdrawn=True):
     alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
     (node,) = alpha.nodes
     alpha.add_person("carol")
-    realm = create_realm("project", "gamma", [("beta", beta.person_reference), ("alpha", alpha.person_reference)])
+    realm = create_realm("project", "gamma", "beta", "alpha", is_accepted=False)
     for _ in range(megabyte_count):
         run_cli("post", realm, "--lines", "--file", "-", "-c", "gamma", input=("f" * 16384 + "\n") * 64)
     run_cli("member", "remove", realm, alpha.person_reference, "-c", "gamma")
@@ -42,5 +44,5 @@ def run_scenario(megabyte_count, is_withdrawn=True):
     assert wait_until(lambda: get_recovery(node) is None, 60)
 
     is_complete = wait_until(has_complete_list, 45)
-    has_left = run_cli_json("person", "offboard", "carol", "-c", "alpha-admin")["has_left_all_realms"]
+    has_left = run_json("person", "offboard", "carol", "-c", "alpha-admin")["has_left_all_realms"]
     return is_complete and has_left, f"the list is complete: {is_complete}; has_left_all_realms: {has_left}"

@@ -1,6 +1,8 @@
 """Set-up of the cases that recover over a manifest with one flipped bit."""
 
-from harness import *
+from pathlib import Path
+
+from harness import create_archive_table, find_files_with, run_json, wait_until
 
 
 def create_tables(storage_settings=""):

@@ -1,13 +1,20 @@
 """Steps of the cases in which a partner of a full station revokes many grants."""
 
-from harness.variants.authority import *
+import time
+
+from harness import IS_CONTROL, SigningOrganization, wait_until
+from harness.wire import protocol
+from harness.wire.protocol import Domain
 
 BATCH_COUNT, BATCH_SIZE = 120, 250
 
 
 def create_full_station():
     """Return the node of the full station, and a person of a partner who has posted there."""
-    alpha, beta = Organization("alpha", settings='[storage]\ndisk_budget = "16 MiB"\n'), Organization("beta")
+    alpha, beta = (
+        SigningOrganization("alpha", tables='[storage]\ndisk_budget = "16 MiB"\n', worker_threads=None),
+        SigningOrganization("beta", worker_threads=None),
+    )
     alice, bob = alpha.enrol_person("alice"), beta.enrol_person("bob")
     realm = alice.create_realm()
     alice.add_member(realm, realm.id, bob)
@@ -19,7 +26,12 @@ def create_full_station():
 
     # A checkpoint can free room after the first refusal.
     refusals = []
-    wait_until(lambda: refusals.append(is_post_refused()) or refusals[-20:] == [True] * 20, 120, "a full station")
+    wait_until(
+        lambda: refusals.append(is_post_refused()) or refusals[-20:] == [True] * 20,
+        120,
+        "a full station",
+        interval_seconds=0.1,
+    )
     return alpha.nodes[0], bob
 
 

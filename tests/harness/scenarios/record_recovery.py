@@ -1,6 +1,23 @@
 """Recovers a realm with records of 1 MB each, whose first messages the member has dropped."""
 
-from harness.variants.archive import *
+import shutil
+import time
+
+from harness import (
+    IS_CONTROL,
+    create_organization,
+    get_clock_counter,
+    get_doctor_line,
+    invite_person,
+    log_progress,
+    post_filler,
+    read_body_status,
+    recover_station,
+    run_cli,
+    run_json,
+    sample_disk_usage,
+    wait_until,
+)
 
 BUDGET_MIB = 256 if IS_CONTROL else 128
 STORAGE_TABLE = '[storage]\ndisk_budget = "{} MiB"\nmin_local_history = "2s"\n'
@@ -25,7 +42,7 @@ def recover_records(record_count, station_table=None):
     node.run_command("station", "restore", "alpha.backup")
     sizes = sample_disk_usage(node)
     node.start_server()
-    recovery = recover_station([node], "alpha", check=False)
+    recovery = recover_station(node, "alpha", counter=get_clock_counter(), check=False)
     log_progress(f"station recover exited with status {recovery.returncode}: {recovery.stderr.strip()}")
     has_post = wait_until(lambda: read_body_status(realm_id, event_id, "alpha") == "available", 60)
     return has_post, (

@@ -1,6 +1,6 @@
 """Set-up of the cases in which a follower needs a copy while both of its siblings are damaged."""
 
-from harness import *
+from harness import create_organization, create_realm, find_files_with, find_leader, run_cli
 
 MARKER = "CONFIRMED-MARKER"
 

@@ -4,7 +4,7 @@ from enum import IntEnum
 from hashlib import sha256
 from typing import Any
 
-from harness.wire_borsh import (
+from harness.wire.borsh import (
     BOOL,
     BYTES,
     STRING,

@@ -5,13 +5,13 @@ import socket
 import threading
 import time
 
-from harness.variants.stress import Organization, allocate_port
+from harness.signers import SigningOrganization
 
 CHUNK_BYTES = 16 << 10
 SOCKET_BUFFER_BYTES = 64 << 10
 
 
-class Link:
+class ThrottledLink:
     """`bytes_per_second` is the limit of each `scope`, and `None` is unlimited.
 
     The scope "receiver" is each direction between two nodes, "connection" each direction of each connection,
@@ -26,14 +26,16 @@ class Link:
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
 
     def add_node(self, node):
-        """Publish a port of this proxy as the peer address of `node`."""
-        node.published_port = allocate_port()
+        """Move the peer listener of the stopped `node` behind this proxy."""
+        target_port = node.move_peer_listener()
         listener = self.create_socket()
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        listener.bind(("127.0.0.1", node.published_port))
+        listener.bind(("127.0.0.1", node.peer_port))
         self.received_bytes[node] = 0
         server = asyncio.start_server(
-            lambda reader, writer: self.handle_connection(node, reader, writer), sock=listener, limit=CHUNK_BYTES
+            lambda reader, writer: self.handle_connection(node, target_port, reader, writer),
+            sock=listener,
+            limit=CHUNK_BYTES,
         )
         asyncio.run_coroutine_threadsafe(server, self.loop).result()
 
@@ -50,12 +52,12 @@ class Link:
         result.setblocking(False)
         return result
 
-    async def handle_connection(self, node, reader, writer):
+    async def handle_connection(self, node, target_port, reader, writer):
         target = self.create_socket()
         try:
             if self.is_down:
                 raise ConnectionError
-            await self.loop.sock_connect(target, ("127.0.0.1", node.peer_port))
+            await self.loop.sock_connect(target, ("127.0.0.1", target_port))
         except OSError:
             target.close()
             return writer.transport.abort()
@@ -93,8 +95,8 @@ class Link:
 
 def create_linked_organizations():
     """Return a link, and one person of each of the two organizations that it connects."""
-    link = Link()
-    alpha, beta = (Organization(name, prepare_node=link.add_node) for name in ("alpha", "beta"))
+    link = ThrottledLink()
+    alpha, beta = (SigningOrganization(name, prepare_node=link.add_node) for name in ("alpha", "beta"))
     return link, alpha.enrol_person("alice"), beta.enrol_person("bob")
 
 

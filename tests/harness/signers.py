@@ -1,167 +1,36 @@
-"""Set-up shared by the cases: real nodes on loopback, and a client that signs its own events.
-
-Each case takes the project directory as its first argument. It exits with status 1 while its fault
-exists, 0 when it is gone and 2 on a harness error. `--control` leaves out the trigger.
-Requires the Python package `cryptography`.
-"""
+"""A client that signs its own events and control actions, for input that no SDK produces."""
 
 import base64
-import contextlib
-import http.client
 import json
-import os
-import random
 import secrets
-import shutil
-import socket
-import subprocess
-import sys
-import tempfile
 import time
-import traceback
 import urllib.parse
 from pathlib import Path
 
-sys.dont_write_bytecode = True
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from harness import wire_protocol as protocol
-from harness.wire_error_codes import ERROR_CODES
-from harness.wire_protocol import ZERO_HASH, Domain
-
-PROJECT_DIRECTORY = Path(sys.argv[1]).resolve()
-IS_CONTROL = "--control" in sys.argv
-BINARY = Path(os.environ["REALMLOG_BINARY"])
-WORK_DIRECTORY = Path(tempfile.mkdtemp(prefix="realmlog-repro-"))
-os.chdir(WORK_DIRECTORY)
-os.environ.update(REALMLOG_HOME=str(WORK_DIRECTORY / "home"), REALMLOG_PASSPHRASE="repro-passphrase")
-processes = []
-candidate_ports = random.sample(range(23000, 25000), 2000)
+from harness.cli import run_cli
+from harness.organizations import Station
+from harness.waiting import wait_until
+from harness.wire import protocol
+from harness.wire.error_codes import ERROR_CODES
+from harness.wire.protocol import ZERO_HASH, Domain
 
 
-def allocate_port():
-    """Return an unused loopback port in 23000-24999."""
-    while True:
-        port = candidate_ports.pop()
-        with socket.socket() as listener, contextlib.suppress(OSError):
-            listener.bind(("127.0.0.1", port))
-            return port
+class SigningOrganization(Station):
+    """A station whose administrator and persons are `Signer`s. It saves no context."""
 
-
-def run_cli(*arguments, check=True, timeout=120, **options):
-    command = [BINARY, *map(str, arguments)]
-    result = subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=timeout, **options)
-    if check and result.returncode:
-        raise RuntimeError(f"{arguments} exited with status {result.returncode}: {result.stderr}")
-    return result
-
-
-def wait_until(get_value, timeout_seconds, description):
-    deadline = time.monotonic() + timeout_seconds
-    while not (value := get_value()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"timed out after {timeout_seconds} s waiting for {description}")
-        time.sleep(0.1)
-    return value
-
-
-class Node:
-    def __init__(self, directory):
-        self.directory = Path(directory)
-        self.log_path = Path(f"{directory}.log")
-        self.peer_port, self.client_port = allocate_port(), allocate_port()
-        self.url = f"http://127.0.0.1:{self.client_port}"
-
-    def start_server(self):
-        with open(self.log_path, "a") as log:
-            self.process = subprocess.Popen([BINARY, "server", "--config", self.directory], stdout=log, stderr=log)
-        processes.append(self.process)
-
-    def stop_server(self):
-        self.process.terminate()
-        self.process.wait()
-
-    def is_running(self):
-        return self.process.poll() is None
-
-    def run_command(self, *arguments, **options):
-        return run_cli(*arguments, "--config", self.directory, **options)
-
-    def wait_until_ready(self, timeout_seconds=60, check=True):
-        return self.run_command("node", "status", "--wait", timeout_seconds, check=check)
-
-    def send_request(self, method, path, body=None, headers=None, timeout=30):
-        """Return the status and the body of the response. Status 0 means a transport error."""
-        connection = http.client.HTTPConnection("127.0.0.1", self.client_port, timeout=timeout)
-        try:
-            connection.request(method, path, body, headers or {})
-            response = connection.getresponse()
-            return response.status, response.read()
-        except (OSError, http.client.HTTPException) as error:
-            return 0, json.dumps({"code": type(error).__name__}).encode()
-        finally:
-            connection.close()
-
-
-class Organization:
-    """Starts `node_count` nodes. `settings` is appended to each node.toml."""
-
-    def __init__(self, name, node_count=1, settings=""):
-        if not Path("consortium.json").exists():
-            run_cli("consortium", "create")
-        consortium_key = json.loads(Path("consortium.json").read_text())["consortium_key"]
-        self.name, self.nodes = name, [Node(f"{name}{index}") for index in range(node_count)]
-        first = self.nodes[0]
-        for node in self.nodes:
-            options = [
-                "--node-directory",
-                node.directory,
-                "--host",
-                "127.0.0.1",
-                "--peer-port",
-                node.peer_port,
-                "--client-port",
-                node.client_port,
-            ]
-            if node is first:
-                run_cli("init", "--consortium-key", consortium_key, "--key-directory", f"{name}-keys", *options)
-            else:
-                run_cli("node", "join", "--token", first.run_command("node", "invite").stdout.split()[0], *options)
-            with open(node.directory / "node.toml", "a") as file:
-                file.write(settings)
-            node.start_server()
-            node.wait_until_ready()
-        run_cli("consortium", "admit", f"{name}-keys/membership-request.json", "--name", name)
-        first.run_command("consortium", "join", "consortium.json")
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
         self.endpoints = ",".join(node.url for node in self.nodes)
-        run_cli(
-            "grant",
-            "issue",
-            "admin",
-            "--root-key",
-            f"{name}-keys/root.key",
-            "-o",
-            f"{name}-admin.json",
-            "--endpoint",
-            self.endpoints,
-        )
-        self.administrator = Signer.load_file(self, f"{name}-admin.json")
+        self.administrator = Signer.load_file(self, f"{self.name}-admin.json")
         self.id = self.administrator.identity["organization"]
 
     def enrol_person(self, name, *options):
         path = f"{self.name}-{name}.json"
         self.administrator.run_command("grant", "issue", name, "-o", path, *options)
         return Signer.load_file(self, path)
-
-    def find_leader(self):
-        def get_leader():
-            for node in self.nodes:
-                status, body = node.send_request("GET", "/v1/node", timeout=2)
-                if status == 200 and json.loads(body)["is_leader"]:
-                    return node
-
-        return wait_until(get_leader, 30, f"a leader of {self.name}")
 
 
 class Realm:
@@ -180,6 +49,12 @@ def get_public_key(key):
 def sign_object(key, domain, encoded):
     object_hash = protocol.compute_hash(domain, encoded)
     return object_hash, key.sign(bytes.fromhex(object_hash))
+
+
+def sign_read_token(key, evidence_id, audience, lifetime_ms):
+    expires_at = int(time.time() * 1000) + lifetime_ms
+    encoded = protocol.READ_TOKEN.encode({"evidence_id": evidence_id, "audience": audience, "expires_at": expires_at})
+    return base64.urlsafe_b64encode(encoded + sign_object(key, Domain.READ_TOKEN, encoded)[1]).decode().rstrip("=")
 
 
 class Signer:
@@ -204,18 +79,7 @@ class Signer:
         return run_cli(*arguments, "--credential", self.path, "--endpoint", self.organization.endpoints, **options)
 
     def create_token(self):
-        encoded = protocol.READ_TOKEN.encode(
-            {
-                "evidence_id": self.evidence_id,
-                "audience": self.identity["organization"],
-                "expires_at": int(time.time() * 1000) + 3_600_000,
-            }
-        )
-        return (
-            base64.urlsafe_b64encode(encoded + sign_object(self.key, Domain.READ_TOKEN, encoded)[1])
-            .decode()
-            .rstrip("=")
-        )
+        return sign_read_token(self.key, self.evidence_id, self.identity["organization"], 3_600_000)
 
     def fetch_json(self, path, document=None, node=None, timeout=30, **query):
         """Send a GET, or a POST of `document`, and return the status and the parsed response."""
@@ -256,7 +120,9 @@ class Signer:
                 == 200
             )
 
-        wait_until(has_commit, timeout_seconds, f"commit {realm.basis['commit_number']} at {self.organization.name}")
+        wait_until(
+            has_commit, timeout_seconds, f"commit {realm.basis['commit_number']} at {self.organization.name}", 0.1
+        )
 
     def sign_event(self, realm, circle, action, content=None, **overrides):
         body = None if content is None else {"salt": secrets.token_hex(16), "content": content}
@@ -422,24 +288,3 @@ class Signer:
                 raise RuntimeError(f"expected a committed grant, got {outcome}")
             agents.append(Signer(self.organization, key, base64.b64decode(outcome["bundle"])))
         return agents
-
-
-def run_case(run_scenario, expected):
-    """`run_scenario` returns whether the promise held, and a description of the result."""
-    try:
-        has_passed, actual = run_scenario()
-        exit_status = 0 if has_passed else 1
-    except Exception:
-        traceback.print_exc()
-        actual, exit_status = "a harness error", 2
-    finally:
-        for process in processes:
-            process.kill()
-            process.wait()
-        if "--keep" in sys.argv:
-            print(f"kept {WORK_DIRECTORY}")
-        else:
-            shutil.rmtree(WORK_DIRECTORY)
-    print(f"expected: {expected}")
-    print(f"got: {actual}")
-    sys.exit(exit_status)

@@ -1,0 +1,43 @@
+"""Runs `realmlog` commands."""
+
+import json
+import os
+import time
+
+from harness.child_processes import run_process, run_program
+from harness.environment import BINARY
+
+default_binary = BINARY
+
+
+def set_default_binary(binary):
+    """Use `binary` for every later command and server that names none."""
+    global default_binary
+    default_binary = binary
+
+
+def build_cli_command(*arguments, binary=None):
+    return [binary or default_binary, *arguments]
+
+
+def run_cli(*arguments, binary=None, **options):
+    """Run a command with the `options` of `run_process`."""
+    return run_process(build_cli_command(*arguments, binary=binary), **options)
+
+
+def run_json(*arguments, **options):
+    return json.loads(run_cli("--json", *arguments, **options).stdout)
+
+
+def retry_cli(*arguments, timeout_seconds=30, **options):
+    """Repeat a command until it exits with status 0, and raise its error after `timeout_seconds`."""
+    deadline = time.monotonic() + timeout_seconds
+    while (result := run_cli(*arguments, check=time.monotonic() > deadline, **options)).returncode:
+        time.sleep(0.2)
+    return result
+
+
+def run_shell_script(shell, source, **variables):
+    """Run `source` with `realmlog` in PATH, and return its standard output."""
+    environment = dict(os.environ, PATH=f"{BINARY.parent}:{os.environ['PATH']}", **variables)
+    return run_program([shell, "-c", source], env=environment)

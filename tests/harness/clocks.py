@@ -1,0 +1,35 @@
+"""Shifts the wall clock of a node with libfaketime."""
+
+import glob
+import os
+from pathlib import Path
+
+from harness.environment import WORK_DIRECTORY
+
+
+def set_clock_offset(node, offset):
+    Path("clock-offset.new").write_text(offset + "\n")
+    os.replace("clock-offset.new", f"{node.directory}.clock-offset")
+
+
+def create_faketime_environment(node):
+    patterns = [os.getenv("LIBFAKETIME", ""), "/usr/lib/*/faketime/libfaketimeMT.so.1"]
+    libraries = [path for pattern in patterns for path in glob.glob(pattern)]
+    if not libraries:
+        raise RuntimeError("libfaketimeMT.so.1 was not found; install libfaketime or set LIBFAKETIME")
+    set_clock_offset(node, "+0")
+    return dict(
+        os.environ,
+        LD_PRELOAD=libraries[0],
+        FAKETIME_TIMESTAMP_FILE=str(WORK_DIRECTORY / f"{node.directory}.clock-offset"),
+        FAKETIME_CACHE_DURATION="1",
+        FAKETIME_DONT_FAKE_MONOTONIC="1",
+        NO_FAKE_STAT="1",
+        FAKETIME_DISABLE_SHM="1",
+        FAKETIME_FORCE_MONOTONIC_FIX="0",
+    )
+
+
+def enable_faketime(node):
+    """From its next start, give the wall clock of `node` the offset of `set_clock_offset`."""
+    node.process_options["env"] = create_faketime_environment(node)

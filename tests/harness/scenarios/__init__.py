@@ -1,0 +1,1 @@
+"""Steps that a few related cases share."""
