@@ -72,7 +72,6 @@ from harness.realms import (
 from harness.recovery import (
     build_recover_arguments,
     certify_key,
-    get_clock_counter,
     recover_station,
     restore_backup,
     run_recovery,

@@ -30,11 +30,6 @@ def certify_key(node, name, *options, root_key_path=None):
     return key_path
 
 
-def get_clock_counter():
-    """Return a key counter that exceeds those of all keys that were certified in an earlier second."""
-    return int(time.time()) % 1_000_000
-
-
 def build_recover_arguments(*arguments):
     """Return the arguments of `station recover`. Every case builds that command here."""
     return ["station", "recover", *arguments]

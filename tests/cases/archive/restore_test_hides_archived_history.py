@@ -38,7 +38,7 @@ def run_trial_restore(production):
     trial.run_command("station", "restore", "station.backup")
     trial.start_server()
     time.sleep(2)
-    recover_station(trial, "alpha", "--wait", 10, check=False)
+    recover_station(trial, "alpha", "--wait", 10, counter=1, check=False)
     time.sleep(5)
     trial.stop_server()
 
@@ -71,7 +71,7 @@ def run_scenario():
     node.run_command("station", "restore", "station.backup")
     node.start_server()
     time.sleep(2)
-    recovery = recover_station(node, "alpha", "--wait", 10, check=False)
+    recovery = recover_station(node, "alpha", "--wait", 10, counter=1, check=False)
     if "certify a later key" in recovery.stderr:
         recovery = recover_station(node, "alpha", "--wait", 10, counter=10, check=False)
     if recovery.returncode:

@@ -36,7 +36,7 @@ def run_scenario():
     node.run_command("station", "backup", "first.backup")
     run_cli("post", realm, "lost in the first recovery", "-c", "alpha")
     restore_backup(node, "first.backup")
-    recover_station(node, "alpha")
+    recover_station(node, "alpha", counter=1)
     node.run_command("station", "backup", "second.backup")
     invite_person("beta", "project", "alpha")
     event_id = json.loads(retry_cli("post", realm, "confirmed", "-c", "beta", "--json").stdout)["event_id"]

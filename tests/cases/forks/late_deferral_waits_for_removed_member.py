@@ -35,7 +35,7 @@ def run_scenario():
     restore_backup(node, "first.backup")
     beta.start_server()
     gamma.start_server()
-    recover_station(node, "alpha")
+    recover_station(node, "alpha", counter=1)
     node.run_command("station", "backup", "second.backup")
     gamma.stop_server()
     run_cli("realm", "remove-organization", realm, "gamma", "-c", "alpha")

@@ -34,7 +34,7 @@ def run_scenario():
         retry_cli("post", realm, "in the abandoned history", "-c", "beta")
     beta.stop_server()
     restore_backup(node, "alpha.backup")
-    recover_station(node, "alpha", "--wait", 3, "--skip-unreachable", "--reopen-all")
+    recover_station(node, "alpha", "--wait", 3, "--skip-unreachable", "--reopen-all", counter=1)
     invite_person("gamma", "project", "alpha")
     receipt = json.loads(retry_cli("post", realm, "after the first recovery", "-c", "gamma", "--json").stdout)
     assert read_body_status(realm, receipt["event_id"], "gamma") == "available"

@@ -3,7 +3,7 @@
 B-3; recovery.md, Late reports. Beta's late report halts alpha before the heads are compared. In the recovery that alpha
 then asks for, it signs nothing and so finds no fork. Alpha's log is the shorter one, so beta's report keeps failing;
 `--skip` then skips the running beta. With `--long` the recovery ends, and both stations confirm commits.
-The control passes `--counter`, so nothing halts.
+The control passes a higher `--counter`, so nothing halts.
 """
 
 import glob
@@ -38,7 +38,7 @@ def run_scenario():
         alpha.restore_backup("station.backup")
 
     restore_server()
-    alpha.recover_station()
+    run_recovery(alpha.nodes[0], alpha.certify_key("--counter", 1))
     run_cli("post", foreign_realm, "after the first recovery", "-c", "alpha")
     retry_cli("invite", beta.person_reference, realm, "-c", "alpha")
     retry_cli("station", "accept-transfer", realm, "--output", "acceptance.json", "--config", "beta0")
@@ -47,7 +47,7 @@ def run_scenario():
     beta.stop_servers()
 
     restore_server()
-    key_path = alpha.certify_key(*["--counter", 5] * IS_CONTROL)
+    key_path = alpha.certify_key("--counter", 5 if IS_CONTROL else 1)
     run_recovery(node, key_path, "--wait", 2, "--skip-unreachable", "--reopen-all")
     for _ in range(5 if "--long" in sys.argv else 1):
         retry_cli("post", realm, "after the second recovery", "-c", "alpha")

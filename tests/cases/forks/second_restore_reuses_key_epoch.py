@@ -1,7 +1,7 @@
 """A station is recovered twice from one backup and one copy of `identity/`. Nobody rotates a key in between.
 
 The second `station recover` may ask for a new key. Once it succeeds, the members must be able to write. The control
-passes `--counter` to the second `station certify`.
+passes a higher `--counter` to the second `station certify`.
 """
 
 import shutil
@@ -26,14 +26,14 @@ def run_scenario():
         alpha.restore_backup("station.backup")
 
     restore_server()
-    alpha.recover_station()
+    run_recovery(node, alpha.certify_key("--counter", 1))
     run_cli("post", realm, "after the first recovery", "-c", "alpha")
     if "--own-commit" in sys.argv:
         run_cli("post", own_realm, "after the first recovery", "-c", "alpha")
         run_cli("post", own_realm, "after the first recovery", "-c", "beta")
 
     restore_server()
-    key_path = alpha.certify_key(*(["--counter", 5] if IS_CONTROL else []))
+    key_path = alpha.certify_key("--counter", 5 if IS_CONTROL else 1)
     recovery = run_recovery(node, key_path, "--wait", 15, check=False)
     if recovery.returncode:
         if IS_CONTROL or "new key" not in recovery.stderr:

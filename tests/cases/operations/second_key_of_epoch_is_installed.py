@@ -26,7 +26,9 @@ def run_scenario():
     survivor = next(node for node in nodes if node is not leader)
     leader.run_command("station", "request-key", "--output", "request.json")
     for path in "first.json", "second.json":
-        run_cli("station", "certify", "request.json", "--root-key", "alpha-keys/root.key", "--output", path)
+        run_cli(
+            "station", "certify", "request.json", "--root-key", "alpha-keys/root.key", "--output", path, "--counter", 1
+        )
     leader.run_command("station", "install-key", "--local", "first.json")
     time.sleep(4)
     leader.kill_server()

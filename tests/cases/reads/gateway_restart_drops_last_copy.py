@@ -19,7 +19,6 @@ from harness import (
     create_organization,
     find_files_with,
     find_leader,
-    get_clock_counter,
     invite_person,
     post_filler,
     post_lines,
@@ -66,7 +65,7 @@ def run_scenario():
     os.rename("archive", "archive-offline")
     station.start_server()
     time.sleep(4)
-    if recover_station(station, "alpha", "--wait", 5, counter=get_clock_counter(), check=False).returncode == 0:
+    if recover_station(station, "alpha", "--wait", 5, check=False).returncode == 0:
         raise RuntimeError("expected the recovery to wait for the archive")
     fill_budget(1)
     holders_before, gateway = list_holders(), find_leader(members)

@@ -9,7 +9,6 @@ import shutil
 from harness import (
     IS_CONTROL,
     create_organization,
-    get_clock_counter,
     invite_person,
     post_filler,
     read_body_status,
@@ -42,7 +41,7 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "alpha.backup")
     node.start_server()
-    recover_station(node, "alpha", counter=get_clock_counter())
+    recover_station(node, "alpha")
     try:
         post_filler(busy_realm, "alpha", 48 << 20)
     except RuntimeError as error:

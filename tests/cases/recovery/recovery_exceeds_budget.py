@@ -10,7 +10,6 @@ from harness import (
     IS_CONTROL,
     create_archive_table,
     create_organization,
-    get_clock_counter,
     invite_person,
     post_filler,
     read_body_status,
@@ -42,7 +41,7 @@ def run_scenario():
     node.run_command("station", "restore", "alpha.backup")
     sizes = sample_disk_usage(node)
     node.start_server()
-    recovery = recover_station(node, "alpha", counter=get_clock_counter(), check=False)
+    recovery = recover_station(node, "alpha", check=False)
     return max(sizes) <= BUDGET_MIB, (
         f"a peak of {max(sizes):.0f} MiB, from {sizes[0]:.0f} MiB at the start; "
         f"station recover exited with status {recovery.returncode}"

@@ -10,7 +10,6 @@ from pathlib import Path
 from harness import (
     IS_CONTROL,
     create_organization,
-    get_clock_counter,
     invite_person,
     read_body_status,
     recover_station,
@@ -44,7 +43,7 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "alpha.backup")
     node.start_server()
-    result = recover_station(node, "alpha", counter=get_clock_counter(), check=False)
+    result = recover_station(node, "alpha", check=False)
     last_line = (result.stderr + result.stdout).splitlines()[-1]
     has_passed = result.returncode == 0 and read_body_status(realm, event_id, "alpha") == "available"
     return has_passed, f"status {result.returncode} ({last_line}); {node.get_disk_usage()['used_bytes'] >> 20} MiB used"

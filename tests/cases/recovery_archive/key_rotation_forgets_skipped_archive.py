@@ -12,7 +12,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     get_doctor_line,
     invite_person,
     recover_station,
@@ -43,9 +42,7 @@ def run_scenario():
     if not IS_CONTROL:
         find_files_with("archive", "DAMAGED-MARKER")[0].unlink()
     node.start_server()
-    recover_station(
-        node, "alpha", "--wait", 3, "--skip-archive", "--skip-unreachable", "--reopen-all", counter=get_clock_counter()
-    )
+    recover_station(node, "alpha", "--wait", 3, "--skip-archive", "--skip-unreachable", "--reopen-all")
     time.sleep(4)
 
     node.run_command("station", "request-key", "--output", "request.json")

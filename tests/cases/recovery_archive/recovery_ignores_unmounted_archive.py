@@ -16,7 +16,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     mount_file_system,
     mount_points,
     post_lines,
@@ -36,7 +35,7 @@ def restore_and_recover(node):
     node.run_command("station", "restore", "alpha.backup")
     node.start_server()
     time.sleep(4)
-    return recover_station(node, "alpha", "--wait", 10, counter=get_clock_counter(), check=False)
+    return recover_station(node, "alpha", "--wait", 10, check=False)
 
 
 def run_scenario():

@@ -12,7 +12,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     invite_person,
     read_body_status,
     recover_station,
@@ -46,7 +45,7 @@ def run_scenario():
         node.run_command("station", "restore", "alpha.backup")
     node.start_server()
     if not IS_CONTROL:
-        recover_station(node, "alpha", counter=get_clock_counter())
+        recover_station(node, "alpha")
     node.wait_until_ready()
     invite_person("gamma", "project", "alpha")
     time.sleep(6)

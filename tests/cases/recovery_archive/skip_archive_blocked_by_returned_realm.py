@@ -17,7 +17,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     invite_person,
     recover_station,
     run_case,
@@ -64,7 +63,7 @@ def run_scenario():
         paths[0].unlink()
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    result = recover_station(node, "alpha", "--skip-archive", "--wait", 15, counter=get_clock_counter(), check=False)
+    result = recover_station(node, "alpha", "--skip-archive", "--wait", 15, check=False)
     if result.returncode:
         (key_path,) = glob.glob("key-*.json")
         options = ["--skip-archive", "--skip-unreachable", "--reopen-all", "--wait", 5]

@@ -15,7 +15,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     read_body_status,
     recover_station,
     run_case,
@@ -53,7 +52,7 @@ def run_scenario():
         injection = ["-P", object_path.resolve(), "-e", "trace=read,pread64", "-e", "inject=read,pread64:error=EIO"]
         server = [BINARY, "server", "--config", node.directory]
         start_process(["strace", "-D", "-f", "-o", "strace.log", *injection, *server], "alpha0.log")
-    result = recover_station(node, "alpha", "--skip-archive", "--wait", 5, counter=get_clock_counter())
+    result = recover_station(node, "alpha", "--skip-archive", "--wait", 5)
     status = read_body_status("intact", receipt["event_id"], "alpha")
     next_number = run_json("post", "intact", "after the recovery", "-c", "alpha")["commit_number"]
     return (

@@ -17,7 +17,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     read_body_status,
     recover_station,
     run_case,
@@ -53,7 +52,7 @@ def run_scenario():
     os.mknod(unreadable_path, 0o140600)
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recover_station(node, "alpha", "--wait", 1, counter=get_clock_counter(), check=False)
+    recover_station(node, "alpha", "--wait", 1, check=False)
     options = [*glob.glob("key-*.json"), "--skip-archive", "--wait", 8, "--config", node.directory]
     recovery = start_process([BINARY, *build_recover_arguments(*options)], "recover.log")
     wait_until(lambda: "the recovery skips" in Path("alpha0.log").read_text(), 60, "the first object is skipped")

@@ -16,7 +16,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     read_body_status,
     recover_station,
     run_case,
@@ -51,7 +50,7 @@ def run_scenario():
     next(damaged_directory.glob("*.messages")).unlink()
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    first = recover_station(node, "alpha", "--wait", 1, counter=get_clock_counter(), check=False)
+    first = recover_station(node, "alpha", "--wait", 1, check=False)
     assert "--skip-archive" in first.stderr, first.stderr
     (key_path,) = glob.glob("key-*.json")
     options = ["--skip-archive", "--wait", WAIT_SECONDS, "--config", node.directory]

@@ -54,7 +54,7 @@ def run_scenario():
     retry_cli("post", realm, "after the first recovery", "-c", "alpha")
     time.sleep(3)
     alpha.restore_backup("newer.backup")
-    key_path = alpha.certify_key("--counter", 10)
+    key_path = alpha.certify_key()
     result = run_recovery(alpha.nodes[0], key_path, "--wait", 15, check=False)
     return result.returncode == 0, f"status {result.returncode}: {result.stderr.strip()[-450:]}"
 

@@ -18,7 +18,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     get_doctor_line,
     invite_person,
     read_body_status,
@@ -62,7 +61,7 @@ def run_scenario():
     old_paths = set(Path("archive").rglob("*.commits"))
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recover_station(node, "alpha", "--wait", 1, counter=get_clock_counter(), check=False)
+    recover_station(node, "alpha", "--wait", 1, check=False)
     options = [*glob.glob("key-*.json"), "--skip-archive", "--wait", 12]
     start_process([BINARY, *build_recover_arguments(*options, "--config", node.directory)], "recover.log")
 

@@ -11,7 +11,6 @@ from harness import (
     IS_CONTROL,
     create_organization,
     find_files_with,
-    get_clock_counter,
     invite_person,
     post_filler,
     recover_station,
@@ -45,13 +44,13 @@ def run_scenario():
     run_cli("post", "project", MARKER, "-c", "alpha")
     wait_until(lambda: find_files_with(member.directory / "data", MARKER), 30, "the member stores the post")
     restore_backup(station, "first.backup")
-    recover_station(station, "alpha", counter=get_clock_counter())
+    recover_station(station, "alpha")
 
     post_filler("project", "alpha", 30 << 20)
     wait_until(lambda: not find_files_with(member.directory / "data", MARKER), 60, "the member drops the post")
     station.run_command("station", "backup", "second.backup")
     restore_backup(station, "second.backup")
-    result = recover_station(station, "alpha", "--wait", 40, counter=get_clock_counter(), check=False)
+    result = recover_station(station, "alpha", "--wait", 40, check=False)
     last_line = (result.stderr + result.stdout).splitlines()[-1]
     return result.returncode == 0, f"status {result.returncode} ({last_line})"
 

@@ -10,7 +10,6 @@ from harness import (
     IS_CONTROL,
     create_organization,
     find_files_with,
-    get_clock_counter,
     invite_person,
     read_body_status,
     recover_station,
@@ -41,7 +40,7 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "alpha.backup")
     node.start_server()
-    recover_station(node, "alpha", "--wait", 120, counter=get_clock_counter())
+    recover_station(node, "alpha", "--wait", 120)
     wait_until(lambda: find_files_with(node.directory / "data/mirror", MARKER), 90)
     wait_until(lambda: read_body_status(realm, event_id, "alpha") == "available", 90)
     member.stop_server()

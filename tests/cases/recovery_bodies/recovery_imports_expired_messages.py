@@ -10,7 +10,6 @@ import time
 from harness import (
     IS_CONTROL,
     create_organization,
-    get_clock_counter,
     invite_person,
     read_body_status,
     recover_station,
@@ -40,7 +39,7 @@ def run_scenario():
         node.run_command("station", "restore", "alpha.backup")
     node.start_server()
     if not IS_CONTROL:
-        recover_station(node, "alpha", counter=get_clock_counter())
+        recover_station(node, "alpha")
     node.wait_until_ready()
     # Longer than one maintenance pass.
     time.sleep(15)

@@ -14,7 +14,6 @@ from harness import (
     IS_CONTROL,
     create_organization,
     find_files_with,
-    get_clock_counter,
     invite_person,
     log_progress,
     post_filler,
@@ -56,7 +55,7 @@ def run_scenario():
     member.process.send_signal(signal.SIGSTOP)
     threading.Timer(4, member.process.send_signal, [signal.SIGCONT]).start()
     station.start_server()
-    recovery = recover_station(station, "alpha", "--wait", 40, counter=get_clock_counter())
+    recovery = recover_station(station, "alpha", "--wait", 40)
     log_progress(recovery.stdout + recovery.stderr)
     has_body = wait_until(lambda: read_body_status(realm, event_id, "alpha") == "available", 10)
     assert has_body or find_files_with(member.directory / "data", KEPT_MARKER)

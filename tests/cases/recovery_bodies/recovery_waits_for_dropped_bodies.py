@@ -14,7 +14,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     invite_person,
     post_filler,
     recover_station,
@@ -50,7 +49,7 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "alpha.backup")
     node.start_server()
-    recovery = recover_station(node, "alpha", "--wait", 45, counter=get_clock_counter(), check=False)
+    recovery = recover_station(node, "alpha", "--wait", 45, check=False)
     details = f"station recover exited with status {recovery.returncode}"
     if recovery.returncode:
         key_path = max(Path().glob("key-*.json"))

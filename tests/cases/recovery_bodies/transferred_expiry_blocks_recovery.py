@@ -11,7 +11,6 @@ from harness import (
     IS_CONTROL,
     create_organization,
     find_files_with,
-    get_clock_counter,
     invite_person,
     post_filler,
     read_body_status,
@@ -50,7 +49,7 @@ def run_scenario():
     shutil.rmtree(station.directory / "data")
     station.run_command("station", "restore", "beta.backup")
     station.start_server()
-    result = recover_station(station, "beta", "--wait", 40, counter=get_clock_counter(), check=False)
+    result = recover_station(station, "beta", "--wait", 40, check=False)
     last_line = (result.stderr + result.stdout).splitlines()[-1]
     reasons = re.findall("has not returned the bodies", Path("beta0.log").read_text())
     return result.returncode == 0, f"status {result.returncode} ({last_line}); logged: {reasons[:1]}"

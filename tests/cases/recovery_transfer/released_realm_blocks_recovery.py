@@ -10,7 +10,6 @@ from harness import (
     IS_CONTROL,
     create_archive_table,
     create_organization,
-    get_clock_counter,
     invite_person,
     post_filler,
     recover_station,
@@ -40,7 +39,7 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recover_station(node, "alpha", counter=get_clock_counter())
+    recover_station(node, "alpha")
     result = run_cli("events", realm, "--newest", "--limit", 1, "-c", "alpha", check=False)
     return result.returncode == 0, f"the read exited with status {result.returncode} ({result.stderr.strip()})"
 

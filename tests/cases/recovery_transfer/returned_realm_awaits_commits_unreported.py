@@ -11,7 +11,6 @@ from harness import (
     IS_CONTROL,
     create_organization,
     find_files_with,
-    get_clock_counter,
     get_doctor_line,
     invite_person,
     post_filler,
@@ -56,7 +55,7 @@ def run_scenario():
     shutil.rmtree(station.directory / "data")
     station.run_command("station", "restore", "station.backup")
     station.start_server()
-    is_named = realm in recover_station(station, "alpha", counter=get_clock_counter()).stdout
+    is_named = realm in recover_station(station, "alpha").stdout
     post = run_cli("post", realm, "after the recovery", "-c", "beta", "--retry-timeout", "5s", check=False)
     if post.returncode == 0:
         return True, "the realm takes a post"

@@ -22,7 +22,6 @@ from harness import (
     create_organization,
     find_files_with,
     find_leader,
-    get_clock_counter,
     invite_person,
     log_progress,
     post_lines,
@@ -83,7 +82,7 @@ def run_scenario():
         for node in nodes:
             node.start_server()
         time.sleep(6)
-        recover_station(nodes[0], "alpha", counter=get_clock_counter())
+        recover_station(nodes[0], "alpha")
         readers = [("alpha", node) for node in nodes]
     elif "--join" in sys.argv:
         invite_person("beta", "project/private", "alpha")

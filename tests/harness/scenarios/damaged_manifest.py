@@ -11,7 +11,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     invite_person,
     read_body_status,
     recover_station,
@@ -72,7 +71,7 @@ def recover_without_manifest(writer_binary=BINARY):
     damaged_path.with_suffix(".manifest-copy").unlink(missing_ok=True)
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recover_station(node, "alpha", "--skip-archive", "--wait", 5, counter=get_clock_counter())
+    recover_station(node, "alpha", "--skip-archive", "--wait", 5)
     status = read_body_status("intact", receipt["event_id"], "alpha")
     result = run_cli("post", "intact", "by a revoked key", "-c", "second", check=False)
     return status, result.returncode
@@ -126,7 +125,7 @@ def recover_posts(writer_binary, has_partner=False, has_new_signer=False, damage
         damage_manifest(path)
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recovery = recover_station(node, "alpha", "--skip-archive", "--wait", 5, counter=get_clock_counter(), check=False)
+    recovery = recover_station(node, "alpha", "--skip-archive", "--wait", 5, check=False)
     run_recovery(node, *glob.glob("key-*.json"))
     statuses = [read_body_status(realm, event_id, "alpha") for event_id in event_ids]
     return statuses == ["available"] * 2, f"{statuses=}; station recover printed {recovery.stderr!r}"

@@ -12,7 +12,6 @@ from harness import (
     create_archive_table,
     create_organization,
     find_files_with,
-    get_clock_counter,
     invite_person,
     recover_station,
     run_cli,
@@ -50,7 +49,7 @@ def recover_with_failing_archive(removes_store):
     old_paths = set(Path("archive").rglob("*.commits"))
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    recover_station(node, "alpha", "--skip-archive", "--wait", 3, counter=get_clock_counter(), check=False)
+    recover_station(node, "alpha", "--skip-archive", "--wait", 3, check=False)
     paths = wait_until(lambda: set(Path("archive").rglob("*.commits")) - old_paths, 60, "a new volume")
     if removes_store and not IS_CONTROL:
         shutil.rmtree(next(Path("archive").iterdir()))

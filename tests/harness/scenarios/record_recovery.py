@@ -6,7 +6,6 @@ import time
 from harness import (
     IS_CONTROL,
     create_organization,
-    get_clock_counter,
     get_doctor_line,
     invite_person,
     log_progress,
@@ -42,7 +41,7 @@ def recover_records(record_count, station_table=None):
     node.run_command("station", "restore", "alpha.backup")
     sizes = sample_disk_usage(node)
     node.start_server()
-    recovery = recover_station(node, "alpha", counter=get_clock_counter(), check=False)
+    recovery = recover_station(node, "alpha", check=False)
     log_progress(f"station recover exited with status {recovery.returncode}: {recovery.stderr.strip()}")
     has_post = wait_until(lambda: read_body_status(realm_id, event_id, "alpha") == "available", 60)
     return has_post, (
