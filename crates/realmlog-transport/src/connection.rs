@@ -16,6 +16,7 @@ use crate::faults::Conditions;
 use crate::framing::{DecodedFrame, Decoder, FrameKind, Received};
 use crate::handler::Frame;
 use crate::link::Link;
+use crate::release_probe::ReleaseProbe;
 use crate::session::{Responder, Session};
 use crate::tick::TickSocket;
 use crate::tls::TlsStream;
@@ -81,6 +82,7 @@ pub(crate) struct Connection {
     socket: TickSocket,
     tls: rustls::Connection,
     decoder: Decoder,
+    release_probe: Option<Box<ReleaseProbe>>,
     segments: VecDeque<Segment>,
     segment_bytes: usize,
     conditions: Conditions,
@@ -96,6 +98,7 @@ impl Connection {
         tls.set_buffer_limit(None);
         let now = Instant::now();
         Self {
+            release_probe: ReleaseProbe::start(&shared, session.info()).map(Box::new),
             shared,
             socket: session.wrap_socket(socket),
             session,
@@ -215,7 +218,10 @@ impl Connection {
 
     /// Encrypts queued frames, and returns the number of ciphertext bytes that no segment covers.
     fn encrypt_segment(&mut self) -> io::Result<usize> {
-        self.session.drain_chunks(&mut self.tls.writer(), SEGMENT_BYTES)?;
+        match &mut self.release_probe {
+            Some(probe) => probe.encoder.drain_chunks(&mut self.tls.writer(), SEGMENT_BYTES)?,
+            None => self.session.drain_chunks(&mut self.tls.writer(), SEGMENT_BYTES)?,
+        }
         if !self.tls.wants_write() {
             return Ok(0);
         }
@@ -282,6 +288,7 @@ impl Connection {
             }
             if ciphertext.is_empty() {
                 self.session.record_receipt(received, byte_count);
+                self.release_probe.iter_mut().for_each(|probe| probe.record_receipt(received));
                 return Ok(());
             }
             if self.tls.read_tls(&mut ciphertext)? == 0 {
@@ -291,11 +298,27 @@ impl Connection {
         }
     }
 
+    /// Passes the received frames to an unanswered release probe. Returns those that it releases.
+    fn advance_release_probe(&mut self) -> io::Result<Vec<DecodedFrame>> {
+        while let Some(probe) = &mut self.release_probe
+            && let Some(frame) = self.decoder.pop_frame()
+        {
+            if let Some(frames) = probe.handle_frame(&self.shared, self.session.info(), frame)? {
+                self.release_probe = None;
+                return Ok(frames);
+            }
+        }
+        Ok(Vec::new())
+    }
+
     /// Gives each run of consecutive frames of one channel to its handler, and completes requests.
     fn dispatch_frames(&mut self) -> io::Result<()> {
+        let mut released_frames = self.advance_release_probe()?.into_iter();
         let mut batch = Vec::new();
         let mut batch_channel_number = 0;
-        while let Some(DecodedFrame { channel, kind, payload }) = self.decoder.pop_frame() {
+        while let Some(DecodedFrame { channel, kind, payload }) =
+            released_frames.next().or_else(|| self.decoder.pop_frame())
+        {
             let is_response = matches!(kind, FrameKind::Response(_) | FrameKind::NoResponse(_));
             if is_response || channel.number != batch_channel_number {
                 self.deliver_batch(batch_channel_number, std::mem::take(&mut batch));

@@ -15,7 +15,8 @@ use tokio::time::Instant;
 
 use crate::link::{Link, NodeId, NodeIndex};
 use crate::records::{DirectoryEntry, NodeKey, OrganizationRecord};
-use crate::tls::{TlsStream, get_peer_key};
+use crate::release_probe::UPGRADE_MESSAGE;
+use crate::tls::{ProtocolVersion, TlsStream, get_peer_key, get_protocol_version};
 use crate::transport::Shared;
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -70,6 +71,7 @@ pub(crate) struct SessionInfo {
     pub record: Arc<OrganizationRecord>,
     /// New in each process of the peer.
     pub tls_key: Vec<u8>,
+    pub protocol_version: ProtocolVersion,
     pub gateway_term: u64,
     pub directory_digest: Hash,
     pub opened_at: Instant,
@@ -110,6 +112,10 @@ impl Greeting {
         if standing != KeyStanding::Current {
             return fail(&format!("presented key {}, which is {standing}", record.key_epoch));
         }
+        let tls_key = self.node_key.content.tls_key;
+        if shared.probed_processes.look_up_support(peer, &tls_key) == Some(false) {
+            return fail(UPGRADE_MESSAGE);
+        }
         let link = match (purpose, peer.organization == shared.local_node.organization) {
             _ if peer == shared.local_node => return fail("has this node's own index"),
             (Purpose::Sibling, true) => Link::Sibling(peer.index),
@@ -124,7 +130,8 @@ impl Greeting {
             link,
             is_outbound: matches!(stream, TlsStream::Client(_)),
             record,
-            tls_key: self.node_key.content.tls_key,
+            tls_key,
+            protocol_version: get_protocol_version(stream)?,
             gateway_term: self.gateway_term,
             directory_digest: self.directory_digest,
             opened_at: Instant::now(),

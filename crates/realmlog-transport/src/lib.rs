@@ -27,6 +27,7 @@ mod liveness;
 mod pacer;
 mod peer_limits;
 mod records;
+mod release_probe;
 mod root_gossip;
 mod session;
 mod session_table;
@@ -51,8 +52,10 @@ pub use records::{
     AddressRecord, ConsortiumMembership, ConsortiumRoot, DirectoryEntry, NodeAddress,
     OrganizationRecord, check_organization_name,
 };
+pub use release_probe::UPGRADE_MESSAGE;
 pub use session::{MAX_QUEUED_BYTES, Responder, Session, SessionId};
 pub use session_table::LinkStatus;
 pub use tick::{DEFAULT_MAX_TICK_INTERVAL, TickHold, TickSocket, Ticker, UNTIL_NEXT_TICK};
+pub use tls::ProtocolVersion;
 pub use token_bucket::TokenBucket;
 pub use transport::{Transport, TransportConfig, WITHDRAWAL_REASON};

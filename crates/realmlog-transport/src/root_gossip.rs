@@ -1,4 +1,4 @@
-//! Spreads the consortium's root statements, on a channel that earlier builds leave unanswered.
+//! Spreads the consortium's root statements.
 //!
 //! A request holds all the sender's statements, and its response those that are newer.
 
@@ -8,7 +8,6 @@ use foldhash::HashMap;
 use realmlog_protocol::{Signed, encode};
 
 use crate::directory::Directory;
-use crate::error::TransportError;
 use crate::framing::{Channel, Priority};
 use crate::gossip::{GossipResult, REQUEST_TIMEOUT, decode_message};
 use crate::handler::{Frame, Handler};
@@ -35,10 +34,8 @@ impl Handler for RootGossipHandler {
 
 pub(crate) async fn exchange_roots(directory: &Directory, session: &Session) -> GossipResult<()> {
     let request = encode(&directory.list_confirmed_roots());
-    match session.call(ROOT_GOSSIP_CHANNEL, &request, REQUEST_TIMEOUT).await {
-        Err(TransportError::NoResponse) => Ok(()),
-        response => merge_statements(directory, &response?).map(drop),
-    }
+    let response = session.call(ROOT_GOSSIP_CHANNEL, &request, REQUEST_TIMEOUT).await?;
+    merge_statements(directory, &response).map(drop)
 }
 
 /// Stores the statements of `payload`, and returns the stored ones that it lacks. Only a new

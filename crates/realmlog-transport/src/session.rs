@@ -22,6 +22,7 @@ use crate::handshake::SessionInfo;
 use crate::link::{Link, NodeId};
 use crate::liveness::{Action, Liveness};
 use crate::tick::{TickSocket, Ticker};
+use crate::tls::ProtocolVersion;
 
 /// The most bytes that one session queues at one priority.
 pub const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -110,6 +111,11 @@ impl Session {
 
     pub fn link(&self) -> Link {
         self.0.info.link
+    }
+
+    /// A peer of [`ProtocolVersion::V2`] must get no frame that release 0.3.0 cannot decode.
+    pub fn protocol_version(&self) -> ProtocolVersion {
+        self.0.info.protocol_version
     }
 
     pub fn is_own_organization(&self) -> bool {

@@ -1,14 +1,16 @@
 //! Transports of several nodes in one process, with real TLS on loopback, for tests.
 
 use std::net::TcpListener;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use realmlog_protocol::{Signable, SigningKey, StationIdentity, VerifyingKey};
 
+use crate::release_probe::RELEASE_PROBE_CHANNEL;
 use crate::{
-    AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_TICK_INTERVAL, DirectoryEntry,
-    NodeAddress, NodeIndex, Session, Transport, TransportConfig,
+    AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_TICK_INTERVAL, DirectoryEntry, Frame,
+    NodeAddress, NodeIndex, ProtocolVersion, Session, Transport, TransportConfig,
 };
 
 /// A consortium whose transports all know each other. Dropping it shuts them down.
@@ -84,7 +86,7 @@ impl TestNetwork {
                 max_tick_interval: self.max_tick_interval,
                 io_thread_count: 0,
             };
-            let transport = create_transport(&config, &nodes);
+            let transport = create_transport(&config, ProtocolVersion::LATEST, &nodes);
             nodes.push(TestNode { config, listener, transport });
         }
         for node in &nodes[..first_new_index] {
@@ -102,10 +104,17 @@ impl TestNetwork {
 
     /// Shuts `old` down and returns a new transport of the same node, as after a process restart.
     pub fn recreate(&self, old: &Transport) -> Transport {
+        self.recreate_with_protocol(old, ProtocolVersion::LATEST)
+    }
+
+    /// Like [`Self::recreate`], but the new transport offers no protocol above `version`. With
+    /// [`ProtocolVersion::V2`] it counts as release 0.3.0 if it runs a station or is passed to
+    /// [`answer_release_probes`], and otherwise as an earlier one.
+    pub fn recreate_with_protocol(&self, old: &Transport, version: ProtocolVersion) -> Transport {
         old.shutdown();
         let mut nodes = self.nodes.lock();
         let index = find_node(&nodes, old);
-        nodes[index].transport = create_transport(&nodes[index].config, &nodes);
+        nodes[index].transport = create_transport(&nodes[index].config, version, &nodes);
         nodes[index].transport.clone()
     }
 }
@@ -139,10 +148,18 @@ pub fn start_unlisted_node(
         max_tick_interval: DEFAULT_MAX_TICK_INTERVAL,
         io_thread_count: 0,
     };
-    let transport = create_transport(&config, &[]);
+    let transport = create_transport(&config, ProtocolVersion::LATEST, &[]);
     let listener = bind_node(node_index).0.try_into().expect("a runtime is running");
     transport.start_without_gossip(listener);
     transport
+}
+
+/// Makes `transport`, which runs no station, answer the request that identifies release 0.3.0.
+pub fn answer_release_probes(transport: &Transport) {
+    let answer = |_: &Session, frames: Vec<Frame>| {
+        frames.into_iter().filter_map(|frame| frame.responder).for_each(|it| it.respond(&[0]));
+    };
+    transport.register(RELEASE_PROBE_CHANNEL, Arc::new(answer));
 }
 
 /// Sends `payload` even if it exceeds the frame limit, followed by an empty frame that flushes it.
@@ -158,8 +175,13 @@ fn bind_node(index: u16) -> (TcpListener, NodeAddress) {
     (listener, NodeAddress { index, peer_address, client_url: String::new() })
 }
 
-fn create_transport(config: &TransportConfig, known_nodes: &[TestNode]) -> Transport {
-    let transport = Transport::new(config.clone()).expect("the identity certifies station_key");
+fn create_transport(
+    config: &TransportConfig,
+    version: ProtocolVersion,
+    known_nodes: &[TestNode],
+) -> Transport {
+    let transport = Transport::with_protocol_version(config.clone(), version)
+        .expect("the identity certifies station_key");
     for node in known_nodes {
         transport.directory().insert_entry(node.config.entry.clone()).expect("the entry is valid");
     }

@@ -23,8 +23,22 @@ use rustls::{
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-/// Names the version of the greeting, the framing and the messages of every channel.
-const ALPN_PROTOCOL: &[u8] = b"realmlog/2";
+/// The version of the greeting, the framing and the messages of every channel. ALPN selects it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ProtocolVersion {
+    /// `realmlog/2`: the peer runs release 0.3.0.
+    V2,
+    /// `realmlog/3`.
+    V3,
+}
+
+impl ProtocolVersion {
+    pub(crate) const LATEST: Self = Self::V3;
+}
+
+/// In the order of preference.
+const ALPN_PROTOCOLS: [(ProtocolVersion, &[u8]); 2] =
+    [(ProtocolVersion::V3, b"realmlog/3"), (ProtocolVersion::V2, b"realmlog/2")];
 
 pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
@@ -32,12 +46,18 @@ pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 pub(crate) struct TlsEndpoint {
     /// The DER-encoded SubjectPublicKeyInfo.
     pub public_key: Vec<u8>,
+    pub max_protocol_version: ProtocolVersion,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
 
 impl TlsEndpoint {
-    pub fn generate() -> Result<Self, Box<dyn std::error::Error>> {
+    pub fn generate(
+        max_protocol_version: ProtocolVersion,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
+        let protocols =
+            ALPN_PROTOCOLS.iter().filter(|(version, _)| *version <= max_protocol_version);
+        let protocols = Vec::from_iter(protocols.map(|(_, name)| name.to_vec()));
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let private_key = Ed25519KeyPair::generate()?.to_pkcs8v1()?;
         let private_key = PrivatePkcs8KeyDer::from(private_key.as_ref().to_vec());
@@ -53,19 +73,19 @@ impl TlsEndpoint {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 key.clone(),
             )));
-        client.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
+        client.alpn_protocols = protocols.clone();
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
+        server.alpn_protocols = protocols;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { public_key, connector, acceptor })
+        Ok(Self { public_key, max_protocol_version, connector, acceptor })
     }
 
     pub async fn connect(&self, socket: TcpStream) -> io::Result<TlsStream> {
@@ -80,15 +100,16 @@ impl TlsEndpoint {
     }
 }
 
-/// rustls refuses a peer that names another protocol, but accepts one that names none.
 fn check_protocol(stream: TlsStream) -> io::Result<TlsStream> {
-    if stream.get_ref().1.alpn_protocol() != Some(ALPN_PROTOCOL) {
-        let expected = ALPN_PROTOCOL.escape_ascii();
-        return Err(io::Error::other(format!(
-            "the peer named no ALPN protocol; expected {expected}"
-        )));
-    }
-    Ok(stream)
+    get_protocol_version(&stream).map(|_| stream)
+}
+
+/// rustls refuses a peer that names only other protocols, but accepts one that names none.
+pub(crate) fn get_protocol_version(stream: &TlsStream) -> io::Result<ProtocolVersion> {
+    let selected_name = stream.get_ref().1.alpn_protocol();
+    let protocol = ALPN_PROTOCOLS.iter().find(|(_, name)| Some(*name) == selected_name);
+    let error = || io::Error::other("the peer named no ALPN protocol; expected realmlog/3");
+    protocol.map(|(version, _)| *version).ok_or_else(error)
 }
 
 /// Returns the key that the peer proved to hold, as a DER-encoded SubjectPublicKeyInfo.
@@ -194,7 +215,8 @@ mod tests {
 
     #[tokio::test]
     async fn peer_without_alpn_is_refused_in_both_directions() {
-        let [endpoint, mut peer] = [(); 2].map(|()| TlsEndpoint::generate().unwrap());
+        let [endpoint, mut peer] =
+            [(); 2].map(|()| TlsEndpoint::generate(ProtocolVersion::LATEST).unwrap());
         assert_eq!(run_handshake(&endpoint, &peer).await, (true, true));
         let mut client = ClientConfig::clone(peer.connector.config());
         let mut server = ServerConfig::clone(peer.acceptor.config());

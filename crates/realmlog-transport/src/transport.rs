@@ -31,11 +31,12 @@ use crate::io_threads::IoThreads;
 use crate::link::{Link, NodeId, NodeIndex};
 use crate::liveness::TICK_INTERVAL;
 use crate::records::{AddressRecord, DirectoryEntry, NodeAddress, NodeKey};
+use crate::release_probe::ProbedProcesses;
 use crate::root_gossip::{ROOT_GOSSIP_CHANNEL, RootGossipHandler};
 use crate::session::Session;
 use crate::session_table::{LinkStatus, SessionTable};
 use crate::tick::{PROBE_CHANNEL, Ticker, answer_probes};
-use crate::tls::TlsEndpoint;
+use crate::tls::{ProtocolVersion, TlsEndpoint};
 
 /// The reason with which a node closes and refuses the sessions of a withdrawn organization.
 pub const WITHDRAWAL_REASON: &str = "the consortium has withdrawn the organization's membership";
@@ -68,6 +69,7 @@ pub(crate) struct Shared {
     pub sessions: SessionTable,
     pub sibling_addresses: SiblingAddresses,
     pub duplicate_notices: Arc<DuplicateNotices>,
+    pub probed_processes: ProbedProcesses,
     pub handlers: HandlerTable,
     pub ticker: Ticker,
     pub io_threads: IoThreads,
@@ -102,7 +104,15 @@ pub(crate) struct Gateway {
 impl Transport {
     /// Creates a transport that does nothing until [`Transport::start`].
     pub fn new(config: TransportConfig) -> Result<Self, DirectoryError> {
-        let tls = TlsEndpoint::generate().expect("aws-lc-rs supports TLS 1.3 with Ed25519");
+        Self::with_protocol_version(config, ProtocolVersion::LATEST)
+    }
+
+    pub(crate) fn with_protocol_version(
+        config: TransportConfig,
+        max_protocol_version: ProtocolVersion,
+    ) -> Result<Self, DirectoryError> {
+        let tls = TlsEndpoint::generate(max_protocol_version)
+            .expect("aws-lc-rs supports TLS 1.3 with Ed25519");
         let node_key = NodeKey { index: config.node_index, tls_key: tls.public_key.clone() };
         let DirectoryEntry { addresses, membership } = config.entry;
         let credential = Credential::new(config.station_key, addresses.content, node_key);
@@ -121,6 +131,7 @@ impl Transport {
             sessions: SessionTable::default(),
             sibling_addresses: SiblingAddresses::default(),
             duplicate_notices: Arc::default(),
+            probed_processes: ProbedProcesses::default(),
             handlers: HandlerTable::new(),
             ticker: Ticker::new(config.max_tick_interval),
             io_threads: IoThreads::new(config.io_thread_count),

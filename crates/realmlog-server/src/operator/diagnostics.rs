@@ -11,8 +11,8 @@ use realmlog_federation::{FederationStatus, RealmCondition, RefusedHistory};
 use realmlog_protocol::{GrantKind, KeyStanding, decode, encode, judge_key};
 use realmlog_store::disk::{BudgetLevel, WriteClass};
 use realmlog_transport::{
-    Channel, Frame, Link, NodeAddress, NodeId, Priority, Session, WITHDRAWAL_REASON,
-    create_call_handler,
+    Channel, Frame, Link, NodeAddress, NodeId, Priority, Session, UPGRADE_MESSAGE,
+    WITHDRAWAL_REASON, create_call_handler,
 };
 
 use super::Severity::{Failure, Warning};
@@ -332,7 +332,7 @@ fn format_retention(node: &Node) -> String {
         .map_or("unlimited".to_owned(), |period| period.to_string())
 }
 
-/// Reports each connected sibling with another `message_retention`. Version 0.2.0 does not answer.
+/// Reports each connected sibling with another `message_retention`.
 async fn check_retention(node: &Node, status: &NodeStatus) -> Vec<Finding> {
     let expected = &format_retention(node);
     let check_sibling = |index| async move {
@@ -381,6 +381,9 @@ async fn check_peers(node: &Node) -> Vec<Finding> {
             format!("node {} of {}", peer.index, node.get_organization_name(&peer.organization));
         let severity = if peer.organization == local_node.organization { Failure } else { Warning };
         match offset {
+            Err(_) if node.transport.needs_upgrade(*peer) => {
+                findings.push(Finding::new("peers", severity, format!("{name} {UPGRADE_MESSAGE}")));
+            }
             Err(error) => findings.push(Finding::new(
                 "peers",
                 severity,

@@ -4,6 +4,7 @@ mod authentication;
 mod faults;
 mod gateway;
 mod lineages;
+mod releases;
 mod sessions;
 mod support;
 mod transfers;
