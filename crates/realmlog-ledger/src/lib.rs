@@ -25,6 +25,7 @@ mod error;
 mod evidence;
 mod evidence_closure;
 mod failure;
+mod forks;
 mod history;
 mod history_reads;
 mod keys;
@@ -67,6 +68,7 @@ pub use entry_reads::{
 pub use error::{LedgerError, Result};
 pub use evidence_closure::{EvidenceClosure, EvidenceReader};
 pub use failure::{DamageHandler, FailureHandler, LedgerFailure};
+pub use forks::{CertifiedCommit, CommitId, Fork};
 pub use history::LedgerHistory;
 pub use history_reads::{HistoryPage, HistoryRequest, OversizedRun, StoredCommit};
 pub use ledger::{BatchListener, Ledger, LedgerKind, LedgerOptions};

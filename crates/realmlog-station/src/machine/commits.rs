@@ -33,7 +33,7 @@ impl Machine {
             verdicts_by_group.push((applied.commits.len(), outcome.verdicts.into_iter()));
             if let Some(commit) = outcome.commit {
                 self.account_for_commit(&commit);
-                self.mark_open_realm(batch, commit.commit.get_header().realm)?;
+                self.end_opening(batch, commit.commit.get_header().realm)?;
                 if commit.commit.get_header().number == 0 {
                     self.mark_created_realm(batch, &commit)?;
                 }

@@ -243,10 +243,11 @@ impl Machine {
 
     fn check_recovery_allows_release(&self, realm: RealmId) -> Result<(), Failure> {
         let state = self.shared.state.read();
-        if state.recovery.is_some()
+        let lacks_legacy_mark = state.recovery.is_some()
+            && !state.openings.has_begun
             && state.has_machine_version(&self.ledger, StationState::INTEGRITY_VERSION)?
-            && !MarkKind::Open.has_mark(&self.ledger, &realm)
-        {
+            && !MarkKind::Open.has_mark(&self.ledger, &realm);
+        if lacks_legacy_mark || state.openings.realms.contains_key(&realm) {
             let rejection =
                 reject!(StationUnavailable, "realm {realm} may have returned in the lost commits");
             return Err(rejection.into());

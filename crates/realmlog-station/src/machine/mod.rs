@@ -11,6 +11,8 @@ mod generations;
 mod grouping;
 mod import;
 mod last_admins;
+#[expect(dead_code)]
+mod openings;
 mod proposal;
 mod realm_marks;
 mod records;
@@ -30,6 +32,10 @@ use bytes::Bytes;
 pub(crate) use entry_list::{ProposalFormat, decode_parts};
 pub(crate) use generations::{read_assumed_generation, read_generation};
 pub(crate) use grouping::GroupedEntries;
+#[expect(unused_imports)]
+pub(crate) use openings::{
+    Claim, Opening, OpeningUpdate, Openings, RealmPhase, read_halt_key_epoch,
+};
 pub(crate) use proposal::{
     Applied, Command, EntryPosition, EntryWithBody, Proposal, ProposalContext, list_entry_evidence,
 };
@@ -337,6 +343,7 @@ impl Machine {
             Command::ImportClosedRedactions(entries) => {
                 self.import_closed_redactions(batch, &entries)?
             }
+            Command::UpdateOpenings(update) => self.update_openings(batch, update)?,
             Command::AddRealmMarks(mark, realms) => self.add_marks(batch, mark, &realms)?,
             Command::RemoveRealmMarks(kind, realms) => self.remove_marks(batch, kind, &realms)?,
         }

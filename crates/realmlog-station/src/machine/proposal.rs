@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use super::entry_list::{ProposalFormat, encode_entries};
 use super::state::RecoveryProgress;
-use super::{GroupedEntries, MarkKind, RealmMark, RecordKey, SignedCheckpoint};
+use super::{GroupedEntries, MarkKind, OpeningUpdate, RealmMark, RecordKey, SignedCheckpoint};
 
 /// The encoded size of a typical entry, rounded up.
 const ENCODED_ENTRY_BYTES: usize = 640;
@@ -118,6 +118,8 @@ pub(crate) enum Command {
     /// Like `PutRecords`, and logs the keys for the archive.
     PutAnnotations(Vec<Annotation>),
     SetArchivedAnnotationBatchCount(u32),
+    /// It needs `SUCCESSION_VERSION`.
+    UpdateOpenings(OpeningUpdate),
 }
 
 impl From<Command> for Proposal {

@@ -148,15 +148,21 @@ impl Machine {
             .try_for_each(|kind| self.remove_marks(batch, kind, &kind.list_realms(&self.ledger)))
     }
 
-    /// Keeps `realm`, which has just taken a commit, open for the rest of an unfinished recovery. It lacks
-    /// the mark if it is new, or if an earlier build has begun to sign without marks.
-    pub(super) fn mark_open_realm(
+    /// Ends the opening of `realm`, which has just taken a commit. A recovery of an earlier version has
+    /// none, and keeps the realm open by a mark.
+    pub(super) fn end_opening(
         &self,
         batch: &mut LedgerBatch<'_>,
         realm: RealmId,
     ) -> Result<(), LedgerError> {
         let state = self.shared.state.read();
+        if state.openings.realms.contains_key(&realm) {
+            drop(state);
+            self.shared.state.write().openings.realms.remove(&realm);
+            return Ok(());
+        }
         let needs_mark = state.recovery.is_some()
+            && !state.openings.has_begun
             && !MarkKind::Open.has_mark(&self.ledger, &realm)
             && state.has_machine_version(&self.ledger, StationState::INTEGRITY_VERSION)?;
         drop(state);

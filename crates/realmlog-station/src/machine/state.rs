@@ -14,7 +14,7 @@ use realmlog_protocol::{
 };
 use tokio::sync::watch;
 
-use super::{MarkKind, RecordKey, SignedCheckpoint};
+use super::{MarkKind, Openings, RecordKey, SignedCheckpoint};
 use crate::generations::HeadLog;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -35,6 +35,12 @@ pub(crate) struct StationState {
     /// Data may be lost. Nothing is signed or ordered until a new key epoch starts recovery.
     pub is_halted: bool,
     pub recovery: Option<Recovery>,
+    /// It must stay the last stored field.
+    #[borsh(
+        serialize_with = "Openings::write_last_field",
+        deserialize_with = "Openings::read_last_field"
+    )]
+    pub openings: Openings,
     /// The highest version whose record has been found in the ledger.
     #[borsh(skip)]
     cached_machine_version: AtomicU32,
@@ -72,7 +78,8 @@ impl Recovery {
         Some(self)
     }
 
-    /// Fails while this recovery keeps `realm` closed, also after the station has begun to sign.
+    /// Fails while this recovery keeps `realm` closed by the rules of version 0.3.0 and earlier, which
+    /// hold until [`super::OpeningUpdate::BeginRecovery`].
     pub fn check_realm_open(
         &self,
         governed: &Ledger,
@@ -131,6 +138,7 @@ impl StationState {
             rules_version: 1,
             is_halted: false,
             recovery: None,
+            openings: Openings::default(),
             cached_machine_version: AtomicU32::default(),
         }
     }
@@ -162,11 +170,23 @@ impl StationState {
         self.check_recovery_allows(ledger, realm)
     }
 
-    /// Fails while an unfinished recovery keeps `realm` closed.
+    /// Fails while a recovery keeps `realm` closed.
     pub fn check_recovery_allows(&self, ledger: &Ledger, realm: &RealmId) -> Result<(), Rejection> {
+        if let Some(opening) = self.openings.realms.get(realm) {
+            return opening.check_open(realm);
+        }
         let Some(recovery) = &self.recovery else { return Ok(()) };
-        let control_realm = self.control.get_organization().derive_control_realm();
-        recovery.check_realm_open(ledger, &control_realm, realm)
+        if !self.openings.has_begun {
+            let control_realm = self.control.get_organization().derive_control_realm();
+            return recovery.check_realm_open(ledger, &control_realm, realm);
+        }
+        require!(
+            ledger.get_head(realm).is_some()
+                || !MarkKind::Lost.has_mark(ledger, &HeadLog::truncate_id(realm)),
+            StationUnavailable,
+            "the station is recovering, and a skipped organization may hold realm {realm}"
+        );
+        Ok(())
     }
 
     /// Returns whether a log of `realm` through `commit_number` covers every tenure of this station.
@@ -251,11 +271,15 @@ impl StationState {
         if max_key_epoch.is_none() || self.get_key_epoch() <= max_key_epoch {
             self.is_halted = true;
             self.recovery = None;
+            self.openings.end_recovery();
         }
     }
 
     pub fn advance_recovery(&mut self, progress: RecoveryProgress) {
         self.recovery = self.recovery.take().and_then(|recovery| recovery.advance(progress));
+        if matches!(progress, RecoveryProgress::Completed) {
+            self.openings.end_recovery();
+        }
     }
 }
 
