@@ -14,6 +14,8 @@ def allocate_port():
         port = candidate_ports.pop()
         with socket.socket() as listener, contextlib.suppress(OSError):
             listener.bind(("127.0.0.1", port))
+            # A child that another thread has forked keeps this socket until its exec, which must not block a server.
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reservation = socket.socket(socket.AF_UNIX)
             reservation.bind(f"\0realmlog-repro-port-{port}")
             port_reservations.append(reservation)
