@@ -24,7 +24,7 @@ def encode_value(schema: Any, value: Any) -> bytes:
         items = (encode_value(arguments[0], item) for item in value)
         return encode_value(U32, len(value)) + b"".join(items)
     if origin in (Union, UnionType):
-        if NoneType in arguments:
+        if arguments[1:] == (NoneType,):
             return b"\x00" if value is None else b"\x01" + encode_value(arguments[0], value)
         return bytes([arguments.index(type(value))]) + encode_struct(value)
     if issubclass(schema, bool | IntEnum):
@@ -71,7 +71,7 @@ class _Reader:
         if origin is tuple:
             return tuple(self.read_value(arguments[0]) for _ in range(self.read_value(U32)))
         if origin in (Union, UnionType):
-            if NoneType in arguments:
+            if arguments[1:] == (NoneType,):
                 return self.read_value(arguments[0]) if self.read_tag(2) else None
             return self.read_value(arguments[self.read_tag(len(arguments))])
         if schema is bool:

@@ -3,7 +3,7 @@
 from .borsh import U32, encode_value
 from .hashing import Domain, compute_hash
 from .merkle import Hash, compute_batch_root, compute_path_root, compute_proof_root
-from .objects import CertifiedRun, Commit, CommitHeader, Receipt, StateProof
+from .objects import CertifiedRun, Commit, CommitHeader, NoHandoff, Receipt, StateProof, Succession
 
 
 def _hash_entry(entry_index: int, event_id: bytes, attestation_hash: bytes) -> bytes:
@@ -24,7 +24,8 @@ def compute_entries_hash(commit: Commit) -> bytes:
         )
         for entry_index, entry in enumerate(commit.entries)
     ]
-    handoff_hash = compute_hash(Domain.HANDOFF, commit.handoff) if commit.handoff else None
+    domain = Domain.SUCCESSION if isinstance(commit.handoff, Succession) else Domain.HANDOFF
+    handoff_hash = None if commit.handoff == NoHandoff() else compute_hash(domain, commit.handoff)
     return _hash_entries(handoff_hash, compute_batch_root(leaves))
 
 

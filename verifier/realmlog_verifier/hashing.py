@@ -34,6 +34,7 @@ class Domain(IntEnum):
     COMMIT = 0x29
     HANDOFF = 0x2A
     TRANSFER_ACCEPTANCE = 0x2B
+    SUCCESSION = 0x2C
     STATE_KEY = 0x30
     STATE_VALUE = 0x31
     STATE_DIGEST = 0x32

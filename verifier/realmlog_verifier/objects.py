@@ -357,11 +357,34 @@ class Entry:
 
 
 @dataclass(frozen=True)
+class Generation:
+    first_commit: U64
+    offset: U64
+
+
+@dataclass(frozen=True)
+class NoHandoff:
+    pass
+
+
+@dataclass(frozen=True)
+class Succession:
+    handoff: StationSignature | None
+    generation: Generation
+
+
+@dataclass(frozen=True)
 class Commit:
     timestamp: U64
     state_digest: Hash
-    handoff: StationSignature | None
+    handoff: NoHandoff | StationSignature | Succession
     entries: tuple[Entry, ...]
+
+    def get_handoff_certificate(self) -> StationSignature | None:
+        """Returns the former station's certificate, in either variant that has one."""
+        if isinstance(self.handoff, Succession):
+            return self.handoff.handoff
+        return self.handoff if isinstance(self.handoff, StationSignature) else None
 
 
 @dataclass(frozen=True)

@@ -1,6 +1,6 @@
 """The check of commits, over a realm's whole log."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from .actions import MAX_COMMIT_ENTRIES
 from .commitments import compute_headers
@@ -12,15 +12,18 @@ from .objects import (
     CertifiedRun,
     Commit,
     CommitHeader,
+    Generation,
     RealmCreate,
     RealmTransfer,
     RealmUpgrade,
     StateSummary,
+    Succession,
 )
 from .state import AppliedCommit, Settings, State, compute_state_root
 from .verdicts import RejectionError, UndecidedError, check_rule, override_code
 
 RULES_VERSION = 1
+GENERATION_OFFSETS = range(5_000_000_000, 1_005_000_000_000)
 
 
 @dataclass
@@ -54,10 +57,11 @@ class Realm:
         return certifiers[::-1]
 
     def _find_handoff_signer(self, commit: Commit, header: CommitHeader) -> bytes | None:
-        if commit.handoff is None:
+        certificate = commit.get_handoff_certificate()
+        if certificate is None:
             return None
         try:
-            return self.evidence.verify_station_signature(commit.handoff, header.previous_hash)
+            return self.evidence.verify_station_signature(certificate, header.previous_hash)
         except RejectionError:
             return None
 
@@ -85,6 +89,8 @@ class Realm:
         check_rule(1 <= len(commit.entries) <= MAX_COMMIT_ENTRIES, "invalid_entry_count")
         check_rule(head is None or head.timestamp <= header.timestamp, "decreasing_timestamp")
         self._check_handoff(commit, header)
+        if isinstance(commit.handoff, Succession):
+            state = _start_generation(state, commit.handoff.generation, header.number)
         commits = [*self.commits, AppliedCommit(header)]
         self._apply_entries(commit, commits, state)
         check_rule(_compute_state_digest(commits) == header.state_digest, "wrong_state_digest")
@@ -95,7 +101,7 @@ class Realm:
         if len(set(stations)) == 2:
             check_rule(self._find_handoff_signer(commit, header) == stations[0], "invalid_handoff")
         else:
-            check_rule(commit.handoff is None, "invalid_handoff")
+            check_rule(commit.get_handoff_certificate() is None, "invalid_handoff")
 
     def _apply_entries(self, commit: Commit, commits: list[AppliedCommit], state: State) -> None:
         follows_final_entry = False
@@ -106,6 +112,15 @@ class Realm:
             except RejectionError as error:
                 raise RejectionError(error.code, entry_index) from error
             follows_final_entry = isinstance(entry.event.action, RealmUpgrade | RealmTransfer)
+
+
+def _start_generation(state: State, generation: Generation, commit_number: int) -> State:
+    check_rule(generation.offset in GENERATION_OFFSETS, "invalid_handoff")
+    check_rule(1 <= generation.first_commit <= max(commit_number, 1), "invalid_handoff")
+    check_rule(generation.first_commit < generation.offset, "invalid_handoff")
+    previous = state.generation or generation
+    check_rule(generation.first_commit <= previous.first_commit, "invalid_handoff")
+    return replace(state, generation=generation)
 
 
 def _compute_state_digest(commits: list[AppliedCommit]) -> bytes:

@@ -10,6 +10,7 @@ from .objects import (
     BodyDigest,
     Checkpoint,
     CommitHeader,
+    Generation,
     Identity,
     KeyEpoch,
     Predecessor,
@@ -76,6 +77,7 @@ class State:
     roles: dict[tuple[bytes, Identity], Role] = field(default_factory=dict)
     frontiers: dict[bytes, Frontier] = field(default_factory=dict)
     records: dict[tuple[bytes, bytes], Record] = field(default_factory=dict)
+    generation: Generation | None = None
 
     def copy_for_commit(self, commit_number: int) -> "State":
         """Returns a copy for an entry of commit `commit_number` to change."""
@@ -86,6 +88,7 @@ class State:
             dict(self.roles),
             dict(self.frontiers),
             dict(self.records),
+            self.generation,
         )
 
     def list_ancestors(self, circle: bytes) -> list[bytes]:
@@ -128,6 +131,7 @@ def compute_state_root(commits: list[AppliedCommit]) -> bytes:
         *((2, key, _derive_member(states, key)) for key in state.roles),
         *((3, (key,), frontier) for key, frontier in state.frontiers.items()),
         *((4, key, record) for key, record in state.records.items()),
+        *([(6, (), state.generation)] if state.generation else []),
     ]
     return compute_map_root([_hash_item(*item) for item in items])
 

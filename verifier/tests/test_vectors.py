@@ -17,9 +17,15 @@ from realmlog_verifier.signatures import verify_cofactored
 
 VECTORS = json.loads((Path(__file__).parents[2] / "vectors/format-1.json").read_bytes())
 HISTORY, CLIENT = VECTORS["history"], VECTORS["client_objects"]
+SUCCESSIONS = json.loads((Path(__file__).parents[2] / "vectors/successions.json").read_bytes())
 REALM_ID = bytes.fromhex(HISTORY["realm"])
 RUN_BYTES = bytes.fromhex(HISTORY["certified_run_bytes"])
-EVIDENCE = Evidence(bytes.fromhex(item["bytes"]) for item in HISTORY["evidence"])
+EVIDENCE = Evidence(
+    bytes.fromhex(item["bytes"]) for item in HISTORY["evidence"] + SUCCESSIONS["evidence"]
+)
+for_each_history = pytest.mark.parametrize(
+    "history", [HISTORY, SUCCESSIONS], ids=["actions", "successions"]
+)
 
 
 def prefix_length(data):
@@ -41,10 +47,11 @@ def test_evidence_ids():
         assert compute_hash(Domain.EVIDENCE, encoded).hex() == item["id"]
 
 
-def test_history_applies_with_the_recorded_headers():
-    realm = Realm(REALM_ID, EVIDENCE)
-    assert judge_run(realm, RUN_BYTES)["code"] is None
-    for commit, expected in zip(realm.commits, HISTORY["commits"], strict=True):
+@for_each_history
+def test_history_applies_with_the_recorded_headers(history):
+    realm = Realm(bytes.fromhex(history["realm"]), EVIDENCE)
+    assert judge_run(realm, bytes.fromhex(history["certified_run_bytes"]))["code"] is None
+    for commit, expected in zip(realm.commits, history["commits"], strict=True):
         for name, value in asdict(commit.header).items():
             assert (value.hex() if isinstance(value, bytes) else value) == expected["header"][name]
         assert compute_hash(Domain.COMMIT, commit.header).hex() == expected["hash"]
@@ -102,21 +109,23 @@ def test_client_hashes():
     assert compute_hash(Domain.MESSAGE, *map(bytes.fromhex, parts)).hex() == message["id"]
 
 
-def test_receipt():
-    receipt = decode_value(objects.Receipt, bytes.fromhex(HISTORY["receipt"]["bytes"]))
-    assert commitments.verify_receipt_path(receipt, bytes.fromhex(HISTORY["receipt"]["event_id"]))
+@for_each_history
+def test_receipt(history):
+    receipt = decode_value(objects.Receipt, bytes.fromhex(history["receipt"]["bytes"]))
+    assert commitments.verify_receipt_path(receipt, bytes.fromhex(history["receipt"]["event_id"]))
     assert not commitments.verify_receipt_path(receipt, REALM_ID)
     commit_hash = compute_hash(Domain.COMMIT, receipt.header)
     assert EVIDENCE.verify_station_signature(receipt.certificate, commit_hash)
 
 
-def test_state_proofs():
-    for vector in HISTORY["state_proofs"]:
+@for_each_history
+def test_state_proofs(history):
+    for vector in history["state_proofs"]:
         proof = decode_value(objects.StateProof, bytes.fromhex(vector["bytes"]))
         key = bytes.fromhex(vector["key_bytes"])
         value = vector["value_bytes"] and bytes.fromhex(vector["value_bytes"])
         assert commitments.verify_map_proof(proof, key, value)
         assert not commitments.verify_map_proof(proof, key, None if value else b"\x04")
         commit_hash = commitments.compute_proof_commit_hash(proof)
-        assert commit_hash.hex() == HISTORY["commits"][proof.summary.number]["hash"]
+        assert commit_hash.hex() == history["commits"][proof.summary.number]["hash"]
         assert EVIDENCE.verify_station_signature(proof.certificate, commit_hash)

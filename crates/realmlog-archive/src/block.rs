@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_core::CommitSummary;
 use realmlog_ledger::{BodyStatus, RemoteCommit};
-use realmlog_protocol::{Action, Body, CommitCertificate, Entry, Event, RealmId, encode};
+use realmlog_protocol::{Action, Body, Entry, Event, RealmId, encode};
 use realmlog_store::codec::{
     self, CodecError, EntryContext, StreamDecoder, StreamEncoder, read_borsh, read_delta,
     read_varint, write_borsh, write_delta, write_varint,
@@ -81,7 +81,9 @@ impl BlockEncoder {
         let CommitSummary { state_digest, timestamp, event_count } = commit.summary;
         write_delta(timestamp, std::mem::replace(previous_timestamp, timestamp), content);
         write_varint(event_count, content);
-        write_borsh(&(commit.previous_hash, &commit.handoff, &commit.certificate), content);
+        write_borsh(&commit.previous_hash, content);
+        codec::write_handoff(commit.handoff.as_deref(), content);
+        write_borsh(&commit.certificate, content);
         // Later events name the digest as their basis.
         codec::EncodeDictionary::encode_basis_digest(dictionary, &state_digest.0, content);
         write_varint(commit.entries.len() as u64, content);
@@ -254,11 +256,10 @@ impl BlockDescriptor {
         input: &mut &[u8],
         dictionary: &mut StreamDecoder,
     ) -> Result<(RemoteCommit, Vec<(Entry, BodyState)>), CodecError> {
-        type Certificate = Option<Box<CommitCertificate>>;
         let (timestamp, event_count) =
             (read_delta(input, previous_timestamp)?, read_varint(input)?);
         let (previous_hash, handoff, certificate) =
-            read_borsh::<(_, Certificate, Certificate)>(input)?;
+            (read_borsh(input)?, codec::read_handoff(input)?, read_borsh(input)?);
         let digest =
             codec::DecodeDictionary::decode_value(dictionary, codec::ValueClass::Transient, input)?;
         let summary =

@@ -469,7 +469,8 @@ impl<'a> VolumeBuilder<'a> {
         }
         let create_block = || BlockEncoder::new(realm, commit.number, &self.objects);
         self.open_block.get_or_insert_with(create_block).append_commit(commit, &mut self.objects);
-        let certificates = commit.handoff.iter().chain(&commit.certificate);
+        let handoff = commit.handoff.as_ref().and_then(|handoff| handoff.get_certificate());
+        let certificates = handoff.into_iter().chain(commit.certificate.as_deref());
         self.evidence_ids.extend(certificates.map(|certificate| certificate.station_certificate));
         self.evidence_ids
             .extend(commit.entries.iter().flat_map(|(entry, _)| entry.list_evidence_ids()));

@@ -119,10 +119,11 @@ impl AuditSource<'_> {
     /// Proves the transfer that ends the commit before `tenure_start`, whose handoff certifies it.
     fn prove_transfer(&self, tenure_start: u64) -> Result<(Event, Receipt), Rejection> {
         let handoff = self.read_commit(tenure_start)?.handoff;
+        let handoff = handoff.and_then(|handoff| handoff.get_certificate().cloned());
         let handoff = handoff.ok_or_else(|| reject_uncertified(tenure_start - 1))?;
         let mut commit = self.read_commit(tenure_start - 1)?;
         let last_index = commit.entries.len() - 1;
-        let receipt = commit.to_receipt_builder().build_receipt(last_index as u32, *handoff);
+        let receipt = commit.to_receipt_builder().build_receipt(last_index as u32, handoff);
         Ok((commit.entries.swap_remove(last_index).event.content, receipt))
     }
 

@@ -10,8 +10,8 @@ use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_crypto::MountainRange;
 use realmlog_protocol::{
     Action, Body, CertifiedRun, CircleId, Commit, CommitHeader, CommitRun, Entry, Event, EventId,
-    EvidenceObject, Hash, Identity, OrganizationId, Outcome, PersonId, RealmId, Role, Signable,
-    StateSummary, Transfer,
+    EvidenceObject, Handoff, Hash, Identity, OrganizationId, Outcome, PersonId, RealmId, Role,
+    Signable, StateSummary, Transfer,
 };
 
 use crate::peer::MockPeer;
@@ -265,7 +265,10 @@ impl Fixture {
                 .iter()
                 .any(|entry| matches!(entry.event.action, Action::RealmTransfer(_)))
         });
-        let handoff = realm.handoff.clone().filter(|_| is_first_of_tenure).map(Box::new);
+        let handoff = Handoff::from_parts(
+            realm.handoff.clone().filter(|_| is_first_of_tenure),
+            realm.generation,
+        );
         let mut commit =
             Commit { timestamp: realm.time, state_digest: Hash::ZERO, handoff, entries };
         edit(&mut commit);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use realmlog_core::{BuildJob, BuiltCommit, RealmState, VerifiedEntry};
-use realmlog_protocol::{Body, CommitCertificate, OrganizationId, RealmId, Rejection, Timestamp};
+use realmlog_protocol::{Body, Handoff, OrganizationId, RealmId, Rejection, Timestamp};
 
 use crate::applied::{AppliedCommit, AppliedRun};
 use crate::batch::LedgerBatch;
@@ -18,8 +18,8 @@ use crate::realm::Realm;
 pub struct CommitInput {
     /// The realm. A genesis creates it.
     pub realm: RealmId,
-    /// The former station's certificate, if this is the first commit after a transfer.
-    pub handoff: Option<Box<CommitCertificate>>,
+    /// See [`RealmState::build_commit`].
+    pub handoff: Option<Box<Handoff>>,
     /// The ledger must hold their evidence.
     pub entries: Vec<VerifiedEntry>,
     /// One item per entry, each checked by the caller.
@@ -82,7 +82,7 @@ impl LedgerBatch<'_> {
         realm: &RealmId,
         station: &OrganizationId,
         timestamp: Timestamp,
-        handoff: Option<&CommitCertificate>,
+        handoff: Option<&Handoff>,
         entries: Vec<(VerifiedEntry, Option<Body>)>,
     ) -> Result<BuildOutcome> {
         let (entries, bodies) = entries.into_iter().unzip();

@@ -229,11 +229,11 @@ impl Content {
         match &realm.state {
             ResidentState::Loaded(state) => {
                 let members = list_member_fingerprints(self.store.get_key_hasher(), state);
-                let summary = encode(&(&realm.summary, members));
+                let summary = realm.summary.encode_with_members(&members);
                 RealmSnapshot { summary, state: Some(state.take_snapshot()) }
             }
             ResidentState::Unloaded(members) => {
-                RealmSnapshot { summary: encode(&(&realm.summary, members)), state: None }
+                RealmSnapshot { summary: realm.summary.encode_with_members(members), state: None }
             }
         }
     }

@@ -15,7 +15,7 @@ use crate::commit_record::{SALT_BYTES, select_body_log};
 pub(crate) struct CommitFacts<'a> {
     pub header: CommitHeader,
     pub hash: Hash,
-    /// Whether an entry changes settings, circles or members.
+    /// See [`VerifiedCommit::has_authority_change`].
     pub has_authority_change: bool,
     pub entries: SmallVec<[EntryFacts<'a>; 1]>,
 }

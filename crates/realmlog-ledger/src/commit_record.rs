@@ -3,7 +3,7 @@
 
 use realmlog_core::{CommitSummary, VerifiedCommit};
 use realmlog_protocol::{
-    Action, Basis, CommitCertificate, Cursor, Entry, Event, EvidenceId, Hash, RealmId,
+    Action, Basis, CommitCertificate, Cursor, Entry, Event, EvidenceId, Handoff, Hash, RealmId,
 };
 use realmlog_store::codec::{
     self, CodecError, DecodeDictionary, EncodeDictionary, EntryContext, ValueClass, read_array,
@@ -26,6 +26,7 @@ const HAS_CERTIFICATE: u8 = 1;
 const HAS_HANDOFF: u8 = 2;
 const IS_CONTINUATION: u8 = 4;
 const HAS_CONTINUATION: u8 = 8;
+const HAS_SUCCESSION: u8 = 16;
 
 /// The start of a chunk, which is readable without the dictionary.
 #[derive(Clone, Copy)]
@@ -43,7 +44,7 @@ pub(crate) struct ChunkHeader {
 pub(crate) struct CommitLinks {
     /// The hash of the previous commit, or the realm id in commit 0.
     pub predecessor: Hash,
-    pub handoff: Option<CommitCertificate>,
+    pub handoff: Option<Box<Handoff>>,
     pub certificate: Option<CommitCertificate>,
 }
 
@@ -225,8 +226,10 @@ pub(crate) fn encode_chunk(
     let first_index = fields.header.first_entry_index as usize;
     let [handoff, certificate] =
         if first_index == 0 { [commit.get_handoff(), certificate] } else { [None; 2] };
+    let generation = commit.get_succession().filter(|_| first_index == 0);
     output.push(
         IS_CHUNK
+            + u8::from(generation.is_some()) * HAS_SUCCESSION
             + u8::from(certificate.is_some()) * HAS_CERTIFICATE
             + u8::from(handoff.is_some()) * HAS_HANDOFF
             + u8::from(first_index > 0) * IS_CONTINUATION
@@ -236,6 +239,9 @@ pub(crate) fn encode_chunk(
     encoder.write_local_field(LocalFields::HEADER, output);
     for certificate in [handoff, certificate].into_iter().flatten() {
         codec::encode_certificate(certificate, encoder, output);
+    }
+    if let Some(generation) = generation {
+        codec::write_borsh(&generation, output);
     }
     let context = fields.header.get_entry_context(commit.get_header().realm);
     write_varint(fields.entries.len() as u64, output);
@@ -311,6 +317,8 @@ pub(crate) fn decode_chunk_parts(
             (flags & flag != 0).then(|| codec::decode_certificate(input, dictionary)).transpose()
         };
         let (handoff, certificate) = (decode_if(HAS_HANDOFF)?, decode_if(HAS_CERTIFICATE)?);
+        let generation = (flags & HAS_SUCCESSION != 0).then(|| read_borsh(input)).transpose()?;
+        let handoff = Handoff::from_parts(handoff, generation);
         links = Some(CommitLinks { predecessor, handoff, certificate });
     }
     let context = header.get_entry_context(realm);

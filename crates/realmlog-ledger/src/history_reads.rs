@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use realmlog_protocol::{
-    Body, Commit, CommitCertificate, CommitHeader, CommitRun, Entry, EvidenceId, Hash, RealmId,
-    ReceiptBuilder,
+    Body, Commit, CommitCertificate, CommitHeader, CommitRun, Entry, EvidenceId, Handoff, Hash,
+    RealmId, ReceiptBuilder,
 };
 use realmlog_store::StoreError;
 
@@ -70,8 +70,8 @@ pub struct HistoryPage {
 pub struct StoredCommit {
     /// The commit's header.
     pub header: CommitHeader,
-    /// In the first commit after a transfer, the former station's certificate.
-    pub handoff: Option<Box<CommitCertificate>>,
+    /// See [`Commit::handoff`].
+    pub handoff: Option<Box<Handoff>>,
     /// The entries in order.
     pub entries: Vec<Entry>,
     /// One item per entry.
@@ -273,7 +273,7 @@ impl RealmReader<'_> {
                 if certificate.is_none() && is_transfer && number < self.view.head.number {
                     // The next commit's handoff is the former station's certificate of this one.
                     let next = self.read_commit(number + 1, number + 1, false, &mut Vec::new())?;
-                    certificate = next.commit.handoff.map(|handoff| *handoff);
+                    certificate = next.commit.get_handoff_certificate().cloned();
                 }
             }
             let can_end = is_own || certificate.is_some();
@@ -314,7 +314,7 @@ impl RealmReader<'_> {
             let mut chunk = self.decode_chunk(&record)?;
             if let Some(links) = chunk.links.take() {
                 decoded.previous_hash = if number == 0 { Hash::ZERO } else { links.predecessor };
-                decoded.commit.handoff = links.handoff.map(Box::new);
+                decoded.commit.handoff = links.handoff;
                 decoded.certificate = links.certificate;
             }
             if !record.header.has_continuation {

@@ -8,7 +8,9 @@ use std::sync::{Arc, Weak};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RecursiveRwLock;
 use realmlog_core::{CommitSummary, RealmState, StateDelta};
-use realmlog_protocol::{Basis, CommitHeader, Hash, OrganizationId, RealmId, Timestamp};
+use realmlog_protocol::{
+    Basis, CommitHeader, Generation, Hash, OrganizationId, RealmId, Timestamp, encode,
+};
 use realmlog_store::KeyHasher;
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +102,27 @@ pub(crate) struct RealmSummary {
     pub tenures: Vec<(u64, OrganizationId)>,
     /// The organization for which this ledger has built or imported commits.
     pub builder: Option<OrganizationId>,
+    /// That of the state, which need not be loaded for it. [`SavedSummary`] holds it.
+    #[borsh(skip)]
+    pub generation: Generation,
+}
+
+/// A realm's summary and member fingerprints in a checkpoint. A generation follows them unless it is
+/// the original one.
+pub(crate) struct SavedSummary {
+    pub summary: RealmSummary,
+    pub members: Vec<u64>,
+}
+
+impl BorshDeserialize for SavedSummary {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (mut summary, members) = <(RealmSummary, _)>::deserialize_reader(reader)?;
+        let mut suffix = Vec::new();
+        if reader.read_to_end(&mut suffix)? > 0 {
+            summary.generation = borsh::from_slice(&suffix)?;
+        }
+        Ok(Self { summary, members })
+    }
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -217,11 +240,14 @@ impl Realm {
         }
         if commit.has_authority_change
             && let ResidentState::Loaded(state) = &mut self.state
-            && state.take_organization_change()
-            && let Some(settings) = state.get_settings()
         {
-            view.head.station = settings.station;
-            self.summary.copy_organizations(state);
+            self.summary.generation = state.get_generation();
+            if state.take_organization_change()
+                && let Some(settings) = state.get_settings()
+            {
+                view.head.station = settings.station;
+                self.summary.copy_organizations(state);
+            }
         }
         if self.recent_commits.len() == self.recent_commits.capacity() {
             self.trim_recent_commits();
@@ -246,6 +272,14 @@ impl Realm {
 }
 
 impl RealmSummary {
+    /// Returns the encoding of a [`SavedSummary`].
+    pub fn encode_with_members(&self, members: &[u64]) -> Vec<u8> {
+        match self.generation.is_original() {
+            true => encode(&(self, members)),
+            false => encode(&(self, members, self.generation)),
+        }
+    }
+
     fn copy_organizations(&mut self, state: &RealmState) {
         let RealmHead { realm, station, number, .. } = self.view.head;
         for (organization, removal_number) in &mut self.organizations {

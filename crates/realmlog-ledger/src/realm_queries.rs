@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use realmlog_core::RealmState;
 use realmlog_protocol::{
-    BatchSignature, CommitCertificate, EvidenceId, Hash, Identity, OrganizationId, RealmId,
-    Signature, StateKey, StateProof,
+    BatchSignature, CommitCertificate, EvidenceId, Generation, Hash, Identity, OrganizationId,
+    RealmId, Signature, StateKey, StateProof,
 };
 
 use crate::changes::ChangeCursor;
@@ -25,6 +25,13 @@ impl Ledger {
     /// Returns the number of the next commit of `realm`, which is 0 if this ledger lacks it.
     pub fn get_commit_count(&self, realm: &RealmId) -> u64 {
         self.get_head(realm).map_or(0, |head| head.number + 1)
+    }
+
+    /// Returns the generation of the last succession in the log of `realm`. It loads no state.
+    pub fn get_generation(&self, realm: &RealmId) -> Option<Generation> {
+        let generation =
+            self.shared.lock_content().inspect_realm(realm, |realm| realm.summary.generation);
+        generation.filter(|generation| !generation.is_original())
     }
 
     /// Returns the log bytes of `realm`.

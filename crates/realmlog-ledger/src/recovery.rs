@@ -18,7 +18,7 @@ use crate::error::{LedgerError, Result};
 use crate::evidence_closure::{EvidenceReloader, load_closure};
 use crate::keys::{LEDGER_STATE_KEY, REALM_SUMMARY_NAMESPACE};
 use crate::ledger::{LedgerKind, LedgerOptions};
-use crate::realm::{Realm, ResidentState};
+use crate::realm::{Realm, ResidentState, SavedSummary};
 use crate::side_record::SideRecord;
 
 impl Content {
@@ -48,7 +48,8 @@ impl Content {
         let mut changes = ChangeLog::new();
         let mut realms = HashMap::default();
         for id in store.list_snapshot_ids(REALM_SUMMARY_NAMESPACE) {
-            if let Some((summary, members)) = read_snapshot(&store, &(REALM_SUMMARY_NAMESPACE, id))?
+            if let Some(SavedSummary { summary, members }) =
+                read_snapshot(&store, &(REALM_SUMMARY_NAMESPACE, id))?
             {
                 let mut realm = Realm::new(summary, ResidentState::Unloaded(members));
                 changes.record_change(&mut realm);
@@ -189,7 +190,7 @@ impl<'a> TailReplay<'a> {
             })?;
             if let Some(links) = chunk.links {
                 previous_hash = if first_number == 0 { Hash::ZERO } else { links.predecessor };
-                commit.handoff = links.handoff.map(Box::new);
+                commit.handoff = links.handoff;
             }
             let bodies: Vec<_> = chunk.entries.iter().map(|entry| entry.body).collect();
             bodies.iter().flatten().try_for_each(|body| self.verify_body(body))?;

@@ -7,7 +7,7 @@ use realmlog_crypto::{Hash, HashPlan, MerkleTree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Basis, Domain, EventId, EvidenceId, RealmId, Rejection, SignedEvent,
+    Admission, Basis, Domain, EventId, EvidenceId, Handoff, RealmId, Rejection, SignedEvent,
     StationSignature, Timestamp, limits::MAX_ENTRIES_PER_COMMIT, reject,
 };
 
@@ -72,13 +72,13 @@ pub struct EntriesSummary {
 }
 
 impl EntriesSummary {
-    pub fn new(handoff: Option<&CommitCertificate>, entry_hashes: &[Hash]) -> Self {
+    pub fn new(handoff: Option<&Handoff>, entry_hashes: &[Hash]) -> Self {
         let entries_root = match entry_hashes {
             [] => Hash::ZERO,
             [only] => *only,
             _ => MerkleTree::build(entry_hashes).root(),
         };
-        Self { handoff_hash: handoff.map(hash_handoff), entries_root }
+        Self { handoff_hash: handoff.map(Handoff::compute_hash), entries_root }
     }
 
     pub fn compute_hash(&self) -> Hash {
@@ -88,9 +88,7 @@ impl EntriesSummary {
     /// Returns the `entries_hash` of many commits, computed in parallel lanes. A commit is given as
     /// its handoff, and the event id and attestation hash of each entry.
     pub fn compute_hashes<'a>(
-        commits: impl Iterator<
-            Item = (Option<&'a CommitCertificate>, impl Iterator<Item = (EventId, Hash)>),
-        >,
+        commits: impl Iterator<Item = (Option<&'a Handoff>, impl Iterator<Item = (EventId, Hash)>)>,
     ) -> Vec<Hash> {
         let mut entries = Vec::with_capacity(commits.size_hint().0);
         let commits: Vec<_> = commits
@@ -116,14 +114,10 @@ impl EntriesSummary {
             .collect();
         let results = plan.evaluate();
         Domain::Entries.hash_batch(roots.iter().map(|(handoff, root)| Self {
-            handoff_hash: handoff.map(hash_handoff),
+            handoff_hash: handoff.map(Handoff::compute_hash),
             entries_root: results[*root],
         }))
     }
-}
-
-pub(crate) fn hash_handoff(certificate: &CommitCertificate) -> Hash {
-    Domain::Handoff.hash(certificate)
 }
 
 /// The preimage of a commit hash.
@@ -155,8 +149,12 @@ impl CommitHeader {
 pub struct Commit {
     pub timestamp: Timestamp,
     pub state_digest: Hash,
-    /// In the first commit after a transfer, the former station's certificate for the transfer.
-    pub handoff: Option<Box<CommitCertificate>>,
+    /// Present in the first commit after a transfer, and in one that starts a generation.
+    #[borsh(
+        serialize_with = "Handoff::write_optional",
+        deserialize_with = "Handoff::read_optional"
+    )]
+    pub handoff: Option<Box<Handoff>>,
     pub entries: Vec<Entry>,
 }
 
@@ -183,10 +181,20 @@ impl Commit {
         }
     }
 
+    /// Returns the former station's certificate, if this is the first commit after a transfer.
+    pub fn get_handoff_certificate(&self) -> Option<&CommitCertificate> {
+        self.handoff.as_ref()?.get_certificate()
+    }
+
+    /// Returns whether this commit carries a [`crate::Succession`].
+    pub fn has_succession(&self) -> bool {
+        matches!(self.handoff.as_deref(), Some(Handoff::Succession(_)))
+    }
+
     /// Returns the evidence that the handoff and the entries name, with repetitions.
     pub fn list_evidence_ids(&self) -> impl Iterator<Item = EvidenceId> {
-        let handoff_id = self.handoff.iter().map(|handoff| handoff.station_certificate);
-        let handoff_id = handoff_id.filter(|id| *id != EvidenceId::ZERO);
+        let handoff_id = self.get_handoff_certificate().map(|handoff| handoff.station_certificate);
+        let handoff_id = handoff_id.into_iter().filter(|id| *id != EvidenceId::ZERO);
         handoff_id.chain(self.entries.iter().flat_map(Entry::list_evidence_ids))
     }
 }

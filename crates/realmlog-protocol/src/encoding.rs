@@ -36,6 +36,7 @@ pub enum Domain {
     Commit = 0x29,
     Handoff = 0x2a,
     TransferAcceptance = 0x2b,
+    Succession = 0x2c,
     StateKey = 0x30,
     StateValue = 0x31,
     StateDigest = 0x32,

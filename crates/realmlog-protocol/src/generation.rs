@@ -1,7 +1,7 @@
 //! Tells the positions of a recovered history from those of the history that it has replaced.
 //!
 //! Clients see positions as **tokens**: cursors, `min_commit` values and record versions. Signed
-//! objects hold plain positions and no generation.
+//! objects hold plain positions. A [`crate::Succession`] writes the generation into the log.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -34,15 +34,35 @@ impl Generation {
         OFFSET_UNITS.contains(&(self.offset / OFFSET_UNIT)) && self.first_commit < self.offset
     }
 
+    /// Checks that commit `number` may replace `previous` with this generation.
+    pub fn check_succession(&self, previous: Self, number: u64) -> Result<(), Rejection> {
+        let Self { first_commit, offset } = *self;
+        let max_first_commit = previous.limit_first_commit(number.max(1));
+        require!(
+            self.is_successor() && (1..=max_first_commit).contains(&first_commit),
+            InvalidHandoff,
+            "the succession has first_commit {first_commit} and offset {offset}, expected 1 to {max_first_commit} and {} to {}",
+            OFFSET_UNITS.start * OFFSET_UNIT,
+            OFFSET_UNITS.end * OFFSET_UNIT - 1
+        );
+        Ok(())
+    }
+
+    /// Returns the lower of `number` and the first commit whose token has an offset.
+    pub fn limit_first_commit(&self, number: u64) -> u64 {
+        if self.is_original() { number } else { self.first_commit.min(number) }
+    }
+
     /// Returns the generation after a recovery that kept `commit_count` commits. The offset derives
     /// from `seed`, because a backup does not know the generations that followed it.
     pub fn create_successor(&self, commit_count: u64, seed: Hash) -> Self {
         let random_value = u64::from_le_bytes(*seed.0.first_chunk().expect("a hash has 32 bytes"));
         let unit_count =
             OFFSET_UNITS.start + random_value % (OFFSET_UNITS.end - OFFSET_UNITS.start);
-        let first_commit =
-            if self.is_original() { commit_count } else { self.first_commit.min(commit_count) };
-        Self { first_commit, offset: unit_count * OFFSET_UNIT }
+        Self {
+            first_commit: self.limit_first_commit(commit_count),
+            offset: unit_count * OFFSET_UNIT,
+        }
     }
 
     /// Returns the token of commit `number`.

@@ -14,6 +14,7 @@ mod event;
 mod evidence;
 mod generation;
 mod grant;
+mod handoff;
 mod ids;
 mod key_standing;
 pub mod limits;
@@ -38,6 +39,7 @@ pub use event::{Basis, Event, SignedEvent, Submission};
 pub use evidence::{EvidenceBundle, EvidenceObject, GrantEvidence, RevocationEntry};
 pub use generation::Generation;
 pub use grant::{Grant, GrantKind, GrantTerms, hash_name};
+pub use handoff::{Handoff, Succession};
 pub use ids::{
     Actor, AgentId, CircleId, EventId, EvidenceId, GrantId, Identity, MessageId, OrganizationId,
     PersonId, RealmId, RecordKey,

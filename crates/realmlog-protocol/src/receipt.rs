@@ -5,10 +5,8 @@ use realmlog_crypto::{Hash, MerklePath, MerkleTree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitCertificate, CommitHeader, Cursor, Domain, EntriesSummary, ErrorCode, EventId, Rejection,
-    StationAuthority,
-    commit::{EntrySummary, hash_handoff},
-    hash_entry, require,
+    CommitCertificate, CommitHeader, Cursor, Domain, EntriesSummary, ErrorCode, EventId, Handoff,
+    Rejection, StationAuthority, commit::EntrySummary, hash_entry, require,
 };
 
 /// How a submission ended.
@@ -86,7 +84,7 @@ impl ReceiptBuilder {
     /// `entries` gives the event id and attestation hash of every entry of the commit, in order.
     pub fn new(
         header: CommitHeader,
-        handoff: Option<&CommitCertificate>,
+        handoff: Option<&Handoff>,
         entries: impl Iterator<Item = (EventId, Hash)>,
     ) -> Self {
         Self::build_batch([(&header, handoff, entries)].into_iter()).swap_remove(0)
@@ -94,9 +92,7 @@ impl ReceiptBuilder {
 
     /// Returns [`Self::new`] of each of `commits`, computed in parallel lanes.
     pub fn build_batch<'a, Entries: Iterator<Item = (EventId, Hash)>>(
-        commits: impl ExactSizeIterator<
-            Item = (&'a CommitHeader, Option<&'a CommitCertificate>, Entries),
-        >,
+        commits: impl ExactSizeIterator<Item = (&'a CommitHeader, Option<&'a Handoff>, Entries)>,
     ) -> Vec<Self> {
         let (mut builders, mut summaries) = (Vec::with_capacity(commits.len()), Vec::new());
         for (header, handoff, entries) in commits {
@@ -113,7 +109,7 @@ impl ReceiptBuilder {
             if attestation_hashes.len() == 1 {
                 summaries.pop();
             }
-            let handoff_hash = handoff.map(hash_handoff);
+            let handoff_hash = handoff.map(Handoff::compute_hash);
             builders.push(Self { header: *header, handoff_hash, attestation_hashes, tree: None });
         }
         let leaves = Domain::Entry.hash_batch(summaries.iter());

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Actor, AuthorityCheckpoint, BodyDigest, CircleId, CommitCertificate, CommitHeader, Domain,
-    EvidenceId, GrantId, Identity, KeyEpoch, OrganizationId, Predecessor, RealmId, RecordKey,
-    Rejection, Timestamp, reject,
+    EvidenceId, Generation, GrantId, Identity, KeyEpoch, OrganizationId, Predecessor, RealmId,
+    RecordKey, Rejection, Timestamp, reject,
 };
 
 /// A member's role in one circle. Each role includes the rights of those before it.
@@ -59,6 +59,8 @@ pub enum StateKey {
     Record(CircleId, RecordKey),
     /// Control realms only.
     LiveGrant(GrantId),
+    /// Present from the first [`crate::Succession`] on.
+    Generation,
 }
 
 impl StateKey {
@@ -76,6 +78,7 @@ pub enum StateValue {
     Frontier(Frontier),
     Record(Record),
     LiveGrant,
+    Generation(Generation),
 }
 
 impl StateValue {

@@ -13,6 +13,7 @@ from realmlog.protocol import Domain
 from realmlog.signatures import is_valid_signature
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/format-1.json").read_bytes())
+SUCCESSIONS = json.loads((Path(__file__).parents[3] / "vectors/successions.json").read_bytes())
 OBJECTS, HISTORY = VECTORS["client_objects"], VECTORS["history"]
 EVIDENCE = {
     item["id"]: protocol.EVIDENCE.decode(bytes.fromhex(item["bytes"]))
@@ -77,13 +78,14 @@ def test_hashes_and_error_codes():
     assert {code: number for number, code in ERROR_CODES.items()} == VECTORS["error_codes"]
 
 
-def test_receipt():
+@pytest.mark.parametrize("vector", [HISTORY["receipt"], SUCCESSIONS["receipt"]])
+def test_receipt(vector):
     def verify_bytes(data):
         receipt = protocol.RECEIPT.decode(data)
-        proofs.verify_inclusion(receipt, HISTORY["receipt"]["event_id"])
+        proofs.verify_inclusion(receipt, vector["event_id"])
         verify_certificate(receipt["header"], receipt["certificate"])
 
-    assert_every_byte_is_verified(HISTORY["receipt"]["bytes"], verify_bytes)
+    assert_every_byte_is_verified(vector["bytes"], verify_bytes)
 
 
 @pytest.mark.parametrize("vector", HISTORY["state_proofs"])

@@ -79,11 +79,14 @@ test("hashes and error codes match the vectors", () => {
 });
 
 test("every byte of a receipt is verified", () => {
-  assertEveryByteIsVerified(history.receipt.bytes, (data) => {
-    const receipt = decode(protocol.RECEIPT, data);
-    proofs.verifyInclusion(receipt, history.receipt.event_id);
-    verifyCertificate(receipt.header, receipt.certificate);
-  });
+  const successions = JSON.parse(readFileSync(new URL("successions.json", vectorsUrl), "utf8"));
+  for (const { bytes, event_id } of [history.receipt, successions.receipt]) {
+    assertEveryByteIsVerified(bytes, (data) => {
+      const receipt = decode(protocol.RECEIPT, data);
+      proofs.verifyInclusion(receipt, event_id);
+      verifyCertificate(receipt.header, receipt.certificate);
+    });
+  }
 });
 
 test("every byte of a state proof is verified", () => {

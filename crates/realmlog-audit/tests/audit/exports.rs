@@ -31,6 +31,7 @@ fn export_longer_than_the_basis_window_verifies_across_a_transfer() {
         if round == 10 {
             fixture.transfer_realm();
         }
+        fixture.start_generation(round / 5);
         fixture.commit_posts(3);
         read_new_page(&mut fixture)
     }));

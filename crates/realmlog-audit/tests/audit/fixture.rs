@@ -6,7 +6,7 @@ use realmlog_audit::AuditSource;
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_ledger::{Ledger, LedgerKind, Ledgers};
-use realmlog_protocol::{Action, EventId, OrganizationId, Signable, Transfer};
+use realmlog_protocol::{Action, EventId, Generation, Hash, OrganizationId, Signable, Transfer};
 use tempfile::TempDir;
 
 pub struct Fixture {
@@ -72,6 +72,12 @@ impl Fixture {
             .submit_action(&self.owner, &self.first_station, self.realm.get_root_circle(), action)
             .unwrap();
         self.realm.handoff = Some(self.first_station.sign_leaf(self.realm.get_head().hash));
+    }
+
+    /// Gives the next commit a succession, unless the log has the generation of this `index`.
+    pub fn start_generation(&mut self, index: u8) {
+        let generation = Generation::default().create_successor(1, Hash([index; 32]));
+        self.realm.generation = Some(generation);
     }
 
     /// Applies the new commits to the mirror as one certified run.

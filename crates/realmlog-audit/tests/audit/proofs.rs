@@ -13,6 +13,7 @@ fn proof_of_any_event_is_small_and_names_its_chain_and_position() {
         if round == 20 {
             fixture.transfer_realm();
         }
+        fixture.start_generation(round / 10);
         commits.push((fixture.commit_posts(3), fixture.realm.get_head().header.number));
     }
     fixture.mirror_commits();

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use realmlog_core::testing::TestRealm;
 use realmlog_protocol::limits::{BASIS_WINDOW_MILLISECONDS, MAX_ENTRIES_PER_COMMIT};
-use realmlog_protocol::{Action, Entry, ErrorCode, RULES_VERSION, Signable};
+use realmlog_protocol::{Action, Entry, ErrorCode, Generation, Handoff, RULES_VERSION, Signable};
 
 use super::Offer;
 use crate::fixture::Fixture;
@@ -24,6 +24,7 @@ declare_cases! {
     build_entry_after_transfer => Some(ErrorCode::EntryAfterFinal),
     build_missing_handoff => Some(ErrorCode::InvalidHandoff),
     build_handoff_without_transfer => Some(ErrorCode::InvalidHandoff),
+    build_succession_beyond_its_commit => Some(ErrorCode::InvalidHandoff),
     build_second_history => None,
 }
 
@@ -114,10 +115,21 @@ async fn build_missing_handoff(fixture: &mut Fixture) -> Result<Offer> {
 }
 
 async fn build_handoff_without_transfer(fixture: &mut Fixture) -> Result<Offer> {
-    let handoff = Box::new(fixture.station.sign_leaf(fixture.get_head().compute_hash()));
+    let handoff = fixture.station.sign_leaf(fixture.get_head().compute_hash());
     let entries = vec![fixture.build_post()];
     Ok(Offer::forge(fixture, entries, |commit| {
-        commit.handoff = fixture.select_twin(None, Some(handoff))
+        commit.handoff = Handoff::from_parts(fixture.select_twin(None, Some(handoff)), None)
+    }))
+}
+
+/// Its own commit would keep a token that a lost history has used.
+async fn build_succession_beyond_its_commit(fixture: &mut Fixture) -> Result<Offer> {
+    let (first_commit, offset) = (fixture.get_head().number + 1, 5_000_000_000);
+    fixture.realm.generation = Some(Generation { first_commit, offset });
+    let first_commit = first_commit + fixture.select_twin(0, 1);
+    let entries = vec![fixture.build_post()];
+    Ok(Offer::forge(fixture, entries, |commit| {
+        commit.handoff = Handoff::from_parts(None, Some(Generation { first_commit, offset }))
     }))
 }
 

@@ -11,7 +11,7 @@ use realmlog_federation::wire::{
 };
 use realmlog_protocol::{
     Action, CertifiedRun, Commit, CommitRun, Entry, ErrorCode, Event, EvidenceId, EvidenceObject,
-    GrantId, Hash, Outcome, RevocationEntry, Signable, encode,
+    GrantId, Handoff, Hash, Outcome, RevocationEntry, Signable, encode,
 };
 use realmlog_testkit::{Organization, retry_until_ok};
 use realmlog_transport::Link;
@@ -104,7 +104,8 @@ fn build_empty_commit() -> Commit {
 
 /// Returns `genuine` with a last commit of `certifier`, whose handoff is the genuine certificate.
 fn wrap_run(genuine: &CertifiedRun, certifier: &TestOrganization) -> CertifiedRun {
-    let (mut run, handoff) = (genuine.run.clone(), Some(Box::new(genuine.certificate.clone())));
+    let (mut run, handoff) =
+        (genuine.run.clone(), Handoff::from_parts(Some(genuine.certificate.clone()), None));
     run.commits.push(Commit { handoff, ..build_empty_commit() });
     certifier.certify_run(run)
 }

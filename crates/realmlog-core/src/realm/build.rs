@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use realmlog_crypto::{HashPlan, PlannedRange};
 use realmlog_protocol::{
-    Action, CommitCertificate, Domain, EntriesSummary, Genesis, OrganizationId, Rejection,
-    StateSummary, Timestamp, reject, require,
+    Action, Domain, EntriesSummary, Genesis, Handoff, OrganizationId, Rejection, StateSummary,
+    Timestamp, reject, require,
 };
 
 use super::{
@@ -19,7 +19,7 @@ use crate::{CheckError, Head, Pending, VerifiedCommit, VerifiedEntry};
 /// The candidates for the next commit of one realm. See [`RealmState::build_commit`].
 pub struct BuildJob<'a, H> {
     pub state: &'a mut RealmState,
-    pub handoff: Option<&'a CommitCertificate>,
+    pub handoff: Option<&'a Handoff>,
     pub entries: &'a mut Vec<VerifiedEntry>,
     pub history: &'a H,
 }
@@ -37,7 +37,7 @@ pub struct BuiltCommit {
 struct UnhashedCommit<'a> {
     job_index: usize,
     state: &'a mut RealmState,
-    handoff: Option<&'a CommitCertificate>,
+    handoff: Option<Box<Handoff>>,
     entries: Vec<VerifiedEntry>,
     /// Indexes into the write log.
     write_range: Range<usize>,
@@ -46,15 +46,16 @@ struct UnhashedCommit<'a> {
 impl RealmState {
     /// Applies the valid ones of `entries` as the next commit of `station`.
     ///
-    /// `timestamp` is raised to the head's if it is lower. `handoff` is used only in the first
-    /// commit after a transfer, and must be the former station's certificate for the head. Entries
+    /// `timestamp` is raised to the head's if it is lower. The certificate in `handoff` is used only
+    /// in the first commit after a transfer, and must be the former station's for the head. Its
+    /// generation is used unless the log already has it. Entries
     /// refused with `entry_after_final` or `invalid_entry_count` may pass in the next commit.
     /// On an error the state is unchanged, and `entries` keeps its contents; otherwise it is drained.
     pub fn build_commit(
         &mut self,
         station: &OrganizationId,
         timestamp: Timestamp,
-        handoff: Option<&CommitCertificate>,
+        handoff: Option<&Handoff>,
         entries: &mut Vec<VerifiedEntry>,
         history: &impl History,
     ) -> Result<BuiltCommit, Pending> {
@@ -77,10 +78,10 @@ impl RealmState {
         let (mut results, mut commits) =
             (Vec::with_capacity(jobs.len()), Vec::with_capacity(jobs.len()));
         for (job_index, job) in jobs.iter_mut().enumerate() {
-            let handoff = job.handoff.filter(|_| job.state.needs_handoff());
+            let handoff = job.handoff.and_then(|handoff| job.state.select_handoff(handoff));
             let first_write_index = write_log.count_writes();
             let verdicts =
-                job.apply_valid_entries(station, timestamp, handoff.is_some(), &mut write_log);
+                job.apply_valid_entries(station, timestamp, handoff.as_deref(), &mut write_log);
             if verdicts.is_ok() && !job.entries.is_empty() {
                 let entries = std::mem::take(job.entries);
                 let write_range = first_write_index..write_log.count_writes();
@@ -105,11 +106,20 @@ impl RealmState {
         results
     }
 
+    /// Returns the parts of `handoff` that the next commit needs.
+    #[cold]
+    fn select_handoff(&self, handoff: &Handoff) -> Option<Box<Handoff>> {
+        Handoff::from_parts(
+            handoff.get_certificate().filter(|_| self.needs_handoff()).cloned(),
+            handoff.get_generation().filter(|generation| *generation != self.get_generation()),
+        )
+    }
+
     fn check_builder(
         &self,
         builder: &OrganizationId,
         genesis: Option<&Genesis>,
-        has_handoff: bool,
+        handoff: Option<&Handoff>,
     ) -> Result<(), Rejection> {
         let realm = self.log.realm;
         let (station, rules_version) = self
@@ -127,11 +137,12 @@ impl RealmState {
             Pending::UnsupportedRulesVersion(rules_version)
         );
         require!(
-            has_handoff == self.needs_handoff(),
+            handoff.and_then(Handoff::get_certificate).is_some() == self.needs_handoff(),
             InvalidHandoff,
             "the former station's certificate for realm {realm} is missing"
         );
-        Ok(())
+        let generation = handoff.and_then(Handoff::get_generation);
+        generation.map_or(Ok(()), |generation| self.check_succession(generation))
     }
 }
 
@@ -141,7 +152,7 @@ impl<H: History> BuildJob<'_, H> {
         &mut self,
         station: &OrganizationId,
         timestamp: Timestamp,
-        has_handoff: bool,
+        handoff: Option<&Handoff>,
         write_log: &mut WriteLog,
     ) -> Result<Vec<Result<u32, Rejection>>, Pending> {
         let Self { state, entries, history, .. } = self;
@@ -151,7 +162,7 @@ impl<H: History> BuildJob<'_, H> {
             }
             _ => None,
         });
-        if let Err(rejection) = state.check_builder(station, genesis, has_handoff) {
+        if let Err(rejection) = state.check_builder(station, genesis, handoff) {
             return Ok(entries.drain(..).map(|_| Err(rejection.clone())).collect());
         }
         let mut new_ids = NewEventIds::new(entries.len());
@@ -175,6 +186,11 @@ impl<H: History> BuildJob<'_, H> {
         }
         let mut remaining_verdicts = verdicts.iter();
         entries.retain(|_| remaining_verdicts.next().is_some_and(Result::is_ok));
+        if let Some(generation) = handoff.and_then(Handoff::get_generation)
+            && !entries.is_empty()
+        {
+            state.start_generation(generation, write_log);
+        }
         Ok(verdicts)
     }
 }
@@ -185,7 +201,7 @@ impl UnhashedCommit<'_> {
             header: head.header,
             hash: head.hash,
             certifier: None,
-            handoff: self.handoff.cloned().map(Box::new),
+            handoff: self.handoff,
             handoff_certifier: None,
             genesis: None,
             entry_count: self.entries.len(),
@@ -228,11 +244,9 @@ fn compute_summaries(
     commits: &mut [UnhashedCommit<'_>],
     timestamp: Timestamp,
 ) -> Vec<StateSummary> {
-    let entries_hashes = EntriesSummary::compute_hashes(
-        commits
-            .iter()
-            .map(|commit| (commit.handoff, commit.entries.iter().map(VerifiedEntry::get_hashes))),
-    );
+    let entries_hashes = EntriesSummary::compute_hashes(commits.iter().map(|commit| {
+        (commit.handoff.as_deref(), commit.entries.iter().map(VerifiedEntry::get_hashes))
+    }));
     let mut plan = HashPlan::with_capacity(4 * (commits.len() + 4));
     let map_roots: Vec<_> =
         commits.iter_mut().map(|commit| commit.state.map.plan_root(&mut plan)).collect();

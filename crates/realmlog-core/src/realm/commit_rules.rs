@@ -18,10 +18,14 @@ impl RealmState {
         write_log: &mut WriteLog,
         history: &impl History,
     ) -> Result<(), CommitError> {
-        self.check_succession(commit)?;
+        self.check_position_and_certifier(commit)?;
         self.check_commit_fields(commit)
             .map_err(|rejection| CommitError::Invalid { entry_index: None, rejection })?;
         let mut open = self.open_commit(commit.header.timestamp, new_ids);
+        if let Some(generation) = commit.get_succession() {
+            self.start_generation(generation, write_log);
+            open.has_authority_change = true;
+        }
         let verdict = commit
             .entries
             .iter()
@@ -49,7 +53,7 @@ impl RealmState {
     }
 
     /// Checks that the realm's station certified `commit` as the successor of the head.
-    fn check_succession(&self, commit: &VerifiedCommit) -> Result<(), CommitError> {
+    fn check_position_and_certifier(&self, commit: &VerifiedCommit) -> Result<(), CommitError> {
         let (realm, number, header) = (self.log.realm, self.log.get_next_number(), &commit.header);
         if (header.realm, header.number) != (realm, number) {
             return Err(CommitError::Uncertified(reject!(
@@ -106,11 +110,11 @@ impl RealmState {
             );
         } else {
             require!(
-                commit.handoff.is_none(),
+                commit.get_handoff().is_none(),
                 InvalidHandoff,
                 "the commit has a handoff, but does not follow a transfer"
             );
         }
-        Ok(())
+        commit.get_succession().map_or(Ok(()), |generation| self.check_succession(generation))
     }
 }

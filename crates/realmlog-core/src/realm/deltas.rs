@@ -28,7 +28,7 @@ pub struct StateDelta {
     pub entries_hash: Hash,
     /// The entries in the log through the last commit.
     pub event_count: u64,
-    /// Whether the last commit changes settings, circles or members. No earlier one may.
+    /// Whether the last commit has an authority change. No earlier one may.
     pub has_authority_change: bool,
 }
 
@@ -106,6 +106,7 @@ impl RealmState {
     fn is_applicable_write(&self, key: &StateKey, value: Option<&StateValue>) -> bool {
         match (key, value) {
             (StateKey::Settings, Some(StateValue::Settings(_)))
+            | (StateKey::Generation, Some(StateValue::Generation(_)))
             | (StateKey::Frontier(_), Some(StateValue::Frontier(_))) => true,
             (StateKey::Circle(id), Some(StateValue::Circle(_))) => self.get_circle(id).is_none(),
             (StateKey::Member(id, _), None | Some(StateValue::Member(_)))

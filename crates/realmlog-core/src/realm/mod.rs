@@ -28,8 +28,8 @@ pub(crate) use history::check_basis;
 pub use history::{CommitSummary, History};
 pub use memory_history::MemoryHistory;
 use realmlog_protocol::{
-    CircleId, CommitCertificate, Cursor, Event, Frontier, Identity, Membership, OrganizationId,
-    RealmId, RealmSettings, StateKey, StateProof, Timestamp,
+    CircleId, CommitCertificate, Cursor, Event, Frontier, Generation, Identity, Membership,
+    OrganizationId, RealmId, RealmSettings, StateKey, StateProof, Timestamp,
 };
 pub use record_map::RecordMap;
 pub use removals::RemovalWork;
@@ -84,6 +84,11 @@ impl RealmState {
         self.map.get_settings()
     }
 
+    /// Returns the generation of the log's last succession.
+    pub fn get_generation(&self) -> Generation {
+        self.map.get_generation().unwrap_or_default()
+    }
+
     /// Returns whether the log holds a `realm.close`.
     pub fn is_closed(&self) -> bool {
         self.get_settings().is_some_and(|settings| settings.closed)
@@ -105,7 +110,7 @@ impl RealmState {
         self.tenures[..started_count].last().map(|(_, station)| *station)
     }
 
-    /// Returns the number of the last commit that changed settings, circles or members.
+    /// Returns the number of the last commit that changed settings, circles, members or the generation.
     pub fn get_last_authority_change(&self) -> u64 {
         self.last_authority_change
     }

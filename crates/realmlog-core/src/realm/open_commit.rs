@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use foldhash::{HashSet, HashSetExt};
 use realmlog_protocol::{
-    Action, Cursor, ErrorCode, Event, EventId, Genesis, OrganizationId, RULES_VERSION, StateKey,
-    StateValue, Timestamp, limits::MAX_ENTRIES_PER_COMMIT, require,
+    Action, Cursor, ErrorCode, Event, EventId, Generation, Genesis, OrganizationId, RULES_VERSION,
+    Rejection, StateKey, StateValue, Timestamp, limits::MAX_ENTRIES_PER_COMMIT, require,
 };
 
 use super::{Candidate, History, RealmState, reducer::Reducer, write_log::WriteLog};
@@ -93,6 +93,16 @@ impl RealmState {
     pub fn needs_handoff(&self) -> bool {
         self.get_settings()
             .is_some_and(|settings| settings.tenure_start == self.log.get_next_number())
+    }
+
+    /// Checks that the next commit may start `generation`.
+    pub(super) fn check_succession(&self, generation: Generation) -> Result<(), Rejection> {
+        generation.check_succession(self.get_generation(), self.log.get_next_number())
+    }
+
+    pub(super) fn start_generation(&mut self, generation: Generation, write_log: &mut WriteLog) {
+        let value = Some(StateValue::Generation(generation));
+        write_log.write_value(&mut self.map, StateKey::Generation, value);
     }
 
     /// Returns the station and rules version of the next commit.

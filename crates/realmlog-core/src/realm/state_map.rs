@@ -5,8 +5,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_crypto::{HashPlan, HashSlot, MapLeaf, MapProof, MerkleMap, PlanResults};
 use realmlog_protocol::{
-    CircleId, CircleRecord, Domain, Frontier, Identity, Membership, OrganizationId, RealmSettings,
-    Role, StateKey, StateValue,
+    CircleId, CircleRecord, Domain, Frontier, Generation, Identity, Membership, OrganizationId,
+    RealmSettings, Role, StateKey, StateValue,
 };
 
 use super::{RecordMap, leaf_update::LeafUpdate};
@@ -14,6 +14,8 @@ use crate::table::{Table, prefetch_item};
 
 /// The items of a snapshot that are decoded before they are hashed together.
 const LOAD_GROUP_LENGTH: usize = 256;
+/// In a snapshot, it replaces the tag of `Some(settings)` if the generation follows them.
+const SETTINGS_AND_GENERATION_TAG: u8 = 2;
 
 /// A circle and everything in it.
 #[derive(Clone, Debug)]
@@ -75,6 +77,7 @@ impl Circle {
 pub(super) struct StateMap {
     merkle_map: MerkleMap,
     settings: Option<RealmSettings>,
+    generation: Option<Generation>,
     circles: Table<CircleId, Circle>,
     frontiers: Table<OrganizationId, Frontier>,
     record_count: usize,
@@ -85,6 +88,10 @@ pub(super) struct StateMap {
 impl StateMap {
     pub fn get_settings(&self) -> Option<&RealmSettings> {
         self.settings.as_ref()
+    }
+
+    pub fn get_generation(&self) -> Option<Generation> {
+        self.generation
     }
 
     #[inline]
@@ -155,6 +162,10 @@ impl StateMap {
                 self.settings.replace(settings).map(Value::Settings)
             }
             (Key::Settings, None) => self.settings.take().map(Value::Settings),
+            (Key::Generation, Some(Value::Generation(generation))) => {
+                self.generation.replace(generation).map(Value::Generation)
+            }
+            (Key::Generation, None) => self.generation.take().map(Value::Generation),
             (Key::Frontier(id), Some(Value::Frontier(frontier))) => {
                 self.frontiers.insert(id, frontier).map(Value::Frontier)
             }
@@ -220,6 +231,7 @@ impl StateMap {
 /// A copy of a map's items, without its hashes.
 pub(super) struct MapSnapshot {
     settings: Option<RealmSettings>,
+    generation: Option<Generation>,
     frontiers: Vec<(OrganizationId, Frontier)>,
     circles: Vec<CircleSnapshot>,
 }
@@ -233,6 +245,7 @@ impl StateMap {
         };
         MapSnapshot {
             settings: self.settings,
+            generation: self.generation,
             frontiers: copy_items(&self.frontiers),
             circles: self.circles.iter().map(copy_circle).collect(),
         }
@@ -251,7 +264,11 @@ impl MapSnapshot {
         for (_, _, members, _) in &mut self.circles {
             members.sort_unstable_by_key(|(member, _)| *member);
         }
-        (self.settings, self.frontiers, self.circles).serialize(writer)
+        match self.settings.zip(self.generation) {
+            Some(values) => (SETTINGS_AND_GENERATION_TAG, values).serialize(writer)?,
+            None => self.settings.serialize(writer)?,
+        }
+        (self.frontiers, self.circles).serialize(writer)
     }
 }
 
@@ -259,8 +276,18 @@ impl BorshDeserialize for StateMap {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         use {StateKey as Key, StateValue as Value};
         let mut loader = SnapshotLoader::default();
-        if let Some(settings) = Option::deserialize_reader(reader)? {
+        let tag = u8::deserialize_reader(reader)?;
+        if tag > SETTINGS_AND_GENERATION_TAG {
+            let message = format!("the settings have tag {tag}, expected 0 to 2");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        if tag > 0 {
+            let settings = RealmSettings::deserialize_reader(reader)?;
             loader.add_item(Key::Settings, Value::Settings(settings));
+        }
+        if tag == SETTINGS_AND_GENERATION_TAG {
+            let generation = Generation::deserialize_reader(reader)?;
+            loader.add_item(Key::Generation, Value::Generation(generation));
         }
         loader.read_table(reader, Key::Frontier, Value::Frontier)?;
         for _ in 0..u32::deserialize_reader(reader)? {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use realmlog_protocol::{
     Action, Basis, BodyDigest, CertifiedRun, CircleId, CircleScope, Commit, CommitRun, Entry,
-    Event, EventId, EvidenceId, ExpectedVersion, GrantKind, Hash, MessageReference, Permission,
-    RealmId, RecordKey, Role, Scope, Selection, Signable, Transfer,
+    Event, EventId, EvidenceId, ExpectedVersion, Generation, GrantKind, Handoff, Hash,
+    MessageReference, Permission, RealmId, RecordKey, Role, Scope, Selection, Signable, Transfer,
     limits::BASIS_WINDOW_MILLISECONDS,
 };
 
@@ -72,8 +72,12 @@ impl ChurnGenerator {
             .position(|organization| organization.id == station)
             .expect("the station is known");
 
-        let handoff =
-            self.realm.handoff.clone().filter(|_| self.realm.state.needs_handoff()).map(Box::new);
+        let commit_count = self.realm.get_head().header.number + 1;
+        if self.rng.random_bool(0.03) {
+            let (previous, seed) = (self.realm.state.get_generation(), Hash(self.rng.random()));
+            self.realm.generation = Some(previous.create_successor(commit_count, seed));
+        }
+        let handoff = self.realm.get_next_handoff();
         let empty_commit = Commit {
             timestamp: self.realm.time,
             state_digest: Hash::ZERO,
@@ -142,7 +146,14 @@ impl ChurnGenerator {
             3 => run.previous_hash = Hash::ZERO,
             4 => run.first_number += 1,
             _ if commit.handoff.is_some() => commit.handoff = None,
-            5 => commit.handoff = Some(Box::new(self.realm.handoff.clone()?)),
+            5 => commit.handoff = Handoff::from_parts(Some(self.realm.handoff.clone()?), None),
+            6 | 7 => {
+                let first_commit = self.rng.random_range(0..=run.first_number + 1);
+                let offsets = [4_999_999_999, 5_000_000_000, 1_004_999_999_999, 1_005_000_000_000];
+                let generation =
+                    Generation { first_commit, offset: choose(&mut self.rng, &offsets) };
+                commit.handoff = Handoff::from_parts(None, Some(generation));
+            }
             _ => return None,
         }
         Some(run)

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use realmlog_protocol::{
     Action, Basis, Body, CertifiedRun, CircleDescriptor, CircleId, CircleSecret, CommitRun, Entry,
-    Event, EventId, Genesis, Hash, OrganizationId, RULES_VERSION, RealmId, Rejection, Signable,
-    StationSignature, encode,
+    Event, EventId, Generation, Genesis, Handoff, Hash, OrganizationId, RULES_VERSION, RealmId,
+    Rejection, Signable, StationSignature, encode,
 };
 
 use super::{START_TIME, TestOrganization, TestSigner};
@@ -25,6 +25,8 @@ pub struct TestRealm {
     pub time: u64,
     /// The former station's certificate, which the first commit after a transfer needs.
     pub handoff: Option<StationSignature>,
+    /// The next commit starts it, unless the log already has it.
+    pub generation: Option<Generation>,
     /// `Trusted` builds long histories faster.
     pub policy: SignaturePolicy,
     /// The commits since the last [`Self::take_run`].
@@ -57,6 +59,7 @@ impl TestRealm {
             history: MemoryHistory::default(),
             time: START_TIME,
             handoff: None,
+            generation: None,
             policy: SignaturePolicy::Verify,
             run: CommitRun {
                 realm: id,
@@ -152,10 +155,11 @@ impl TestRealm {
         }
         let station =
             self.state.get_settings().map_or(self.first_station, |settings| settings.station);
+        let handoff = self.get_next_handoff();
         let built = self.state.build_commit(
             &station,
             self.time,
-            self.handoff.as_ref(),
+            handoff.as_deref(),
             &mut verified_entries,
             &self.history,
         );
@@ -172,6 +176,14 @@ impl TestRealm {
             self.run.commits.push(commit.to_commit());
         }
         verdicts
+    }
+
+    /// Returns the `handoff` field of the next commit.
+    pub fn get_next_handoff(&self) -> Option<Box<Handoff>> {
+        Handoff::from_parts(
+            self.handoff.clone().filter(|_| self.state.needs_handoff()),
+            self.generation.filter(|generation| *generation != self.state.get_generation()),
+        )
     }
 
     /// Returns the commits since the last call, certified by `certifier`.

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use realmlog_protocol::{
     Action, BatchSignature, CertifiedRun, Commit, CommitCertificate, CommitHeader, CommitRun,
-    EvidenceId, Hash, Rejection, reject,
+    EvidenceId, Handoff, Hash, Rejection, reject,
 };
 use smallvec::SmallVec;
 
@@ -93,7 +93,7 @@ struct ResolvedRun {
     commit_range: Range<usize>,
     /// Indexes into the entries of all runs.
     entry_range: Range<usize>,
-    /// One item per commit that has a handoff.
+    /// One item per commit whose handoff has a certificate.
     handoff_certifiers: Vec<Option<Arc<VerifiedStation>>>,
     missing_ids: Vec<EvidenceId>,
     known_entry_count: usize,
@@ -262,7 +262,7 @@ impl Verifier<'_> {
     ) {
         let mut previous_hash = &input.previous_hash;
         for (commit, hashes) in input.commits.iter().zip(&all_hashes[run.commit_range.clone()]) {
-            if let Some(handoff) = &commit.handoff {
+            if let Some(handoff) = commit.get_handoff_certificate() {
                 let certifier = self.verify_certificate(*previous_hash, handoff);
                 run.missing_ids.extend(certifier.as_ref().err().and_then(get_missing_id));
                 run.handoff_certifiers.push(certifier.ok());
@@ -367,7 +367,8 @@ impl ResolvedRun {
                 },
                 hash,
                 certifier: None,
-                handoff_certifier: handoff.as_ref().and_then(|_| handoff_certifiers.next()?),
+                handoff_certifier: (handoff.as_deref().and_then(Handoff::get_certificate))
+                    .and_then(|_| handoff_certifiers.next()?),
                 handoff,
                 genesis: None,
                 entries: SmallVec::new(),

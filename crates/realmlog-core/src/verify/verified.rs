@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use realmlog_protocol::{
-    Admission, Commit, CommitCertificate, CommitHeader, Entry, EventId, Genesis, Hash,
-    ReceiptBuilder, Rejection, SignedEvent, SigningKey, Timestamp,
+    Admission, Commit, CommitCertificate, CommitHeader, Entry, EventId, Generation, Genesis,
+    Handoff, Hash, ReceiptBuilder, Rejection, SignedEvent, SigningKey, Timestamp,
 };
 use smallvec::SmallVec;
 
@@ -149,8 +149,8 @@ pub struct VerifiedCommit {
     pub(crate) hash: Hash,
     /// `None` if this node built the commit or restored it from its own disk.
     pub(crate) certifier: Option<Arc<VerifiedStation>>,
-    pub(crate) handoff: Option<Box<CommitCertificate>>,
-    /// The station that signed `handoff`, if it is a valid certificate for the previous commit.
+    pub(crate) handoff: Option<Box<Handoff>>,
+    /// The station that signed the certificate in `handoff`, if that is valid for the previous commit.
     pub(crate) handoff_certifier: Option<Arc<VerifiedStation>>,
     /// The realm's genesis, valid or not, if it is this commit's first event.
     pub(crate) genesis: Option<Box<Genesis>>,
@@ -176,8 +176,19 @@ impl VerifiedCommit {
         self.certifier.as_ref()
     }
 
-    pub fn get_handoff(&self) -> Option<&CommitCertificate> {
+    /// Returns the whole `handoff` field, as it is hashed.
+    pub fn get_handoff_field(&self) -> Option<&Handoff> {
         self.handoff.as_deref()
+    }
+
+    /// Returns the former station's certificate, if this is the first commit after a transfer.
+    pub fn get_handoff(&self) -> Option<&CommitCertificate> {
+        self.handoff.as_ref()?.get_certificate()
+    }
+
+    /// Returns the generation that this commit starts.
+    pub fn get_succession(&self) -> Option<Generation> {
+        self.handoff.as_ref()?.get_generation()
     }
 
     /// Returns the entries. They are complete if the commit was applied or built.
@@ -185,9 +196,9 @@ impl VerifiedCommit {
         &self.entries
     }
 
-    /// Returns whether an entry changes settings, circles or members.
+    /// Returns whether the commit changes settings, circles, members or the generation.
     pub fn has_authority_change(&self) -> bool {
-        !self.entries.iter().all(|entry| entry.facts.is_content)
+        self.get_succession().is_some() || !self.entries.iter().all(|entry| entry.facts.is_content)
     }
 
     /// Copies an applied or built commit into the form in which it travels.
@@ -211,7 +222,7 @@ impl VerifiedCommit {
         ReceiptBuilder::build_batch(commits.map(|commit| {
             (
                 &commit.header,
-                commit.get_handoff(),
+                commit.get_handoff_field(),
                 commit.entries.iter().map(VerifiedEntry::get_hashes),
             )
         }))

@@ -51,7 +51,7 @@ fn an_invalid_commit_convicts_the_station_and_changes_nothing() {
     assert_convicted(&|commit| commit.entries.clear(), InvalidEntryCount);
     assert_convicted(&|commit| commit.timestamp -= 1, DecreasingTimestamp);
     assert_convicted(
-        &|commit| commit.handoff = Some(Box::new(valid.certificate.clone())),
+        &|commit| commit.handoff = Handoff::from_parts(Some(valid.certificate.clone()), None),
         InvalidHandoff,
     );
     assert_convicted(&|commit| commit.entries[3].event.signature.0[0] ^= 1, InvalidSignature);

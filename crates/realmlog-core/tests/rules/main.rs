@@ -12,4 +12,5 @@ mod evidence;
 mod fixture;
 mod preconditions;
 mod structure;
+mod successions;
 mod vectors;

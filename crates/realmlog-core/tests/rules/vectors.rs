@@ -1,4 +1,4 @@
-//! Pins the signed format. `REALMLOG_UPDATE_VECTORS=1` rewrites the file instead of comparing.
+//! Pins the signed format. `REALMLOG_UPDATE_VECTORS=1` rewrites the files instead of comparing.
 
 use borsh::BorshSerialize;
 use realmlog_core::{SignaturePolicy, Verifier, testing::*};
@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::*;
 
-const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/format-1.json");
+const VECTORS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors");
 
 fn encode_hex(value: &impl BorshSerialize) -> String {
     hex::encode(encode(value))
@@ -75,8 +75,35 @@ fn build_history(
     fixture.realm.take_run(&fixture.partner)
 }
 
-fn describe_history(fixture: &mut Fixture, signers: &Signers) -> Value {
-    let run = build_history(fixture, signers);
+/// Starts a generation in the genesis, in commit 2, and in the first commit after a transfer.
+fn build_successions(fixture: &mut Fixture, Signers { owner, .. }: &Signers) -> CertifiedRun {
+    let create_generation = |offset| Some(Generation { first_commit: 1, offset });
+    let genesis = TestRealm::build_genesis(fixture.station.id, owner);
+    fixture.realm = TestRealm::new(RealmId(genesis.compute_hash()), &fixture.station);
+    fixture.realm.generation = create_generation(5_000_000_000);
+    fixture.realm.commit_entry(fixture.station.admit_event(genesis.sign(&owner.key))).unwrap();
+    for (offset, actions) in [
+        (5_000_000_000, vec![Action::MessagePost]),
+        (734_512_000_000, vec![Action::MessagePost; 3]),
+        (734_512_000_000, vec![fixture.build_transfer(&fixture.partner, 1)]),
+        (9_000_000_000, vec![Action::MessagePost]),
+    ] {
+        fixture.realm.generation = create_generation(offset);
+        fixture.realm.handoff = Some(fixture.station.sign_leaf(fixture.realm.get_head().hash));
+        let entries = actions.into_iter().map(|action| fixture.build_entry(owner, action, |_| {}));
+        let entries = entries.collect();
+        assert!(fixture.realm.commit_entries(entries).iter().all(Result::is_ok));
+    }
+    fixture.realm.take_run(&fixture.partner)
+}
+
+/// `items` are the keys of the state proofs, and their values after `run`.
+fn describe_history(
+    fixture: &mut Fixture,
+    signers: &Signers,
+    run: CertifiedRun,
+    items: &[(StateKey, Option<StateValue>)],
+) -> Value {
     TestMirror::new(run.run.realm, &fixture.cache).apply_run(run.clone()).unwrap();
     let verified = Verifier::new(&fixture.cache, SignaturePolicy::Verify)
         .verify_runs(vec![run.clone()])
@@ -94,12 +121,11 @@ fn describe_history(fixture: &mut Fixture, signers: &Signers) -> Value {
     let commit = &verified.commits[2];
     let receipt =
         commit.to_receipt_builder().build_receipt(2, fixture.station.sign_leaf(commit.get_hash()));
-    let settings = StateValue::Settings(*fixture.realm.state.get_settings().unwrap());
-    let absent_key = StateKey::Record(fixture.realm.get_root_circle(), RECORD_KEY);
-    let state_proofs = [(StateKey::Settings, Some(settings)), (absent_key, None)].map(|(key, value)| {
-        let proof = fixture.realm.state.build_proof(&key, run.certificate.clone()).unwrap();
-        json!({ "key_bytes": encode_hex(&key), "value_bytes": value.as_ref().map(encode_hex), "bytes": encode_hex(&proof) })
+    let state_proofs = items.iter().map(|(key, value)| {
+        let proof = fixture.realm.state.build_proof(key, run.certificate.clone()).unwrap();
+        json!({ "key_bytes": encode_hex(key), "value_bytes": value.as_ref().map(encode_hex), "bytes": encode_hex(&proof) })
     });
+    let state_proofs = Value::from_iter(state_proofs);
     json!({
         "realm": run.run.realm,
         "evidence": Value::from_iter(evidence.map(|object| json!({ "id": object.compute_id(), "bytes": encode_hex(object) }))),
@@ -157,15 +183,34 @@ fn describe_client_objects(
 #[test]
 fn the_format_matches_the_golden_vectors() {
     let (mut fixture, signers) = Fixture::create();
+    let run = build_history(&mut fixture, &signers);
+    let settings = StateValue::Settings(*fixture.realm.state.get_settings().unwrap());
+    let absent_key = StateKey::Record(fixture.realm.get_root_circle(), RECORD_KEY);
+    let items = [(StateKey::Settings, Some(settings)), (absent_key, None)];
     let vectors = json!({
         "format_version": FORMAT_VERSION,
         "error_codes": Value::from_iter(ErrorCode::ALL.iter().map(|code| (code.as_str(), *code as u8))),
-        "history": describe_history(&mut fixture, &signers),
+        "history": describe_history(&mut fixture, &signers, run, &items),
         "client_objects": describe_client_objects(&mut fixture, &signers),
     });
+    assert_vectors_match("format-1.json", &vectors);
+}
+
+#[test]
+fn successions_match_the_golden_vectors() {
+    let (mut fixture, signers) = Fixture::create();
+    let run = build_successions(&mut fixture, &signers);
+    let generation = StateValue::Generation(fixture.realm.state.get_generation());
+    let items = [(StateKey::Generation, Some(generation))];
+    let vectors = describe_history(&mut fixture, &signers, run, &items);
+    assert_vectors_match("successions.json", &vectors);
+}
+
+fn assert_vectors_match(file_name: &str, vectors: &Value) {
+    let path = format!("{VECTORS_DIRECTORY}/{file_name}");
     if std::env::var_os("REALMLOG_UPDATE_VECTORS").is_some() {
-        std::fs::write(VECTORS_PATH, format!("{vectors:#}\n")).unwrap();
+        std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
-    let expected: Value = serde_json::from_slice(&std::fs::read(VECTORS_PATH).unwrap()).unwrap();
-    assert!(vectors == expected, "the format differs from {VECTORS_PATH}");
+    let expected: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert!(*vectors == expected, "the format differs from {path}");
 }

@@ -77,7 +77,8 @@ mod tests {
     fn build_empty_commits(commit_count: usize, has_handoffs: bool) -> RunWithBodies {
         let batch = BatchSignature { signature: Signature::ZERO, path: Default::default() };
         let certificate = CommitCertificate { station_certificate: EvidenceId::ZERO, batch };
-        let handoff = has_handoffs.then(|| Box::new(certificate.clone()));
+        let handoff =
+            realmlog_protocol::Handoff::from_parts(has_handoffs.then(|| certificate.clone()), None);
         let commit = Commit { timestamp: 0, state_digest: Hash::ZERO, handoff, entries: vec![] };
         let run = CommitRun {
             realm: RealmId::ZERO,

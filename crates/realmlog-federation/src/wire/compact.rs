@@ -80,7 +80,7 @@ pub(crate) fn encode_applied_run<'a>(
     let views = commits.iter().map(|applied| CommitView {
         timestamp: applied.commit.get_header().timestamp,
         state_digest: &applied.commit.get_header().state_digest,
-        handoff: applied.commit.get_handoff(),
+        handoff: applied.commit.get_handoff_field(),
         entries: applied.commit.get_entries().iter().map(VerifiedEntry::get_entry),
     });
     let first = commits[0].commit.get_header();

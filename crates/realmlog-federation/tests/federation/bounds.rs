@@ -40,7 +40,7 @@ fn append_transfer(consortium: &Consortium, realm: &mut TestRealm) {
 }
 
 fn build_empty_commit(handoff: Option<CommitCertificate>) -> Commit {
-    let handoff = handoff.map(Box::new);
+    let handoff = realmlog_protocol::Handoff::from_parts(handoff, None);
     Commit { timestamp: 0, state_digest: Hash::ZERO, handoff, entries: Vec::new() }
 }
 

@@ -621,7 +621,7 @@ async fn offer_retired_upgrade(is_transfer_confirmed: bool) -> Option<RealmCondi
     let transfer_commit = transfer_run.run.commits[0].clone();
     let Head { header, hash, .. } = *realm.get_head();
     let hash = transfer_commit.compute_header(realm.id, header.number + 1, hash).compute_hash();
-    let handoff = Some(Box::new(retired_keys.sign_leaf(hash)));
+    let handoff = realmlog_protocol::Handoff::from_parts(Some(retired_keys.sign_leaf(hash)), None);
     let next_commit = Commit { handoff, ..run.commits[0].clone() };
     run.commits.extend([transfer_commit, next_commit]);
     let (certified, bodies) = (consortium.get_keys(FORGER).certify_run(run), vec![None; 3]);

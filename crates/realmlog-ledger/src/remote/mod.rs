@@ -23,7 +23,8 @@ pub(crate) use fetching::{RemoteBlock, RemoteReads, forbid_remote_wait};
 pub use fetching::{allow_remote_wait, detect_pending_fetch};
 use realmlog_core::CommitSummary;
 use realmlog_protocol::{
-    Action, CommitCertificate, Entry, EventId, Hash, MessageId, OrganizationId, RealmId, Timestamp,
+    Action, CommitCertificate, Entry, EventId, Handoff, Hash, MessageId, OrganizationId, RealmId,
+    Timestamp,
 };
 pub(crate) use release::ReleaseProgress;
 pub use stubs::DroppedBlock;
@@ -42,7 +43,7 @@ pub struct RemoteCommit {
     /// The hash of the commit before it, or zero.
     pub previous_hash: Hash,
     /// In the first commit after a transfer, the former station's certificate.
-    pub handoff: Option<Box<CommitCertificate>>,
+    pub handoff: Option<Box<Handoff>>,
     /// Its certificate, if the source has one.
     pub certificate: Option<Box<CommitCertificate>>,
     /// At least one entry, each with its body. The ledger hides those that it knows to be redacted.

@@ -98,7 +98,7 @@ impl RealmReader<'_> {
             } else {
                 commit.previous_hash
             },
-            handoff: commit.handoff.as_deref().cloned(),
+            handoff: commit.handoff.clone(),
             certificate: commit.certificate.as_deref().cloned(),
         });
         let entries = commit.entries.iter().skip(header.first_entry_index as usize);
@@ -230,7 +230,7 @@ impl RealmReader<'_> {
             let mut chunk = self.decode_chunk(&record)?;
             if let Some(CommitLinks { predecessor, handoff, certificate }) = chunk.links.take() {
                 commit.previous_hash = if number == 0 { Default::default() } else { predecessor };
-                commit.handoff = handoff.map(Box::new);
+                commit.handoff = handoff;
                 commit.certificate =
                     self.find_late_certificate(number)?.or(certificate).map(Box::new);
             }

@@ -77,6 +77,8 @@ impl Siblings {
 fn a_follower_holds_the_same_log_and_state_also_after_restarts() {
     let mut siblings = Siblings::new();
     for round in 0..6 {
+        let generation = Generation::default().create_successor(2, Hash([round; 32]));
+        siblings.fixture.realm.generation = Some(generation);
         siblings.fixture.commit_posts(1, 40);
         siblings.fixture.commit_action(Action::CircleCreate, "name");
         for index in 0..30 {
@@ -90,6 +92,7 @@ fn a_follower_holds_the_same_log_and_state_also_after_restarts() {
         if round % 3 > 0 {
             siblings.follower.reopen().unwrap();
         }
+        assert_eq!(siblings.follower.get_generation(&siblings.fixture.realm.id), Some(generation));
         if round != 1 {
             siblings.assert_equal_ledgers();
         }

@@ -179,13 +179,14 @@ impl Fixture {
     pub fn commit_entries(&mut self, inputs: Vec<(Entry, Body)>) -> Vec<Option<ErrorCode>> {
         let (entries, bodies): (Vec<_>, Vec<_>) = inputs.iter().cloned().unzip();
         self.realm.time += 1000;
+        let handoff = self.realm.get_next_handoff();
         let expected_verdicts = self.realm.commit_entries(entries.clone());
         let verified = Verifier::new(&self.cache, SignaturePolicy::Trusted).verify_entries(entries);
         let verified = verified.into_iter().map(|entry| entry.unwrap());
         let verified = verified.zip(bodies.into_iter().map(Some)).collect();
         let (realm, timestamp) = (self.realm.id, self.realm.time);
         let outcome = self.governed.write_batch(|batch| {
-            batch.build_commit(&realm, &self.station.id, timestamp, None, verified)
+            batch.build_commit(&realm, &self.station.id, timestamp, handoff.as_deref(), verified)
         });
         let head = self.governed.get_head(&realm).unwrap();
         assert_eq!(head.commit_hash, self.realm.get_head().hash);

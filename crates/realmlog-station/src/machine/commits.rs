@@ -1,7 +1,7 @@
 //! Turns the entries of one proposal into one commit per realm, or more after a final action.
 
 use realmlog_ledger::{AppliedCommit, LedgerBatch};
-use realmlog_protocol::{Entry, ErrorCode, Rejection};
+use realmlog_protocol::{Entry, ErrorCode, Handoff, Rejection};
 
 use super::{Applied, EntryPosition, Failure, GroupedEntries, Machine, StationState};
 
@@ -24,7 +24,7 @@ impl Machine {
         let GroupedEntries { mut groups, members, .. } = entries;
         let state = self.shared.state.read();
         for group in &mut groups {
-            group.handoff = state.handoffs.get(&group.realm).cloned().map(Box::new);
+            group.handoff = Handoff::from_parts(state.handoffs.get(&group.realm).cloned(), None);
         }
         drop(state);
         let mut verdicts_by_group = Vec::with_capacity(groups.len());

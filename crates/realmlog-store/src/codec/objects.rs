@@ -3,7 +3,7 @@
 use realmlog_crypto::MerklePath;
 use realmlog_protocol::{
     Admission, AuthorityCheckpoint, Basis, BatchSignature, BodyDigest, CircleId, Commit,
-    CommitCertificate, CommitRun, Entry, Event, EvidenceId, Hash, OrganizationId, RealmId,
+    CommitCertificate, CommitRun, Entry, Event, EvidenceId, Handoff, Hash, OrganizationId, RealmId,
     Signature, SignedEvent, Timestamp,
 };
 
@@ -231,6 +231,20 @@ pub fn decode_certificate(
     Ok(CommitCertificate { station_certificate, batch: decode_batch_signature(input, dictionary)? })
 }
 
+/// Appends the canonical encoding of a commit's `handoff` field.
+#[inline]
+pub fn write_handoff(handoff: Option<&Handoff>, output: &mut Vec<u8>) {
+    Handoff::write_optional(&handoff, output).expect("a Vec accepts every write");
+}
+
+/// Reverses [`write_handoff`].
+#[inline]
+pub fn read_handoff(input: &mut &[u8]) -> Result<Option<Box<Handoff>>, CodecError> {
+    #[derive(borsh::BorshDeserialize)]
+    struct Field(#[borsh(deserialize_with = "Handoff::read_optional")] Option<Box<Handoff>>);
+    read_borsh(input).map(|Field(handoff)| handoff)
+}
+
 /// Encodes consecutive commits.
 pub fn encode_run(run: &CommitRun, dictionary: &mut impl EncodeDictionary, output: &mut Vec<u8>) {
     let commits = run.commits.iter().map(|commit| CommitView {
@@ -256,7 +270,7 @@ pub struct CommitView<'a, Entries> {
     /// See [`Commit::state_digest`].
     pub state_digest: &'a Hash,
     /// See [`Commit::handoff`].
-    pub handoff: Option<&'a CommitCertificate>,
+    pub handoff: Option<&'a Handoff>,
     /// Yields the entries in order.
     pub entries: Entries,
 }
@@ -279,7 +293,7 @@ pub fn encode_borrowed_run<'a>(
         write_delta(commit.timestamp, context.timestamp, output);
         context.timestamp = commit.timestamp;
         dictionary.encode_value(Transient, &commit.state_digest.0, output);
-        write_borsh(&commit.handoff, output);
+        write_handoff(commit.handoff, output);
         write_varint(commit.entries.len() as u64, output);
         for entry in commit.entries {
             encode_entry(entry, &context, dictionary, output);
@@ -353,7 +367,7 @@ pub fn decode_bounded_run(
     let commits = decode_list(input, |input| {
         context.timestamp = read_delta(input, context.timestamp)?;
         let state_digest = Hash(dictionary.decode_value(Transient, input)?);
-        let handoff: Option<_> = read_borsh(input)?;
+        let handoff = read_handoff(input)?;
         budget.charge_commit(handoff.is_some(), read_list_length(&mut &input[..])?)?;
         let max_count = input.len() / MIN_ENTRY_BYTES;
         let entries =

@@ -24,7 +24,7 @@ impl Node {
             let (realm, mut commits) =
                 (runs[0].run.realm, runs.iter().flat_map(|it| &it.run.commits));
             // No generation includes the genesis.
-            let first_commit = if commits.any(|commit| commit.handoff.is_some()) {
+            let first_commit = if commits.any(|commit| commit.get_handoff_certificate().is_some()) {
                 1
             } else if may_follow_recovery {
                 governed.get_commit_count(&realm).max(1)
