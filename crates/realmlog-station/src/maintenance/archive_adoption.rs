@@ -23,7 +23,7 @@ use realmlog_protocol::{
 };
 
 use self::evidence_salvage::EvidenceSalvage;
-use super::import_room::ImportPacer;
+use super::importer::Importer;
 use crate::errors::{convert_archive_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{
@@ -273,7 +273,7 @@ impl Node {
             progress.outage_start_time = None;
         }
         let (volume_count, mut listed_count) = (adoption.count_remaining_volumes(), 0);
-        let mut pacer = ImportPacer::default();
+        let mut importer = Importer::new(self);
         let mut salvage = EvidenceSalvage::new(adoption.begin_evidence_search());
         while let Some(mut volume) = adoption.read_next_volume().await? {
             if volume.checkpoint.is_none() {
@@ -283,7 +283,7 @@ impl Node {
                 salvage.complete_volume(self, &mut volume).await?;
             }
             let copied_bodies = std::mem::take(&mut volume.copied_bodies);
-            self.import_volume(volume, skip.as_ref(), &mut pacer).await?;
+            self.import_volume(volume, skip.as_ref(), &mut importer).await?;
             if let Some(update) = adoption.prepare_listing().await? {
                 self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
                     .await?;
@@ -328,7 +328,7 @@ impl Node {
         &self,
         volume: LaterVolume,
         skip: Option<&DamageSkip>,
-        pacer: &mut ImportPacer,
+        importer: &mut Importer<'_>,
     ) -> Result<(), Rejection> {
         let known_realms = self.list_known_generations(&volume);
         let LaterVolume {
@@ -384,10 +384,7 @@ impl Node {
         }
         self.remove_marks(MarkKind::UnknownGeneration, known_realms).await?;
         for (realm, bodies) in late_bodies {
-            for bodies in split_by_size(self.select_unexpired_bodies(realm, bodies)?) {
-                self.replicate_command(Command::ImportBodies { realm, bodies }, Priority::Normal)
-                    .await?;
-            }
+            self.import_bodies(realm, bodies).await?;
         }
         // An upload that a transfer overtook can hold commits of a realm that has been released.
         // So can an earlier recovery's supplement. A realm that has returned begins again at commit 0.
@@ -404,15 +401,10 @@ impl Node {
             );
         }
         runs.retain(|run| !released_realms.contains(&run.run.realm));
-        runs.iter_mut().for_each(|run| self.remove_expired_bodies(&run.run, &mut run.bodies));
         let end_numbers = BTreeMap::from_iter(
             runs.iter().map(|it| (it.run.realm, it.run.first_number + it.run.commits.len() as u64)),
         );
-        for runs in split_by_size(runs) {
-            pacer.wait_for_room(self).await?;
-            let command = Command::ImportArchivedRuns(runs);
-            tolerate(self.replicate_command(command, Priority::Normal).await.map(drop))?;
-        }
+        importer.import_from_archive(runs, tolerate).await?;
         for (realm, end_number) in end_numbers {
             let commit_count = self.ledgers.governed.get_commit_count(&realm);
             if let Some(skip) = skip.filter(|_| commit_count < end_number) {

@@ -11,18 +11,18 @@ use realmlog_archive::{Archive, ArchiveError};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::{BodyStatus, MissingBody};
-use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, Rejection};
+use realmlog_protocol::{Body, Cursor, RealmId, Rejection};
 use realmlog_transport::Link;
 use tokio::sync::Mutex;
 
 use super::archive_adoption::ArchiveSkip;
+use super::body_fetcher::{BodyFetcher, BodySource};
 use crate::errors::{convert_archive_error, convert_ledger_error};
 use crate::machine::Command;
 use crate::node::Node;
 
 /// The size at which a supplement is written, counting 1 KiB per body for its commit.
 const SUPPLEMENT_BYTES: usize = 4 << 20;
-const MAX_BODIES_PER_REQUEST: usize = 256;
 const OUTAGE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What a search of each realm's archived commits has found. So they are read once, and not once per peer.
@@ -137,24 +137,9 @@ impl Node {
         ledger.and_then(|ledger| ledger.read_membership(realm, find_departure)?).unwrap_or(0)
     }
 
-    /// Adds to the archive what this node or `peer` holds of the bodies that it lacks in the commits `numbers`.
+    /// Adds to the archive what this node or `source` holds of the bodies that it lacks in the commits
+    /// `numbers`, without the blocks that `skip` gives up.
     pub(super) async fn supplement_archive(
-        &self,
-        peer: OrganizationId,
-        realm: RealmId,
-        numbers: Range<u64>,
-    ) -> Result<(), Rejection> {
-        self.supplement_readable_blocks(
-            Link::Organization(peer),
-            realm,
-            numbers,
-            ArchiveSkip::default(),
-        )
-        .await
-    }
-
-    /// Like [`Self::supplement_archive`], without the blocks that `skip` gives up.
-    pub(super) async fn supplement_readable_blocks(
         &self,
         source: Link,
         realm: RealmId,
@@ -169,17 +154,10 @@ impl Node {
         let (mut bodies, mut byte_count) = (BTreeMap::new(), 0);
         let gaps = &self.maintenance.archive_gaps;
         for block_start in gaps.list_blocks(archive, realm, numbers, &skip).await? {
-            let (missing, _) = gaps.search_block(archive, realm, block_start, &skip).await?;
-            let mut missing = &missing[..];
-            while !missing.is_empty() {
-                let (found, answered_count) = self
-                    .find_bodies(
-                        source,
-                        realm,
-                        &missing[..missing.len().min(MAX_BODIES_PER_REQUEST)],
-                    )
-                    .await?;
-                missing = &missing[answered_count..];
+            let (mut missing, _) = gaps.search_block(archive, realm, block_start, &skip).await?;
+            let mut page = Some(self.take_restored_bodies(realm, &mut missing)?);
+            let mut fetcher = BodyFetcher::new(self, BodySource::Peer(source), realm, &missing);
+            while let Some(found) = page {
                 byte_count +=
                     found.iter().map(|(_, body)| body.content.len() + 1024).sum::<usize>();
                 bodies.extend(found);
@@ -187,32 +165,30 @@ impl Node {
                     self.write_supplement(archive, realm, std::mem::take(&mut bodies)).await?;
                     byte_count = 0;
                 }
+                page = fetcher.fetch_page().await?;
             }
         }
         self.write_supplement(archive, realm, bodies).await
     }
 
-    /// Like [`Self::fetch_bodies`], and also takes those that the restored files still hold.
-    async fn find_bodies(
+    /// Takes the bodies that the restored files still hold out of `missing`.
+    fn take_restored_bodies(
         &self,
-        source: Link,
         realm: RealmId,
-        missing: &[MissingBody],
-    ) -> Result<(Vec<(Cursor, Body)>, usize), Rejection> {
-        let (mut bodies, answered_count) = self.fetch_bodies(source, realm, missing).await?;
-        for MissingBody { position, .. } in &missing[..answered_count] {
-            if bodies.iter().any(|(other, _)| other == position) {
-                continue;
-            }
-            let entry = match self.ledgers.governed.read_entry(&realm, *position) {
+        missing: &mut Vec<MissingBody>,
+    ) -> Result<Vec<(Cursor, Body)>, Rejection> {
+        let mut bodies = Vec::new();
+        for expected in std::mem::take(missing) {
+            let entry = match self.ledgers.governed.read_entry(&realm, expected.position) {
                 Err(error) if error.is_remote_failure() => None,
                 result => result.map_err(convert_ledger_error)?,
             };
-            if let Some(BodyStatus::Present(body)) = entry.map(|entry| entry.body) {
-                bodies.push((*position, body));
+            match entry.map(|entry| entry.body) {
+                Some(BodyStatus::Present(body)) => bodies.push((expected.position, body)),
+                _ => missing.push(expected),
             }
         }
-        Ok((bodies, answered_count))
+        Ok(bodies)
     }
 
     async fn write_supplement(

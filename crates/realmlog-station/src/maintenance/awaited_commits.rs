@@ -11,6 +11,7 @@ use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, decode, re
 use realmlog_transport::{Link, NodeId};
 use tokio::time::sleep;
 
+use super::importer::Importer;
 use super::recovery::MAX_CONCURRENT_PEERS;
 use crate::errors::convert_ledger_error;
 use crate::machine::{Command, MarkKind, RealmMark, RecordKey, StationState};
@@ -262,7 +263,9 @@ impl Node {
             let is_realm = |head: &realmlog_ledger::RealmHead| head.realm == realm;
             for head in self.list_mirrors_ahead(is_realm).into_iter().filter(is_realm) {
                 self.recover_own_frontier(&realm).await?;
-                self.import_pages(head, false).await?;
+                Importer::new(self)
+                    .import_from_mirror(head, self.select_body_policy(&head)?, false)
+                    .await?;
             }
             if is_awaiting() {
                 return Ok(());
@@ -287,7 +290,7 @@ impl Node {
                         "a node of organization {member} has not reported its head of realm {realm}"
                     );
                     for node in self.transport.directory().list_nodes(member) {
-                        self.recover_realm_bodies(Link::Bulk(node), realm).await?;
+                        self.complete_bodies(Link::Bulk(node), realm).await?;
                         self.recover_closed_redactions(node, &[realm]).await?;
                     }
                 }

@@ -248,7 +248,9 @@ impl Node {
         let realms = self.ledgers.governed.list_realms_of_organization(&peer);
         for node in nodes.into_iter().filter(|node| !absent_nodes.contains(node)) {
             if !is_bug_planted("bodies_from_first_peer") {
-                self.recover_bodies(node).await?;
+                for realm in &realms {
+                    self.complete_bodies(Link::Bulk(node), *realm).await?;
+                }
             }
             self.recover_closed_redactions(node, &realms).await?;
         }

@@ -6,21 +6,19 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
-use realmlog_ledger::{
-    AppliedBatch, HistoryPage, HistoryRequest, OversizedRun, RealmHead, allow_remote_wait,
-};
-use realmlog_protocol::{
-    CertifiedRun, Commit, ErrorCode, OrganizationId, RealmId, Rejection, Transfer, reject,
-};
+use realmlog_ledger::{AppliedBatch, RealmHead};
+use realmlog_protocol::{ErrorCode, OrganizationId, RealmId, Rejection, Transfer, reject};
+use realmlog_transport::Link;
 
-use super::import_room::ImportPacer;
+use super::archive_adoption::ArchiveSkip;
+use super::body_fetcher::BodySource;
+use super::importer::{BodyPolicy, Importer};
 use super::jobs::JobSet;
 use super::repeat_on_change;
 use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, MarkKind, Proposal, StationState};
+use crate::machine::{Command, MarkKind, StationState};
 use crate::node::Node;
-use crate::replication::EvidenceCollector;
 
 const MAX_CONCURRENT_TRANSFERS: usize = 16;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -245,16 +243,16 @@ impl Node {
     /// that returns to this station or needs a generation stays closed until [`Self::open_returned_realms`].
     pub(super) async fn import_realm(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
         if !self.is_incoming_transfer(&mirror_head) {
-            return self.import_pages(mirror_head, true).await;
+            return self.import_commits(mirror_head).await;
         }
         if self.shared_state.mode.borrow().is_operational {
-            return self.import_transfer(mirror_head).await;
+            return self.take_over_realm(mirror_head).await;
         }
         // The restore may have lost the record, which a takeover after the recovery needs.
         let RealmHead { realm, number: last_number, .. } = mirror_head;
         let (leaf, _) = self.read_acceptance(realm, last_number)?;
         self.record_signature(SignedLeaf::Acceptance(leaf)).await?;
-        let Err(failure) = self.import_transfer(mirror_head).await else { return Ok(()) };
+        let Err(failure) = self.take_over_realm(mirror_head).await else { return Ok(()) };
         if self
             .ledgers
             .governed
@@ -276,14 +274,16 @@ impl Node {
         Err(failure)
     }
 
-    async fn import_transfer(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
+    /// Imports the log of `mirror_head`, which ends in a transfer to this station, with all its bodies.
+    pub(super) async fn take_over_realm(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
         let realm = mirror_head.realm;
         // A restored station can still have its copy from before the realm left, with erased bodies.
         if let Some(former_station) = self.find_certifying_station(&mirror_head)
             && !self.has_body_skip(&mirror_head)?
         {
             let numbers = 0..self.count_commits_before_departure(&realm);
-            self.supplement_archive(former_station, realm, numbers).await?;
+            let source = Link::Organization(former_station);
+            self.supplement_archive(source, realm, numbers, ArchiveSkip::default()).await?;
         }
         let awaits_archive = self.maintenance.archive.get().is_some()
             && self.count_commits_before_departure(&realm) > 0;
@@ -291,84 +291,20 @@ impl Node {
         let is_operational = self.shared_state.mode.borrow().is_operational;
         let needs_generation =
             is_operational && self.may_have_lost_tenure(&self.ledgers.mirror, &realm)?;
-        self.import_pages(mirror_head, !awaits_archive && !needs_generation).await
+        let (policy, opens_realm) =
+            (self.select_body_policy(&mirror_head)?, !awaits_archive && !needs_generation);
+        Importer::new(self).import_from_mirror(mirror_head, policy, opens_realm).await
     }
 
-    pub(super) async fn import_pages(
+    pub(super) fn select_body_policy(
         &self,
-        mirror_head: RealmHead,
-        opens_realm: bool,
-    ) -> Result<(), Rejection> {
-        let RealmHead { realm, number: last_number, .. } = mirror_head;
-        let (mut pacer, mut is_first) = (ImportPacer::default(), true);
-        let mut lost_nodes = Vec::new();
-        // Also in a recovery, to which the former station may have reported before the transfer.
-        let requires_bodies = self.is_incoming_transfer(&mirror_head);
-        loop {
-            let _import_guard = self.maintenance.import_lock.lock().await;
-            let first_number = self.ledgers.governed.get_commit_count(&realm);
-            if first_number > last_number {
-                return Ok(());
-            }
-            let request = HistoryRequest {
-                first_number,
-                last_number,
-                max_bytes: self.compute_import_page_bytes(),
-                include_bodies: true,
-            };
-            let mirror = self.ledgers.mirror.clone();
-            let oversized_run = match self.has_machine_version(StationState::INTEGRITY_VERSION)? {
-                true => OversizedRun::Split,
-                false => OversizedRun::Complete,
-            };
-            let read_page = move || mirror.read_bounded_page(&realm, &request, oversized_run);
-            let page = tokio::task::spawn_blocking(move || allow_remote_wait((), read_page)).await;
-            let page = page
-                .map_err(|error| reject!(Internal, "{error}"))?
-                .map_err(convert_ledger_error)?;
-            let Some(HistoryPage { run, certificate, mut bodies, last_header, .. }) = page else {
-                return Err(reject!(
-                    ReplicaBehind,
-                    "the mirror has no certified run of realm {realm} from commit {first_number}"
-                ));
-            };
-            if requires_bodies {
-                self.fetch_absent_bodies(&mirror_head, &run, &mut bodies, &mut lost_nodes).await?;
-                // After a skip, the former station may still hold an absent body.
-                if !self.has_body_skip(&mirror_head)? {
-                    self.mark_expired_messages(&run, &mut bodies).await?;
-                }
-            } else {
-                let absent = self.list_absent_bodies(&run, &mut bodies);
-                let first_absent = absent.first().map(|(cursor, ..)| cursor.commit_number);
-                self.invalidate_reports(&mirror_head, first_absent).await?;
-                self.remove_expired_bodies(&run, &mut bodies);
-            }
-            let is_last = last_header.number == last_number;
-            // An import of one page is no more than content.
-            if !(std::mem::take(&mut is_first) && is_last) {
-                pacer.wait_for_room(self).await?;
-            }
-            let mut evidence = EvidenceCollector::default();
-            let evidence_ids = run.commits.iter().flat_map(Commit::list_evidence_ids);
-            evidence.add_closures(
-                &self.ledgers,
-                evidence_ids.chain(certificate.iter().map(|it| it.station_certificate)),
-            )?;
-            let command = match certificate {
-                Some(certificate) => {
-                    let run = Box::new(CertifiedRun { run, certificate });
-                    Command::ImportRun { run, bodies, is_last: is_last && opens_realm }
-                }
-                None => Command::ImportRunPrefix { run: Box::new(run), bodies },
-            };
-            self.replicate(
-                Proposal { command: Some(command), ..evidence.into_proposal() },
-                Vec::new(),
-                Priority::Normal,
-            )
-            .await?;
-        }
+        mirror_head: &RealmHead,
+    ) -> Result<BodyPolicy, Rejection> {
+        Ok(match self.is_incoming_transfer(mirror_head) {
+            false => BodyPolicy::Omit,
+            true if self.has_body_skip(mirror_head)? => BodyPolicy::AskMembers,
+            true => BodyPolicy::Require(BodySource::FormerStation),
+        })
     }
 
     /// Signs this station's consent to be the next station of `realm`, or to take it over if the

@@ -11,43 +11,43 @@ use realmlog_transport::{Channel, Frame, Link, Priority, Session};
 
 use crate::node::Node;
 
-/// An empty request to a sibling, which answers whether it has room for one proposal of an import.
-const ROOM_CHANNEL: Channel = Channel::new(30, Priority::High);
+/// An empty request to a sibling, which answers whether it has space for one proposal of an import.
+const SPACE_CHANNEL: Channel = Channel::new(30, Priority::High);
 /// The size of one imported run. Live proposals pass between two runs.
 const MAX_PAGE_BYTES: u64 = 1 << 20;
-/// A replica can store two runs, each in its log and in its ledger, after it has reported room. They
+/// A replica can store two runs, each in its log and in its ledger, after it has reported space. They
 /// must fit between the limits of history and of content, which are a twentieth of the budget apart.
 const PAGE_BUDGET_DIVISOR: u64 = 128;
 /// A proposal in the log and in the ledger.
-const PROPOSAL_ROOM_BYTES: u64 = 2 * MAX_PAGE_BYTES;
+const PROPOSAL_SPACE_BYTES: u64 = 2 * MAX_PAGE_BYTES;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long, an import does not wait for a minority, and a recovery for nobody.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(super) fn register_room_handler(node: &Arc<Node>) {
+pub(super) fn register_space_handler(node: &Arc<Node>) {
     let budget = node.ledgers.governed.get_disk_budget().clone();
     let handle_frames = move |_: &Session, frames: Vec<Frame>| {
         for responder in frames.into_iter().filter_map(|frame| frame.responder) {
-            responder.respond(&encode(&budget.has_room(WriteClass::Bulk, PROPOSAL_ROOM_BYTES)));
+            responder.respond(&encode(&budget.has_room(WriteClass::Bulk, PROPOSAL_SPACE_BYTES)));
         }
     };
-    node.transport.register_internal(ROOM_CHANNEL, Arc::new(handle_frames));
+    node.transport.register_internal(SPACE_CHANNEL, Arc::new(handle_frames));
 }
 
 /// The state of one import's waits.
 #[derive(Default)]
 pub(super) struct ImportPacer {
-    /// The replicas that have not answered, or have not made room in time.
+    /// The replicas that have not answered, or have not freed space in time.
     ignored_nodes: Vec<NodeIndex>,
     /// The log index at the previous wait. A replica that lacks it does not know what it must store.
     previous_index: u64,
 }
 
 impl ImportPacer {
-    /// Waits until the replicas have room for the next proposal. Fails if this node or a majority
-    /// has not made room in time, except in a recovery, which then has the limit of content.
-    pub async fn wait_for_room(&mut self, node: &Node) -> Result<(), Rejection> {
+    /// Waits until the replicas have space for the next proposal. Fails if this node or a majority
+    /// has not freed space in time, except in a recovery, which then has the limit of content.
+    pub async fn wait_for_space(&mut self, node: &Node) -> Result<(), Rejection> {
         let applied_index = node.consensus.get_status().applied_index;
         let min_index = std::mem::replace(&mut self.previous_index, applied_index);
         node.consensus.expedite_replication();
@@ -56,11 +56,11 @@ impl ImportPacer {
             let status = node.consensus.get_status();
             let mut members = Vec::from_iter(&status.members);
             members.retain(|member| !self.ignored_nodes.contains(&member.node_index));
-            let queries = members.iter().map(|member| node.query_room(member.node_index));
+            let queries = members.iter().map(|member| node.query_space(member.node_index));
             let answers = join_all(queries).await;
             let mut full_nodes = Vec::new();
-            for (member, has_room) in members.into_iter().zip(answers) {
-                match has_room {
+            for (member, has_space) in members.into_iter().zip(answers) {
+                match has_space {
                     Some(true) if member.matched_index.is_none_or(|index| index >= min_index) => {}
                     Some(_) => full_nodes.push(member.node_index),
                     None => self.ignored_nodes.push(member.node_index),
@@ -92,12 +92,12 @@ impl Node {
     }
 
     /// Returns `None` for a sibling that is unreachable or has an earlier version.
-    async fn query_room(&self, index: NodeIndex) -> Option<bool> {
+    async fn query_space(&self, index: NodeIndex) -> Option<bool> {
         if index == self.transport.local_node().index {
             let budget = self.ledgers.governed.get_disk_budget();
-            return Some(budget.has_room(WriteClass::Bulk, PROPOSAL_ROOM_BYTES));
+            return Some(budget.has_room(WriteClass::Bulk, PROPOSAL_SPACE_BYTES));
         }
-        let response = self.transport.call(Link::Sibling(index), ROOM_CHANNEL, &[], CALL_TIMEOUT);
+        let response = self.transport.call(Link::Sibling(index), SPACE_CHANNEL, &[], CALL_TIMEOUT);
         decode(&response.await.ok()?).ok()
     }
 }
