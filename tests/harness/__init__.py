@@ -23,6 +23,7 @@ from harness.environment import (
     log_progress,
 )
 from harness.files import find_files_with, measure_directory, sample_disk_usage
+from harness.fixtures import open_fixture
 from harness.http_proxies import DelayingProxy, FaultProxy, PlainBatchProxy, fail_first_batch
 from harness.load_balancers import find_tunnel_node, start_haproxy, start_nginx
 from harness.mcp import McpServer
@@ -69,13 +70,7 @@ from harness.realms import (
     read_body_status,
     transfer_realm,
 )
-from harness.recovery import (
-    build_recover_arguments,
-    certify_key,
-    recover_station,
-    restore_backup,
-    run_recovery,
-)
+from harness.recovery import build_recover_arguments, certify_key, recover_station, restore_backup, run_recovery
 from harness.sdk_clients import (
     SteppedClient,
     build_python_command,

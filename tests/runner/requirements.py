@@ -33,7 +33,7 @@ def is_successful(*command: str) -> bool:
     return bool(shutil.which(command[0])) and subprocess.run(command, capture_output=True).returncode == 0
 
 
-VOLUME_PATTERN = r"LoopVolume|move_data_to_volume|mkfs"
+VOLUME_PATTERN = r"LoopVolume|open_fixture|move_data_to_volume|mkfs"
 REQUIREMENTS = [
     Requirement(
         "root and namespaces",
@@ -42,6 +42,7 @@ REQUIREMENTS = [
     ),
     Requirement("loop devices", VOLUME_PATTERN, lambda: is_successful("losetup", "--find")),
     require_program("mkfs.ext4", VOLUME_PATTERN),
+    require_program("xz", "open_fixture"),
     require_program("fsfreeze", VOLUME_PATTERN),
     Requirement("strace", r"\bstrace\b", lambda: is_successful("strace", "true")),
     Requirement("libfaketime", "(?i)faketime", lambda: glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")),
