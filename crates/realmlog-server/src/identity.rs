@@ -115,6 +115,10 @@ impl IdentityDirectory {
         self.0.join(RAFT_WITNESS_FILE)
     }
 
+    pub(crate) fn get_directory_path(&self) -> PathBuf {
+        self.0.join(DIRECTORY_FILE)
+    }
+
     pub(crate) fn get_head_log_path(&self) -> PathBuf {
         self.0.join(HEAD_LOG_FILE)
     }

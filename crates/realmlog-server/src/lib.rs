@@ -24,6 +24,7 @@ mod scrub;
 mod sibling_denials;
 mod stalls;
 mod status;
+mod stored_directory;
 mod tasks;
 
 pub use disk_budget::measure_path;

@@ -26,6 +26,7 @@ use crate::operator::{self, Faults};
 use crate::peer_contact::PeerContact;
 use crate::scrub::Scrubber;
 use crate::stalls::Stalls;
+use crate::stored_directory::DirectoryLock;
 use crate::{display_names, sibling_denials, tasks};
 
 /// How long a node that is shutting down keeps answering after it has given up leadership.
@@ -71,6 +72,7 @@ pub(crate) struct Node {
     pub scrubber: Arc<Scrubber>,
     pub stalls: Stalls,
     pub expiry_counts: ExpiryCountCache,
+    pub directory_lock: DirectoryLock,
 }
 
 /// Runs a node until `shutdown` resolves, or fails with the error that stopped it.
@@ -172,6 +174,7 @@ impl Node {
             scrubber: Arc::default(),
             stalls: Stalls::default(),
             expiry_counts: ExpiryCountCache::default(),
+            directory_lock: DirectoryLock::default(),
         }))
     }
 

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use crate::disk_budget::watch_disk_usage;
 use crate::node::Node;
 use crate::stalls::watch_stalls;
+use crate::stored_directory::save_directory_changes;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -41,23 +42,6 @@ async fn follow_leader(node: Arc<Node>) {
         let gateway =
             health.leader.filter(|&leader| leader != node.config.node_index || health.is_leader());
         node.transport.set_gateway(gateway, health.term);
-    }
-}
-
-async fn save_directory_changes(node: Arc<Node>) {
-    let mut changes = node.transport.directory().subscribe();
-    changes.mark_changed();
-    while changes.changed().await.is_ok() {
-        let (identity, directory) = (node.config.identity(), node.export_directory());
-        let save = move || match identity.load_directory() {
-            Ok(stored) if stored == directory => Ok(()),
-            _ => identity.save_directory(&directory),
-        };
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(save).await {
-            tracing::warn!(%error, "cannot save the consortium directory");
-            changes.mark_changed();
-            sleep(RETRY_INTERVAL * 10).await;
-        }
     }
 }
 

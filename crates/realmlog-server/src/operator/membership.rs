@@ -19,6 +19,7 @@ use super::routes::{NodeState, RouteResult, hash_bearer_token};
 use super::{InvitationRequest, JoinRequest, JoinResponse, JoinToken, MemberView};
 use crate::identity::DirectoryFile;
 use crate::node::Node;
+use crate::stored_directory::save_directory;
 
 const INVITATION_LIFETIME: Duration = Duration::from_secs(3600);
 const MAX_INVITATIONS: usize = 64;
@@ -75,6 +76,7 @@ pub(super) async fn import_directory(
     for entry in file.entries {
         directory.insert_entry(entry).map_err(|error| reject!(InvalidRequest, "{error}"))?;
     }
+    store_directory(&node).await?;
     Ok(list_members(State(node)).await)
 }
 
@@ -262,16 +264,20 @@ fn check_address(node: &Node, address: &NodeAddress) -> Result<(), Rejection> {
     Ok(())
 }
 
-async fn publish_address(node: &Node, address: NodeAddress) -> Result<(), Rejection> {
+async fn store_directory(node: &Arc<Node>) -> Result<(), Rejection> {
+    save_directory(node).await.map_err(|error| reject!(StorageUnavailable, "{error:#}"))
+}
+
+async fn publish_address(node: &Arc<Node>, address: NodeAddress) -> Result<(), Rejection> {
     let NodeAddress { index, peer_address, client_url } = &address;
     tracing::info!(node_index = index, peer_address, client_url, "publishing a node's addresses");
     replace_address(node, *index, Some(address)).await
 }
 
 /// Sets or removes the address of node `index`. The latest whole list wins, so this node first takes
-/// its siblings' changes, and returns only once it has offered them its own.
+/// its siblings' changes, and returns only once it has offered them its own and stored it.
 async fn replace_address(
-    node: &Node,
+    node: &Arc<Node>,
     index: NodeIndex,
     address: Option<NodeAddress>,
 ) -> Result<(), Rejection> {
@@ -280,5 +286,5 @@ async fn replace_address(
     nodes.extend(address);
     node.transport.publish_addresses(nodes).map_err(|error| reject!(InvalidRequest, "{error}"))?;
     node.transport.reconcile_with_siblings().await;
-    Ok(())
+    store_directory(node).await
 }

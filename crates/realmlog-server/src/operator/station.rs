@@ -82,11 +82,8 @@ async fn submit_resume(
     State(node): NodeState,
     Json(resume): Json<Signed<Resume>>,
 ) -> RouteResult<()> {
-    Ok(Json(
-        node.federation
-            .submit_resume(resume)
-            .map_err(|error| reject!(InvalidRequest, "{error}"))?,
-    ))
+    node.federation.submit_resume(resume).map_err(|error| reject!(InvalidRequest, "{error}"))?;
+    Ok(Json(run_blocking(move || Ok(node.ledgers.mirror.sync().map(drop)?)).await?))
 }
 
 /// Returns the Borsh encoding of the proof that the realm's station misbehaved.

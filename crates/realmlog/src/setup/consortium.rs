@@ -131,9 +131,8 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
             let directory: DirectoryFile = read_json_file(&directory_file)?;
             let node = config.connect()?;
             let members = node.post("/operator/directory", &directory).await?;
-            if let Err(error) = record_own_addresses(&node, directory, &directory_file).await {
-                eprintln!("the node has the file's entries, but the file lacks its own: {error:#}");
-            }
+            let result = record_own_addresses(&node, directory, &directory_file).await;
+            result.context("the node has stored the file's entries, but the file lacks its own")?;
             // A node of version 0.2.0 lacks the route.
             if node.get("/operator/directory/isolation").await.unwrap_or(false) {
                 eprintln!(
