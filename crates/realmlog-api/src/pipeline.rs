@@ -97,7 +97,7 @@ struct Connection<'a, S> {
     backlog: Option<OpenRequest>,
     /// Set while the client does not read.
     output_charge: Option<Charge>,
-    /// The last request had no id, so it runs alone and its response is in order.
+    /// The last request runs alone, so that its response is in order.
     is_ordered: bool,
     /// A proxy may now be a tunnel, so other routes would escape its access rules.
     is_upgraded: bool,
@@ -248,7 +248,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                     self.ending = Some(Ending::PassToHyper)
                 }
                 Parsed::Submission(head) | Parsed::PartialSubmission(head)
-                    if (self.is_ordered || head.id.is_none()) && !self.in_flight.is_empty() =>
+                    if (self.is_ordered || !self.may_reorder(head.id))
+                        && !self.in_flight.is_empty() =>
                 {
                     break;
                 }
@@ -264,6 +265,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         false
     }
 
+    /// Until the upgrade, a proxy matches responses to requests by their order (RFC 9112, 9.3.2).
+    fn may_reorder(&self, request_id: Option<u64>) -> bool {
+        self.is_upgraded && request_id.is_some()
+    }
+
     fn accept_upgrade(&mut self, request_length: usize) {
         self.socket.consume_input(request_length);
         self.socket.queue_head(&format!(
@@ -276,9 +282,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
         let batch = decode_batch(&self.socket.get_input()[head_length..][..body_length]);
         self.socket.consume_input(head_length + body_length);
         self.upload = None;
-        (self.is_ordered, self.has_recent_request) = (id.is_none(), true);
+        (self.is_ordered, self.has_recent_request) = (!self.may_reorder(id), true);
         self.client_connection.record_request();
-        self.client_connection.is_deferrable.store(id.is_some(), Ordering::Relaxed);
+        self.client_connection.is_deferrable.store(!self.is_ordered, Ordering::Relaxed);
         match batch {
             Ok(submissions) => {
                 let attempts = submissions.iter().map(Attempt::from).collect();

@@ -12,8 +12,8 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep};
 
-/// A request with this header, a decimal number, may be answered out of order. The response
-/// repeats it.
+/// After the upgrade, a request with this header, a decimal number, may be answered out of order.
+/// The response repeats it.
 pub const REQUEST_ID_HEADER: &str = "realmlog-request-id";
 /// The target of the request for [`PIPELINE_PROTOCOL`].
 pub const PIPELINE_PATH: &str = "/v1/pipeline";

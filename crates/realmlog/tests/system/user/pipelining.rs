@@ -10,6 +10,15 @@ use crate::support::TIMEOUT;
 
 #[tokio::test]
 async fn requests_without_ids_are_answered_in_order_across_routes() {
+    check_response_order("").await;
+}
+
+#[tokio::test]
+async fn requests_with_ids_are_answered_in_order_without_the_upgrade() {
+    check_response_order("realmlog-request-id: 7\r\n").await;
+}
+
+async fn check_response_order(id_header: &str) {
     let project = Project::start(1).await;
     let Project { alice, realm, tasks, .. } = &project;
     let head = alice.get_head(*realm).await.unwrap();
@@ -25,7 +34,7 @@ async fn requests_without_ids_are_answered_in_order_across_routes() {
     for body in std::iter::once(encode(&vec![submission])).chain(vec![vec![0xff]; 500]) {
         requests.extend(
             format!(
-                "POST /v1/batch HTTP/1.1\r\nhost: node\r\ncontent-length: {}\r\n\r\n",
+                "POST /v1/batch HTTP/1.1\r\nhost: node\r\n{id_header}content-length: {}\r\n\r\n",
                 body.len()
             )
             .bytes(),
