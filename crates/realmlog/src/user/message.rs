@@ -1,17 +1,18 @@
 //! `realmlog post` and `realmlog message`.
 
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, ErrorKind, Read};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use encoding_rs::{Encoding, UTF_8};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use realmlog_client::{Client, Draft};
-use realmlog_protocol::{Action, CircleId, EventId, MessageReference, RealmId, require};
+use realmlog_protocol::{Action, CircleId, EventId, MessageReference, RealmId, reject, require};
 use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::Session;
+use super::decoding::{DecodingReader, parse_encoding};
 use super::input::{CirclePath, ContentSource};
 use super::redaction::redact_events;
 
@@ -24,9 +25,12 @@ pub struct PostArguments {
     circle: CirclePath,
     #[command(flatten)]
     content: ContentSource,
-    /// Post each non-empty line of UTF-8 text as its own message, in order
+    /// Post each non-empty line of text as its own message, in order
     #[arg(long)]
     lines: bool,
+    /// With --lines, convert the file from this encoding, such as utf-16le [default: utf-8]
+    #[arg(long, requires = "lines", conflicts_with = "text", value_parser = parse_encoding)]
+    encoding: Option<&'static Encoding>,
 }
 
 #[derive(Subcommand)]
@@ -88,7 +92,10 @@ pub async fn post_messages(arguments: PostArguments, session: &Session) -> Resul
     }
     let (reader, (sender, lines)) =
         (arguments.content.open_reader()?, mpsc::channel(LINES_PER_REQUEST));
-    std::thread::spawn(move || read_lines(reader, &sender));
+    std::thread::spawn(move || match arguments.encoding {
+        Some(encoding) => read_lines(DecodingReader::new(reader, encoding), &sender),
+        None => read_lines(reader, &sender),
+    });
     let event_count = post_lines(&client, realm, circle, lines).await?;
     session
         .output
@@ -106,6 +113,9 @@ fn read_lines(reader: impl Read, sender: &mpsc::Sender<Line>) {
         let line = match reader.read_until(b'\n', &mut line) {
             Ok(0) => return,
             Ok(_) => trim_line(line_number, line, reader.buffer().first()),
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                Err(reject!(InvalidRequest, "line {line_number}: {error}").into())
+            }
             Err(error) => Err(error.into()),
         };
         if line.as_ref().is_ok_and(Vec::is_empty) {
@@ -126,7 +136,7 @@ fn trim_line(line_number: usize, mut line: Vec<u8>, next_byte: Option<&u8>) -> R
         require!(
             encoding == UTF_8,
             InvalidRequest,
-            "the input is {} text; save it as UTF-8",
+            "the input is {} text; save it as UTF-8, or pass --encoding",
             encoding.name()
         );
         line.drain(..mark_length);
@@ -135,13 +145,13 @@ fn trim_line(line_number: usize, mut line: Vec<u8>, next_byte: Option<&u8>) -> R
     require!(
         ![line.first(), line.last(), next_byte].contains(&Some(&0)),
         InvalidRequest,
-        "line {line_number} starts or ends with a NUL byte, as in UTF-16 text; save the input as UTF-8"
+        "line {line_number} starts or ends with a NUL byte, as in UTF-16 text; save the input as UTF-8, or pass --encoding"
     );
     // UTF-16 text outside Latin-1 has no NUL byte before its first line break.
     require!(
         str::from_utf8(&line).is_ok(),
         InvalidRequest,
-        "line {line_number} is not valid UTF-8, as in UTF-16 text; save the input as UTF-8, or post binary data without --lines"
+        "line {line_number} is not valid UTF-8, as in UTF-16 text; save the input as UTF-8, pass --encoding, or post binary data without --lines"
     );
     Ok(line)
 }

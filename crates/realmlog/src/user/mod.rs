@@ -5,6 +5,7 @@ mod circle_succession;
 pub mod completions;
 mod console;
 mod context;
+mod decoding;
 mod enrolment;
 mod events;
 mod explain;

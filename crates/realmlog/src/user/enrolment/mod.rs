@@ -26,6 +26,7 @@ use self::roster::{Roster, RosterEntry, Status, fetch_person_grants, fetch_perso
 use self::spreadsheet::{Person, format_csv, parse_people};
 use super::Session;
 use super::context::add_context;
+use super::decoding::parse_encoding;
 use super::input::{open_file, parse_duration};
 use crate::output::{format_table, format_time, shorten_id};
 use crate::output_file::check_output_is_replaceable;
@@ -83,10 +84,6 @@ pub struct RedeemArguments {
     /// Keep running until an administrator approves
     #[arg(long)]
     wait: bool,
-}
-
-fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
-    Encoding::for_label(label.as_bytes()).ok_or("expected a name such as utf-8 or windows-1252")
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
