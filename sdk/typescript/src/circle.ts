@@ -182,7 +182,8 @@ export class Circle {
     const path = `/events/${parseId("event id", eventId)}`;
     const fetchEvent = () => this.#session.fetchJson<{ event: EventView }>(path);
     const { event } = await fetchEvent().catch(async (error) => {
-      if (!(error instanceof RealmlogError && error.code === "not_found")) throw error;
+      const code = error instanceof RealmlogError ? error.code : undefined;
+      if (code !== "not_found" && code !== "unverified_absence") throw error;
       await this.#session.tryStationHead();
       return fetchEvent();
     });
@@ -329,8 +330,7 @@ export class Circle {
   ): Promise<Committed> {
     const { seenVersions } = this.#session;
     const record = this.id + key;
-    if (options.expected == null) seenVersions.checkUnread(record, key);
-    const expected = options.expected ?? "any";
+    const expected = options.expected ?? seenVersions.selectDefaultVersion(record, key);
     const type = value ? "record.put" : "record.delete";
     const action = createRecordAction(type, await this.#hashKey(key), { ...options, expected });
     const body = encode(RECORD_BODY, { key, value: value ?? Buffer.alloc(0) });
@@ -363,8 +363,13 @@ export class Circle {
 
   async #fetchSecret(): Promise<string> {
     const backoff = this.#session.connection.startBackoff();
-    for (;;) {
+    for (let hasStationHead = false; ;) {
       const view = (await this.#session.listCircles()).find(({ id }) => id === this.id);
+      if (!view && !hasStationHead) {
+        await this.#session.getStationHead();
+        hasStationHead = true;
+        continue;
+      }
       if (!view) throw new RealmlogError("not_circle_member", `circle ${this.id} is not visible`);
       if (view.secret !== null) return view.secret;
       if (view.name !== null) {

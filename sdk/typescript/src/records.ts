@@ -112,6 +112,7 @@ export async function fetchRecords(
   for (;;) {
     query.limit = Math.min(limit - records.size, MAX_PAGE_ITEMS);
     const { head, records: views, next } = await session.fetchJson<RecordPageView>(path, query);
+    session.seenVersions.observeListing(circle + prefix);
     // An empty page repeats its position. A page of records without keys has passed all keys.
     if (isAtStart) cursor = computeCursor(head);
     isAtStart &&= views.length === 0;

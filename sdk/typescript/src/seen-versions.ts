@@ -16,6 +16,8 @@ type RecordId = string;
 export class SeenVersions {
   /** Null once there are more than `MAX_ENTRIES`: every record then counts as read. */
   #readRecords: Set<RecordId> | null = new Set();
+  readonly #listedPrefixes = new Set<RecordId>();
+  readonly #prefixLengths = new Set<number>();
   /** The first and last version of a claim that only this client's extensions have changed. */
   readonly #extensions = new Map<RecordId, [first: number, last: number]>();
   #generation?: Generation;
@@ -48,14 +50,27 @@ export class SeenVersions {
     }
   }
 
-  /** Throws if a write of `record` without an expected version could lose an update. */
-  checkUnread(record: RecordId, key: string): void {
-    if (this.#readRecords && !this.#readRecords.has(record)) return;
+  /** Returns what a write without an expected version expects. Throws if that is unknown. */
+  selectDefaultVersion(record: RecordId, key: string): "any" | "absent" {
+    if (this.#readRecords && !this.#readRecords.has(record)) {
+      const isListed = (length: number) => this.#listedPrefixes.has(record.slice(0, length));
+      return [...this.#prefixLengths].some(isListed) ? "absent" : "any";
+    }
     throw new RealmlogError(
       "invalid_request",
       `this client may have read or claimed record ${JSON.stringify(key)}; use updateRecord, ` +
         'or pass expected: the version that you read, "absent", or "any" to overwrite',
     );
+  }
+
+  /** A listing also shows which keys are absent. */
+  observeListing(prefix: RecordId): void {
+    if (this.#listedPrefixes.size === MAX_ENTRIES) {
+      this.#readRecords = null;
+    } else {
+      this.#listedPrefixes.add(prefix);
+      this.#prefixLengths.add(prefix.length);
+    }
   }
 
   observeRead(record: RecordId): void {

@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use realmlog_client::{
-    BodyStatus, Client, ClientError, Committed, Content, EventView, RecordView, RecordWrite,
-};
+use realmlog_client::{BodyStatus, Client, Committed, Content, EventView, RecordView, RecordWrite};
 use realmlog_protocol::{
     Action, CircleId, Cursor, Domain, ErrorCode, ExpectedVersion, Hash, RealmId, reject, require,
 };
@@ -21,8 +19,6 @@ use super::version_files::{ReadState, load_entries, truncate_hash};
 
 /// A listing of a longer prefix counts as one of its first bytes.
 const MAX_PREFIX_BYTES: usize = 256;
-/// Repetitions of a write without a worker name that conflicts with writes of the same actor.
-const MAX_CONFLICT_RETRIES: usize = 1_000;
 /// No value has this fingerprint, so a claim fails if the record was last seen absent.
 const ABSENT_FINGERPRINT: u64 = 0;
 const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
@@ -144,28 +140,11 @@ impl RecordAccess<'_> {
         options: WriteOptions,
     ) -> Result<Committed> {
         let WriteOptions { expected, hold, override_hold } = options;
-        let is_repeatable = expected.is_none() && !self.seen_versions.is_worker();
-        let mut expected = match expected {
+        let expected = match expected {
             Some(expected) => expected,
             None => self.resolve_expected_version(key).await?,
         };
-        let mut retry_count = 0;
-        loop {
-            let write = RecordWrite { expected, hold, override_hold };
-            let result = self.send_write(key, value.clone(), write).await;
-            let error = result.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>());
-            let is_conflict = error.is_some_and(|error| error.code() == ErrorCode::VersionConflict);
-            if !is_repeatable || !is_conflict || retry_count == MAX_CONFLICT_RETRIES {
-                return result;
-            }
-            // This fails unless the record is absent or the caller's actor wrote it last.
-            let current = self.resolve_expected_version(key).await?;
-            if current == expected {
-                return result;
-            }
-            expected = current;
-            retry_count += 1;
-        }
+        self.send_write(key, value, RecordWrite { expected, hold, override_hold }).await
     }
 
     async fn resolve_expected_version(&self, key: &str) -> Result<ExpectedVersion> {
@@ -187,17 +166,16 @@ impl RecordAccess<'_> {
         let Some(view) = self.client.get_record(self.realm, self.circle, key).await? else {
             return Ok(ExpectedVersion::Absent);
         };
-        if self.seen_versions.is_worker() {
-            for head in heads {
-                require!(
-                    self.is_version_in_head(view.version, head).await?,
-                    VersionConflict,
-                    "record {key:?} may have been written after you listed its prefix; read it before you write"
-                );
-            }
-        // A command without a worker name stores no entry for its own write.
-        } else if !self.is_own_write(&view).await? {
+        // Commands without a worker name cannot be told apart, so any of them may have seen it absent.
+        if !self.seen_versions.is_worker() {
             return Err(self.report_unknown_version(key));
+        }
+        for head in heads {
+            require!(
+                self.is_version_in_head(view.version, head).await?,
+                VersionConflict,
+                "record {key:?} may have been written after you listed its prefix; read it before you write"
+            );
         }
         Ok(ExpectedVersion::Exact(view.version))
     }
@@ -222,14 +200,6 @@ impl RecordAccess<'_> {
             Err(error) if error.code() == ErrorCode::InvalidCursor => Ok(false),
             result => Ok(result.map(|_| true)?),
         }
-    }
-
-    async fn is_own_write(&self, view: &RecordView) -> Result<bool> {
-        let Some(event_id) = view.event_id else { return Ok(false) };
-        let author = self.client.get_event(self.realm, event_id).await?.event.author;
-        let actor = self.client.credential().grant().get_actor();
-        Ok((author.get_identity(), author.agent.unwrap_or_default())
-            == (actor.identity, actor.agent))
     }
 
     async fn send_write(
@@ -450,7 +420,7 @@ impl RecordAccess<'_> {
             }
         };
         let message =
-            "has been read or claimed, and it is unknown which version this write follows";
+            "has been read, listed or claimed, and it is unknown which version this write follows";
         reject!(InvalidRequest, "record {key:?} {message}; {remedy}").into()
     }
 

@@ -176,7 +176,7 @@ class Circle:
         try:
             detail = await self._session.fetch_json(path)
         except RealmlogError as error:
-            if error.code != "not_found":
+            if error.code not in ("not_found", "unverified_absence"):
                 raise
             await self._session.try_station_head()
             detail = await self._session.fetch_json(path)
@@ -322,8 +322,7 @@ class Circle:
         """Put `value`, or delete the record if it is `None`."""
         seen_versions, record = self._session.seen_versions, (self.id, key)
         if expected is None:
-            seen_versions.check_unread(record)
-            expected = "any"
+            expected = seen_versions.select_default_version(record)
         action_type = "record.delete" if value is None else "record.put"
         hashed_key = await self._hash_key(key)
         action = create_record_action(action_type, hashed_key, expected, hold_until, override_hold)
@@ -364,9 +363,14 @@ class Circle:
 
     async def _fetch_secret(self) -> str:
         backoff = self._session.connection.start_backoff()
+        has_station_head = False
         while True:
             circles = (await self._session.fetch_json("/circles"))["circles"]
             view = next((view for view in circles if view["id"] == self.id), None)
+            if view is None and not has_station_head:
+                await self._session.get_station_head()
+                has_station_head = True
+                continue
             if view is None:
                 raise RealmlogError("not_circle_member", f"circle {self.id} is not visible")
             if view["secret"] is not None:

@@ -77,6 +77,7 @@ async def fetch_records(
         page_limit = min(limit - len(records), MAX_PAGE_ITEMS)
         path = f"/circles/{circle}/records"
         page = await session.fetch_json(path, prefix=prefix, after=after, limit=page_limit)
+        session.seen_versions.observe_listing(circle, prefix)
         # An empty page repeats its position. A page of records without keys has passed all keys.
         if is_at_start:
             cursor, is_at_start = compute_cursor(page["head"]), not page["records"]

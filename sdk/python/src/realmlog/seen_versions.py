@@ -1,6 +1,7 @@
 """The records that a client has read or claimed, and the claims that it has extended."""
 
 from collections import OrderedDict
+from typing import Literal
 
 from .errors import RealmlogError
 from .generation import Generation
@@ -18,6 +19,8 @@ class SeenVersions:
     def __init__(self) -> None:
         # `None` once there are more than `MAX_ENTRIES`: every record then counts as read.
         self._read_records: set[RecordId] | None = set()
+        self._listed_prefixes: set[RecordId] = set()
+        self._prefix_lengths: set[int] = set()
         # The first and last version of a claim that only this client's extensions have changed.
         self._extensions: OrderedDict[RecordId, tuple[int, int]] = OrderedDict()
         self._generation = Generation()
@@ -41,14 +44,25 @@ class SeenVersions:
             if last // MAX_ENTRIES_PER_COMMIT >= generation.first_commit:
                 del self._extensions[record]
 
-    def check_unread(self, record: RecordId) -> None:
-        """Fail if a write of `record` without an expected version could lose an update."""
+    def select_default_version(self, record: RecordId) -> Literal["any", "absent"]:
+        """Return what a write without an expected version expects. Fail if that is unknown."""
         if self._read_records is None or record in self._read_records:
             message = (
                 f"this client may have read or claimed record {record[1]!r}; use update_record, "
                 'or pass expected: the version that you read, "absent", or "any" to overwrite'
             )
             raise RealmlogError("invalid_request", message)
+        circle, key = record
+        prefixes = ((circle, key[:length]) for length in self._prefix_lengths)
+        return "any" if self._listed_prefixes.isdisjoint(prefixes) else "absent"
+
+    def observe_listing(self, circle: str, prefix: str) -> None:
+        """A listing also shows which keys are absent."""
+        if len(self._listed_prefixes) == MAX_ENTRIES:
+            self._read_records = None
+        else:
+            self._listed_prefixes.add((circle, prefix))
+            self._prefix_lengths.add(len(prefix))
 
     def observe_read(self, record: RecordId) -> None:
         if self._read_records is not None:
