@@ -102,8 +102,8 @@ def create_linked_organizations():
 
 def count_lagging_realms(reader, realms):
     """Return how many of `realms` lack a confirmed commit at the node of `reader`."""
-    status, views = reader.fetch_json("/v1/realms")
+    status, answer = reader.fetch_json("/v1/realm-list")
     if status != 200:
-        raise RuntimeError(f"GET /v1/realms returned status {status}: {views}")
-    heads = {view["id"]: view["head"]["commit_number"] for view in views}
+        raise RuntimeError(f"GET /v1/realm-list returned status {status}: {answer}")
+    heads = {view["id"]: view["head"]["commit_number"] for view in answer["realms"]}
     return sum(heads.get(realm.id, -1) < realm.basis["commit_number"] for realm in realms)

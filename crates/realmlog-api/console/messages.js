@@ -18,7 +18,7 @@ export async function fetchLatestEdit(realm, event, isActive) {
     return latest?.message_id === event.message_id && latest.action.type === "message.edit" ? latest : null;
   } catch (error) {
     // An edit can name a post that does not exist.
-    if (error.code === "not_found") return null;
+    if (["not_found", "unverified_absence"].includes(error.code)) return null;
     throw error;
   }
 }

@@ -131,8 +131,8 @@ export class Timeline {
   }
 }
 
-/** A post, its edits and its redaction show the same message id. A claim is a put with a hold. */
+/** A post or record write, its edits and its redaction show the same message id. A claim is a put with a hold. */
 function describeAction({ action, message_id }) {
-  if (message_id) return `${action.type} #${formatName(null, message_id)}`;
-  return action.hold_until == null ? action.type : `claim until ${formatTime(action.hold_until)}`;
+  const text = action.hold_until == null ? action.type : `claim until ${formatTime(action.hold_until)}`;
+  return message_id ? `${text} #${formatName(null, message_id)}` : text;
 }

@@ -8,8 +8,8 @@ use std::time::Instant;
 use foldhash::HashSet;
 use realmlog_client::{BodyStatus, EventOrder, EventPage, EventQuery, EventView, Head};
 use realmlog_core::VerifiedBundle;
-use realmlog_ledger::{EntryFilter, SearchPage, SearchRange};
-use realmlog_protocol::{Action, CircleId, Cursor, EventId, MessageReference, reject, require};
+use realmlog_ledger::{EntryFilter, SearchPage, SearchRange, StoredEntry, is_redaction_target};
+use realmlog_protocol::{CircleId, Cursor, EventId, MessageReference, require};
 
 use crate::error::Result;
 use crate::extract::{MAX_PAGE_BYTES, resolve_limit};
@@ -178,14 +178,10 @@ impl RealmSource<'_> {
         circles: &HashSet<CircleId>,
         post: EventId,
     ) -> Result<SearchPage> {
-        let event = self.ledger.read_event(&self.realm, &post)?.map(|stored| stored.entry.event);
-        // A hidden post and an absent one give the same error.
-        let event = event
-            .filter(|event| event.action == Action::MessagePost && circles.contains(&event.circle))
-            .ok_or_else(|| {
-                let realm = self.realm;
-                reject!(NotFound, "realm {realm} has no post {post} that the caller may read")
-            })?;
+        let is_visible = |StoredEntry { entry, .. }: &StoredEntry| {
+            Ok(is_redaction_target(&entry.event.action) && circles.contains(&entry.event.circle))
+        };
+        let event = self.read_visible_event(post, is_visible)?.entry.event;
         let author = self.api.resolve_signer(&event.evidence_id)?.get_identity();
         let message = MessageReference { author, post };
         Ok(self.ledger.find_message_entries(&self.realm, range, event.circle, &message)?)

@@ -16,14 +16,15 @@ mod display_names;
 mod error;
 mod event_pages;
 mod extract;
+mod lagging_realms;
 mod mirrored_stations;
 mod outbox;
-mod outsiders;
 mod pipeline;
 mod placement;
 mod read_memory;
 mod read_pool;
 mod reader;
+mod refusals;
 mod request_limits;
 mod restored_state;
 mod routes;
@@ -68,6 +69,8 @@ pub trait NodeView: DisplayNameSender + Send + Sync + 'static {
     ) -> BoxFuture<'a, Vec<bool>>;
     /// Returns whether the node is fetching commits of `realm` that it knows of.
     fn is_catching_up(&self, realm: &RealmId) -> bool;
+    /// Lists the realms that a credible source holds further, each with its claimed commit count.
+    fn list_claimed_commit_counts(&self) -> Vec<(RealmId, u64)>;
     /// Returns [`Api::list_local_denials`] of the organization's other nodes.
     fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, SiblingDenials>;
     /// Fails if the node accepts no more commits of `realm` from its station.

@@ -81,20 +81,26 @@ impl Reader {
         state: &Arc<ApiState>,
         realm: RealmId,
         query: EventQuery,
-        read: impl Fn(&RealmSource<'_>, EventQuery) -> Result<Option<T>> + Clone + Send + 'static,
+        read: impl Fn(&RealmSource<'_>, EventQuery) -> Result<Option<T>> + Clone + Send + Sync + 'static,
     ) -> Result<Json<T>> {
+        let attempt = || {
+            let (api, read) = (state.clone(), read.clone());
+            async move {
+                self.check_mirroring(state, &realm).await?;
+                let start = self.start_read(state, realm, query).await?;
+                let _unanswered = state.read_pool.unanswered_permits.acquire().await;
+                let query = start.query;
+                let read = move || read(&RealmSource::open(&api, realm)?, query);
+                let result = state.read_pool.run_blocking(read).await?;
+                let page = self.finish_read(state, &start, result).await?;
+                page.map(|page| self.build_response(state, realm, page)).transpose()
+            }
+        };
         let wait = BodyWait::start();
         loop {
-            self.check_mirroring(state, &realm).await?;
-            let start = self.start_read(state, realm, query).await?;
-            let unanswered = state.read_pool.unanswered_permits.acquire().await;
-            let (api, read, query) = (state.clone(), read.clone(), start.query);
-            let read = move || read(&RealmSource::open(&api, realm)?, query);
-            let result = state.read_pool.run_blocking(read).await?;
-            if let Some(page) = self.finish_read(state, &start, result).await? {
-                return self.build_response(state, realm, page);
+            if let Some(response) = state.confirm_refusal(realm, attempt).await? {
+                return Ok(response);
             }
-            drop(unanswered);
             wait.wait_or_fail(&realm).await?;
         }
     }

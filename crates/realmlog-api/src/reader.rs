@@ -184,11 +184,14 @@ impl Reader {
         read: impl Fn(&RealmSource<'_>) -> Result<T>,
     ) -> Result<T> {
         let query = EventQuery { min_commit, ..EventQuery::default() };
-        let start = self.start_read(state, realm, query).await?;
         let read = || repeat_while_fetching(|| read(&RealmSource::open(state, realm)?));
         let measure = |result: &Result<T>| result.as_ref().map_or(0, T::estimate_heap_bytes);
-        let (result, _reservation) = state.read_pool.memory.reserve_result(read, measure).await;
-        self.finish_read(state, &start, result).await
+        let attempt = || async {
+            let start = self.start_read(state, realm, query).await?;
+            let (result, _reservation) = state.read_pool.memory.reserve_result(read, measure).await;
+            self.finish_read(state, &start, result).await
+        };
+        state.confirm_refusal(realm, attempt).await
     }
 
     /// Waits until `realm` has every commit that `query` names, and checks the reader's grants.

@@ -66,6 +66,7 @@ pub fn read_export_events<E: From<AuditError>>(
     let mut circles = HashMap::<CircleId, CircleFacts>::default();
     verify_and_visit(
         realm,
+        None,
         input,
         |position, timestamp, entry: &VerifiedEntry, body: Option<&Body>| {
             let (event, event_id) = (entry.get_event(), entry.get_event_id());

@@ -28,6 +28,11 @@ pub struct ExportReport {
     pub realm: RealmId,
     /// The number of the last commit. The realm may have later ones.
     pub commit_number: u64,
+    /// The hash of the last commit.
+    pub commit_hash: Hash,
+    /// The number of the commit that has the caller's trusted hash, if the export holds it.
+    #[serde(skip)]
+    pub trusted_commit_number: Option<u64>,
     /// The state digest after the last commit.
     pub state_digest: Hash,
     /// The timestamp of the last commit.
@@ -46,7 +51,16 @@ pub struct ExportReport {
 
 /// Verifies every signature, rule, state digest and body of the export of `realm` in `input`.
 pub fn verify_export(realm: RealmId, input: impl Read) -> Result<ExportReport, AuditError> {
-    verify_and_visit(realm, input, |_, _, _, _| Ok(()))
+    verify_export_with_head(realm, None, input)
+}
+
+/// Like [`verify_export`], and finds the commit with `trusted_hash`, which confirms all before it.
+pub fn verify_export_with_head(
+    realm: RealmId,
+    trusted_hash: Option<Hash>,
+    input: impl Read,
+) -> Result<ExportReport, AuditError> {
+    verify_and_visit(realm, trusted_hash, input, |_, _, _, _| Ok(()))
 }
 
 /// A page whose signatures and bodies are verified.
@@ -55,6 +69,7 @@ type VerifiedPage = (VerifiedRun, Vec<Option<Body>>);
 /// Calls `visit` with each entry of a commit that has passed every rule, and its body if present.
 pub(crate) fn verify_and_visit<E: From<AuditError>>(
     realm: RealmId,
+    trusted_hash: Option<Hash>,
     input: impl Read,
     mut visit: impl FnMut(Cursor, Timestamp, &VerifiedEntry, Option<&Body>) -> Result<(), E>,
 ) -> Result<ExportReport, E> {
@@ -64,6 +79,7 @@ pub(crate) fn verify_and_visit<E: From<AuditError>>(
         state: RealmState::new(realm),
         history: WindowHistory::default(),
         admitting_keys: HashMap::default(),
+        trusted_hash,
         report: ExportReport { realm, ..ExportReport::default() },
     };
     let mut pages = Vec::new();
@@ -110,6 +126,7 @@ struct ExportVerifier {
     history: WindowHistory,
     /// The key of each organization's last admission. By rule V4 it is the latest in the log.
     admitting_keys: HashMap<OrganizationId, Arc<VerifiedStation>>,
+    trusted_hash: Option<Hash>,
     report: ExportReport,
 }
 
@@ -158,7 +175,11 @@ impl ExportVerifier {
                 let key = entry.get_checkpoint().get_station();
                 self.admitting_keys.insert(key.organization, key.clone());
             }
+            if Some(head.hash) == self.trusted_hash {
+                self.report.trusted_commit_number = Some(header.number);
+            }
             self.report = ExportReport {
+                commit_hash: head.hash,
                 commit_number: header.number,
                 state_digest: header.state_digest,
                 timestamp: header.timestamp,

@@ -17,6 +17,6 @@ pub use encoded::Encoded;
 pub use error::AuditError;
 pub use events::{ExportedBodyStatus, ExportedEvent, read_export_events};
 pub use export::{AuditPage, AuditPageRequest, ExportWriter};
-pub use export_verifier::{ExportReport, verify_export};
+pub use export_verifier::{ExportReport, verify_export, verify_export_with_head};
 pub use proof::{EventProof, GrantLink, ProofReport, ProofRequest};
 pub use source::AuditSource;

@@ -86,6 +86,10 @@ pub struct ProofReport {
     pub event: Event,
     /// The commit that holds the event.
     pub commit_number: u64,
+    /// The hash of that commit.
+    pub commit_hash: Hash,
+    /// The hash of the certified commit, which is that one or a successor.
+    pub head_hash: Hash,
     /// The event's index in that commit.
     pub entry_index: u32,
     /// The timestamp of that commit.
@@ -142,6 +146,11 @@ impl EventProof {
             event_id,
             event: self.entry.event.content.clone(),
             commit_number: self.header.number,
+            commit_hash: self.header.compute_hash(),
+            head_hash: self
+                .certified_summary
+                .compute_header(self.certified_previous_hash)
+                .compute_hash(),
             entry_index: self.entry_index,
             timestamp: self.header.timestamp,
             signer: bundle.get_actor(),

@@ -201,6 +201,7 @@ fn reject_uncertified(number: u64) -> Rejection {
 fn reject_storage(error: LedgerError) -> Rejection {
     match error {
         _ if error.is_remote_failure() => reject!(StorageUnavailable, "{error}"),
+        LedgerError::UnverifiedAbsence => reject!(UnverifiedAbsence, "{error}"),
         LedgerError::Store(_) => reject!(StorageUnavailable, "this node cannot read its storage"),
         other => reject!(ReplicaBehind, "{other}"),
     }

@@ -340,6 +340,11 @@ impl Federation {
         self.0.list_lagging_realms()
     }
 
+    /// Lists the realms that a credible source holds further, each with its claimed commit count.
+    pub fn list_claimed_commit_counts(&self) -> Vec<(RealmId, u64)> {
+        self.0.list_claimed_commit_counts()
+    }
+
     /// Lists the realms whose last attempt to fetch missing bodies failed, with the cause.
     pub fn list_body_failures(&self) -> Vec<(RealmId, String)> {
         self.0.list_body_failures()

@@ -151,6 +151,23 @@ impl Context {
         realms
     }
 
+    /// A copy without this organization can name a former station, so there any source is credible
+    /// until a pull fails.
+    pub fn list_claimed_commit_counts(&self) -> Vec<(RealmId, u64)> {
+        let find_count = |realm| {
+            let RealmCondition::CatchingUp { target_commit_count, last_error, .. } =
+                self.get_realm_condition(&realm)?
+            else {
+                return None;
+            };
+            let is_joining =
+                !self.ledgers.mirror.has_current_organization(&realm, &self.organization);
+            (self.has_authoritative_claim(&realm) || (is_joining && last_error.is_none()))
+                .then_some((realm, target_commit_count))
+        };
+        self.list_lagging_realms().into_iter().filter_map(find_count).collect()
+    }
+
     /// Returns why this node accepts no more commits of `realm` from other organizations.
     pub fn get_stop_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
         self.incidents.get_condition(realm).or_else(|| {

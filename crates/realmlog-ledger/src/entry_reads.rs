@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 use realmlog_protocol::{BodyDigest, CircleId, Cursor, Entry, Event, EventId, RealmId, Timestamp};
 use realmlog_store::{StoreError, filter_local};
 
+use crate::LedgerKind;
 use crate::bodies::BodyStatus;
 use crate::error::{LedgerError, Result};
 use crate::history::LedgerHistory;
@@ -162,11 +163,21 @@ impl Ledger {
         page.ok_or(LedgerError::UnknownRealm(*realm))
     }
 
-    /// Returns the position of an event of any age.
+    /// Returns the position of an event of any age. A mirror that has dropped commits of `realm` fails
+    /// with [`LedgerError::UnverifiedAbsence`] instead of returning `None`.
     pub fn find_event(&self, realm: &RealmId, event_id: &EventId) -> Result<Option<Cursor>> {
-        self.read_log(realm, u64::MAX, |reader| {
+        let position = self.read_log(realm, u64::MAX, |reader| {
             Ok(reader.find_event(event_id, 0)?.map(|entry| entry.position))
-        })
+        })?;
+        self.check_lookup(realm, position)
+    }
+
+    /// No digest covers the set of event ids, so a source can deny a dropped event.
+    fn check_lookup<T>(&self, realm: &RealmId, result: Option<T>) -> Result<Option<T>> {
+        let is_unverified = result.is_none()
+            && self.get_kind() == LedgerKind::Mirror
+            && self.count_remote_commits(realm) > 0;
+        if is_unverified { Err(LedgerError::UnverifiedAbsence) } else { Ok(result) }
     }
 
     /// Like [`Ledger::find_event`] for an event whose basis is commit `basis_number`. With a recent
@@ -186,11 +197,12 @@ impl Ledger {
         })
     }
 
-    /// Reads an event of any age, with its body.
+    /// Like [`Ledger::find_event`], but returns the event with its body.
     pub fn read_event(&self, realm: &RealmId, event_id: &EventId) -> Result<Option<StoredEntry>> {
-        self.read_log(realm, u64::MAX, |reader| {
+        let entry = self.read_log(realm, u64::MAX, |reader| {
             reader.find_event(event_id, 0)?.map(|entry| reader.attach_body(entry)).transpose()
-        })
+        })?;
+        self.check_lookup(realm, entry)
     }
 
     /// Reads the entry at `position`, with its body.

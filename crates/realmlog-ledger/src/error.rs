@@ -19,6 +19,11 @@ pub enum LedgerError {
     /// A required evidence object is absent.
     #[error("evidence {0} is missing")]
     MissingEvidence(EvidenceId),
+    /// No stored commit has the event, and the mirror cannot verify its source's lookup.
+    #[error(
+        "this node has dropped old commits, and cannot verify the station's statement that they lack the event"
+    )]
+    UnverifiedAbsence,
     /// The check could not reach a verdict, for another reason than missing evidence.
     #[error(transparent)]
     Pending(Pending),

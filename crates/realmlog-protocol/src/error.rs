@@ -49,19 +49,23 @@ macro_rules! define_error_codes {
         #[repr(u8)]
         pub enum ErrorCode {
             $(#[serde(rename = $name)] $variant = $number,)*
+            /// Only the realm's station asserts that an event is absent. Only a read reports it.
+            #[serde(rename = "unverified_absence")]
+            UnverifiedAbsence = 198,
             /// A write may have taken effect or may still do so. Only a client reports it.
             #[serde(rename = "unknown_outcome")]
             UnknownOutcome = 199,
         }
 
         impl ErrorCode {
-            /// Every code that a server sends, in numeric order.
+            /// Every code that a server sends in Borsh, in numeric order.
             pub const ALL: &[Self] = &[$(Self::$variant,)*];
 
             /// Returns the name that JSON and the documentation use.
             pub const fn as_str(self) -> &'static str {
                 match self {
                     $(Self::$variant => $name,)*
+                    Self::UnverifiedAbsence => "unverified_absence",
                     Self::UnknownOutcome => "unknown_outcome",
                 }
             }

@@ -283,6 +283,10 @@ impl NodeView for Node {
         )
     }
 
+    fn list_claimed_commit_counts(&self) -> Vec<(RealmId, u64)> {
+        self.federation.list_claimed_commit_counts()
+    }
+
     fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, SiblingDenials> {
         fetch_denials(&self.transport, grant).boxed()
     }

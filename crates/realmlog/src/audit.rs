@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use realmlog_audit::{
     AuditPage, AuditPageRequest, Encoded, EventProof, ExportReport, ExportWriter, FileKind,
-    GrantLink, ProofReport, ProofRequest, verify_export,
+    GrantLink, ProofReport, ProofRequest, verify_export_with_head,
 };
 use realmlog_client::{BodyStatus, Client, Content};
 use realmlog_protocol::{Action, Body, CircleId, EventId, RealmId, RecordBody, decode};
@@ -21,6 +21,7 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 
 use crate::audit_events;
+use crate::audit_head::TrustedHead;
 use crate::output::{Output, create_progress_bar, format_content, format_fields, format_time};
 use crate::runtime::run_until_interrupted;
 use crate::user::{Session, SessionArguments};
@@ -51,9 +52,11 @@ pub enum Command {
     Verify {
         /// The export or proof
         file: PathBuf,
-        /// The realm's full id, which is the only input that is trusted
+        /// The realm's full id, from a source that you trust
         #[arg(long, value_name = "ID")]
         realm: RealmId,
+        #[command(flatten)]
+        head: TrustedHead,
     },
 }
 
@@ -82,7 +85,7 @@ pub fn run(command: Command, json: bool) -> Result<()> {
             run_until_interrupted(prove_event(download, event, body, output))
         }
         Command::Events(arguments) => audit_events::print_events(&arguments, output),
-        Command::Verify { file, realm } => verify_file(&file, realm, output)
+        Command::Verify { file, realm, head } => verify_file(&file, realm, head, output)
             .with_context(|| format!("cannot verify {}", file.display())),
     }
 }
@@ -240,25 +243,32 @@ async fn prove_event(
     }
     download.file.write_all(&proof.encode_file()?)?;
     download.finish()?;
-    print_proof_report(&report, proof.body, output)
+    print_proof_report(&report, proof.body, TrustedHead::default(), output)
 }
 
-fn verify_file(path: &Path, realm: RealmId, output: Output) -> Result<()> {
+fn verify_file(path: &Path, realm: RealmId, head: TrustedHead, output: Output) -> Result<()> {
     let mut input = BufReader::new(File::open(path)?);
     if FileKind::detect(input.fill_buf()?) == FileKind::Proof {
         let (proof, report) = EventProof::verify_file(realm, input)?;
-        return print_proof_report(&report, proof.body, output);
+        let ProofReport { commit_hash, head_hash, .. } = report;
+        ensure!(
+            head.hash.is_none_or(|hash| [commit_hash, head_hash].contains(&hash)),
+            "--head is neither the event's commit {commit_hash} nor the proof's head {head_hash}"
+        );
+        return print_proof_report(&report, proof.body, head, output);
     }
     let progress = create_progress_bar(input.get_ref().metadata()?.len() as usize);
-    let report = verify_export(realm, progress.wrap_read(input))?;
+    let report = verify_export_with_head(realm, head.hash, progress.wrap_read(input))?;
     drop(progress);
-    print_export_report(&report, output)
+    head.check_export(&report)?;
+    print_export_report(&report, head, output)
 }
 
-fn print_export_report(report: &ExportReport, output: Output) -> Result<()> {
+fn print_export_report(report: &ExportReport, head: TrustedHead, output: Output) -> Result<()> {
     let fields = [
         ("verified realm", report.realm.to_string()),
         ("last commit", format!("{} at {}", report.commit_number, format_time(report.timestamp))),
+        ("head", head.format_head(report.commit_hash)),
         ("state digest", report.state_digest.to_string()),
         ("certified by", format!("{} with key epoch {}", report.station, report.key_epoch)),
         ("events", report.event_count.to_string()),
@@ -267,10 +277,17 @@ fn print_export_report(report: &ExportReport, output: Output) -> Result<()> {
             format!("{} included, {} omitted", report.body_count, report.omitted_body_count),
         ),
     ];
-    output.print(report, format_fields(fields))
+    let mut value = serde_json::to_value(report)?;
+    value["is_head_confirmed"] = json!(head.hash.is_some());
+    output.print(&value, format_fields(fields))
 }
 
-fn print_proof_report(report: &ProofReport, body: Option<Body>, output: Output) -> Result<()> {
+fn print_proof_report(
+    report: &ProofReport,
+    body: Option<Body>,
+    head: TrustedHead,
+    output: Output,
+) -> Result<()> {
     let ProofReport { commit_number, entry_index, event, .. } = report;
     let mut fields = vec![
         ("verified event", report.event_id.to_string()),
@@ -280,6 +297,7 @@ fn print_proof_report(report: &ProofReport, body: Option<Body>, output: Output) 
             format!("{commit_number}.{entry_index} at {}", format_time(report.timestamp)),
         ),
         ("certified by", format!("{} with key epoch {}", report.station, report.key_epoch)),
+        ("head", head.format_head(report.head_hash)),
         ("organization", report.signer.identity.organization.to_string()),
     ];
     fields.extend(report.chain.iter().map(|link| ("  authorized", format_grant_link(link))));
@@ -296,6 +314,7 @@ fn print_proof_report(report: &ProofReport, body: Option<Body>, output: Output) 
         fields.push(("body", format_content(&content, BodyStatus::Available)));
     }
     value["content"] = json!(content);
+    value["is_head_confirmed"] = json!(head.hash.is_some());
     output.print(&value, format_fields(fields))
 }
 

@@ -2,16 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufReader, Seek};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use realmlog_audit::{ExportedBodyStatus, ExportedEvent, read_export_events};
-use realmlog_client::{BodyStatus, Content, is_id_prefix};
+use realmlog_audit::{
+    ExportedBodyStatus, ExportedEvent, read_export_events, verify_export_with_head,
+};
+use realmlog_client::{BodyStatus, Content, find_message_reference, is_id_prefix};
 use realmlog_protocol::{Actor, AgentId, CircleId, RealmId, require};
 use serde_json::json;
 
+use crate::audit_head::TrustedHead;
 use crate::output::{Output, escape_text, format_content, format_time, shorten_id};
 use crate::user::{ActionAndTimeFilter, describe_action};
 
@@ -19,7 +22,7 @@ use crate::user::{ActionAndTimeFilter, describe_action};
 pub struct Arguments {
     /// The export
     file: PathBuf,
-    /// The realm's full id, which is the only input that is trusted
+    /// The realm's full id, from a source that you trust
     #[arg(long, value_name = "ID")]
     realm: RealmId,
     /// Only this circle: its id or id prefix, or REALM/CIRCLE/CHILD if the file has the bodies
@@ -30,14 +33,25 @@ pub struct Arguments {
     author: Option<String>,
     #[command(flatten)]
     filter: ActionAndTimeFilter,
+    #[command(flatten)]
+    head: TrustedHead,
 }
 
 pub fn print_events(arguments: &Arguments, output: Output) -> Result<()> {
-    let Arguments { file, realm, circle, author, filter } = arguments;
+    let Arguments { file, realm, circle, author, filter, head } = arguments;
     let ActionAndTimeFilter { action, since, until } = filter;
-    let input = File::open(file).with_context(|| format!("cannot open {}", file.display()))?;
+    let mut input = File::open(file).with_context(|| format!("cannot open {}", file.display()))?;
+    // A pass of its own, so that no event of another history is printed.
+    let mut confirmed_report = None;
+    if head.hash.is_some() {
+        confirmed_report =
+            Some(verify_export_with_head(*realm, head.hash, BufReader::new(&input))?);
+        input.rewind()?;
+    }
+    let last_number = confirmed_report.as_ref().map(|report| head.find_confirmed_commit(report));
+    let last_number = last_number.transpose()?.flatten().unwrap_or(u64::MAX);
     let (mut circle_ids, mut person_ids) = (BTreeSet::new(), BTreeSet::new());
-    read_export_events(*realm, BufReader::new(input), |event| {
+    let report = read_export_events(*realm, BufReader::new(input), |event| {
         let is_in_circle = circle.as_ref().is_none_or(|reference| {
             // A name cannot capture a whole id.
             (reference.trim_end_matches('/') == event.circle_path
@@ -55,13 +69,21 @@ pub fn print_events(arguments: &Arguments, output: Output) -> Result<()> {
         person_ids
             .extend((author.is_some() && is_by_author).then_some(event.author.identity.person));
         let is_selected = is_in_circle
+            && event.position.commit_number <= last_number
             && circle_ids.len().max(person_ids.len()) <= 1
             && is_by_author
             && action.is_none_or(|action| action == event.action.get_permission())
             && since.is_none_or(|time| event.timestamp >= time)
             && until.is_none_or(|time| event.timestamp < time);
-        if is_selected { print_event(event, output) } else { Ok(()) }
+        if is_selected { print_event(*realm, event, output) } else { Ok(()) }
     })?;
+    match &confirmed_report {
+        Some(report) => head.check_export(report)?,
+        None => output.print_notice(
+            &json!({ "commit_hash": report.commit_hash, "is_head_confirmed": false }),
+            format!("head: {}", head.format_head(report.commit_hash)),
+        ),
+    }
     require!(
         circle.is_none() || !circle_ids.is_empty(),
         NotFound,
@@ -89,7 +111,7 @@ fn check_unambiguous(option: &str, ids: &BTreeSet<impl ToString>) -> Result<()> 
     Ok(())
 }
 
-fn print_event(event: ExportedEvent, output: Output) -> Result<()> {
+fn print_event(realm: RealmId, event: ExportedEvent, output: Output) -> Result<()> {
     let Actor { identity, agent } = event.author;
     let (agent, content) = (
         Some(agent).filter(|agent| *agent != AgentId::ZERO),
@@ -113,6 +135,7 @@ fn print_event(event: ExportedEvent, output: Output) -> Result<()> {
         event.action.get_permission().to_string(),
         describe_action(event.action, &event.key, text),
     ];
+    let message = find_message_reference(event.action, event.event_id, identity);
     let value = json!({
         "position": columns[0],
         "event_id": event.event_id,
@@ -121,6 +144,7 @@ fn print_event(event: ExportedEvent, output: Output) -> Result<()> {
         "circle_path": event.circle_path,
         "author": { "organization": identity.organization, "person": identity.person, "agent": agent },
         "action": event.action,
+        "message_id": message.map(|message| message.compute_message_id(realm, event.circle)),
         "body_status": event.body_status,
         "key": event.key,
         "content": content,

@@ -3,6 +3,7 @@
 mod archive;
 mod audit;
 mod audit_events;
+mod audit_head;
 mod check;
 mod demo;
 mod dev;

@@ -85,14 +85,28 @@ export class Client {
     return this.#openListedCircle(realm, circleReferences);
   }
 
-  /** Returns the person's realms that the scope includes, pending invitations too, by name. */
+  /**
+   * Returns the person's realms that the scope includes, pending invitations too, by name. Fails
+   * with `replica_behind` if no node can list all of them.
+   */
   async listRealms(): Promise<Realm[]> {
-    return (await this.getRealmList()).realms;
+    const realms = await this.#signer.fetchJson<Realm[]>(this.connection, { path: "/v1/realms" });
+    const list = await this.#completeRealmList({
+      realms,
+      is_incomplete: false,
+      has_all_known_realms: true,
+    });
+    if (!list.is_incomplete) return list.realms;
+    const message = "the node lacks a realm that this client has used";
+    throw new RealmlogError("replica_behind", message, true);
   }
 
-  /** Like `listRealms`, and says whether the node may have omitted any. */
+  /** Like `listRealms`, but omits the realms that the node cannot serve yet, and says so. */
   async getRealmList(): Promise<RealmList> {
-    const list = await fetchRealmList(this.connection, this.#signer);
+    return this.#completeRealmList(await fetchRealmList(this.connection, this.#signer));
+  }
+
+  #completeRealmList(list: RealmList): Promise<RealmList> {
     const getSession = (realmId: string) => this.#getWriter(realmId).session;
     return completeRealmList(list, this.#writers.keys(), getSession);
   }

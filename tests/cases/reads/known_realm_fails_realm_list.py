@@ -1,4 +1,4 @@
-"""One realm that a node cannot serve makes `list_realms` fail for all realms in a client that has used it.
+"""One realm that a node cannot serve makes `get_realm_list` fail for all realms in a client that has used it.
 
 Promise: reads.md (the list omits such a realm and sets `is_incomplete`); SDK-6 (a stalled station delays no other).
 Trigger: a member's node loses its mirror files while the station of one realm is down. A new client lists the other
@@ -25,7 +25,7 @@ async def main():
     async with realmlog.connect("beta") as client:
         for _ in range(2):
             try:
-                result = [realm["name"] for realm in await client.list_realms()]
+                result = [realm["name"] for realm in (await client.get_realm_list())["realms"]]
             except realmlog.RealmlogError as error:
                 result = [error.code]
             print(json.dumps(result), flush=True)
@@ -37,7 +37,7 @@ TYPESCRIPT_SOURCE = """
 import { once } from "node:events";
 const client = realmlog.connect("beta");
 for (;;) {
-  const names = client.listRealms().then((realms) => realms.map(({ name }) => name));
+  const names = client.getRealmList().then(({ realms }) => realms.map(({ name }) => name));
   console.log(JSON.stringify(await names.catch((error) => [error.code])));
   await once(process.stdin, "data");
 }

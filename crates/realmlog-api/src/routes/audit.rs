@@ -54,24 +54,17 @@ async fn prove_event(
     JsonBody(request): JsonBody<ProofRequest>,
 ) -> Result<Json<Encoded<EventProof>>> {
     let read = |source: &RealmSource<'_>| {
-        source.read_state(|state| Ok(check_realm(state, &reader.bundle)?))?;
-        let prove = || {
-            query_source(source, |source| {
-                source.prove_event(&request.event_id, request.include_body)
-            })
+        let prove = || -> Result<EventProof> {
+            let ProofRequest { event_id, include_body, .. } = request;
+            source.read_event_as(&reader.bundle, event_id)?;
+            let proof = query_source(source, |source| source.prove_event(&event_id, include_body))?;
+            // Judged again at a head that is not before the proof's.
+            let circle = proof.entry.event.get_body_circle(event_id);
+            source.read_state(|state| Ok(state.check_read(&reader.bundle, &circle)?))?;
+            Ok(proof)
         };
         // A proof can read more released commits than the cache holds, so a repeat would not progress.
         let proof = block_in_place(|| allow_remote_wait((), prove))?;
-        let circle = proof.entry.event.get_body_circle(request.event_id);
-        let is_readable =
-            source.read_state(|state| Ok(state.check_read(&reader.bundle, &circle).is_ok()))?;
-        require!(
-            is_readable,
-            NotFound,
-            "realm {} has no event {}",
-            request.realm,
-            request.event_id
-        );
         Ok(Json(Encoded(proof)))
     };
     reader.read_realm(&state, request.realm, None, read).await

@@ -7,13 +7,13 @@ use axum::response::IntoResponse;
 use realmlog_client::{
     AllRealmsRequest, BodyStatus, EventDetail, EventPage, EventQuery, ReadQuery,
 };
-use realmlog_protocol::{EventId, RealmId, reject};
+use realmlog_protocol::{EventId, RealmId};
 use utoipa_axum::routes;
 
 use super::Routes;
 use crate::access;
 use crate::body_wait::BodyWait;
-use crate::error::Result;
+use crate::error::{ApiError, Result};
 use crate::event_pages::PageRequest;
 use crate::extract::{JsonBody, Path, Query, State};
 use crate::reader::{Reader, RealmSource};
@@ -59,24 +59,17 @@ async fn get_event(
     Path((realm, event_id)): Path<(RealmId, EventId)>,
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<EventDetail>> {
-    // A hidden event and an absent one give the same error.
-    let create_error =
-        || reject!(NotFound, "realm {realm} has no event {event_id} that the caller may read");
     let read = |source: &RealmSource<'_>| {
         let initial_number = source.ledger.get_head(&realm).map(|head| head.number);
-        let entry = source.ledger.read_event(&realm, &event_id)?;
-        let (mut entry, head) = source.read_state(|state| {
-            access::check_realm(state, &reader.bundle)?;
-            let entry = entry.filter(|entry| {
-                state
-                    .check_read(&reader.bundle, &entry.entry.event.get_body_circle(event_id))
-                    .is_ok()
-            });
-            Ok((entry.ok_or_else(create_error)?, build_head(state)?))
+        let mut entry = source.read_event_as(&reader.bundle, event_id)?;
+        let head = source.read_state(|state| {
+            state.check_read(&reader.bundle, &entry.entry.event.get_body_circle(event_id))?;
+            build_head(state)
         })?;
         if initial_number != Some(head.commit_number) {
             // A commit up to `head` may have redacted the body since it was read.
-            entry = source.ledger.read_entry(&realm, entry.position)?.ok_or_else(create_error)?;
+            let current_entry = source.ledger.read_entry(&realm, entry.position)?;
+            entry = current_entry.ok_or_else(|| ApiError::from_lost_realm(&realm))?;
         }
         let header = entry.entry.event.clone();
         let chain = state.build_chain_view(&*state.resolve_signer(&header.evidence_id)?)?;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
+use parking_lot::Mutex;
 use realmlog_client::{ExplainRequest, Explanation};
 use realmlog_core::{CheckError, History, RealmState, VerifiedBundle};
 use realmlog_protocol::{
@@ -35,21 +36,28 @@ async fn explain_action(
     if let Some(action) = &mut request.action {
         state.station.get_generation(&request.realm).decode_action(action)?;
     }
+    // A denial is an error of the read, so that a mirror that is behind does not report it.
+    let judged_commit = Mutex::new(None);
     let read = |source: &RealmSource<'_>| {
+        *judged_commit.lock() = None;
         source.ledger.read_state_with_history(&request.realm, |state, history| {
             access::check_realm(state, bundle)?;
-            Ok((
-                Some(build_head(state)?.commit_number),
-                check_request(state, history, bundle, &request, time).err(),
-            ))
+            let commit_number = build_head(state)?.commit_number;
+            let verdict = check_request(state, history, bundle, &request, time);
+            *judged_commit.lock() =
+                Some((commit_number, verdict.clone().err().map(|error| error.0)));
+            verdict
         })?
     };
-    let result = reader.read_realm(&state, request.realm, request.min_commit, read).await;
+    let error = reader.read_realm(&state, request.realm, request.min_commit, read).await.err();
+    // Another error, such as a revocation during the read, must not reveal the commit.
+    let is_verdict = |(_, verdict): &(u64, Option<Rejection>)| {
+        verdict.as_ref() == error.as_ref().map(|error| &error.0)
+    };
+    let commit_number = judged_commit.into_inner().filter(is_verdict).map(|(number, _)| number);
     let stop_reason = state.node.check_realm(&request.realm).err().map(ApiError);
-    let result = result.map(|(commit_number, error)| {
-        (commit_number, stop_reason.filter(|_| request.action.is_some()).or(error))
-    });
-    match result.unwrap_or_else(|error| (None, Some(error))) {
+    let stop_reason = stop_reason.filter(|_| commit_number.is_some() && request.action.is_some());
+    match (commit_number, stop_reason.or(error)) {
         (_, Some(error))
             if error.0.code.is_retryable() || error.0.code == ErrorCode::InvalidCursor =>
         {

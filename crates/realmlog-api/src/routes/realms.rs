@@ -16,6 +16,7 @@ use realmlog_protocol::{
 use utoipa_axum::routes;
 
 use super::Routes;
+use crate::annotations::AnnotationKey;
 use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
 use crate::extract::{JsonBody, Path, Query, State};
@@ -38,6 +39,7 @@ pub(super) fn list_routes() -> Routes {
 }
 
 /// Lists the realms of the caller's person that the caller's scope includes, in order of name.
+/// Fails with `replica_behind` instead of omitting one.
 #[utoipa::path(get, path = "/v1/realms", params(RealmQuery), responses((status = OK, body = Vec<RealmView>)))]
 async fn list_realms(
     state: State,
@@ -50,7 +52,29 @@ async fn list_realms(
     // Without its floors, the node knows only the stations of the realms that it has lost.
     let is_awaiting_station = reference.is_some_and(|text| text.parse::<RealmId>().is_err())
         && state.is_awaiting_mirrored_station()?;
-    let realms = build_realm_list(&state, &reader, &query).await?.realms;
+    let Some(text) = &query.reference else {
+        let (list, has_lagging_realm) = build_whole_list(&state, &reader).await?;
+        require!(
+            list.has_all_known_realms && !has_lagging_realm,
+            ReplicaBehind,
+            "this node is still fetching or confirming realms; /v1/realm-list has the others"
+        );
+        let is_selected = |view: &RealmView| query.pending.is_none_or(|is| is == view.is_pending);
+        return Ok(Json(list.realms.into_iter().filter(is_selected).collect()));
+    };
+    let mut realms = build_realm_list(&state, &reader, &query).await?.realms;
+    if realms.is_empty() {
+        let person = reader.bundle.get_identity();
+        let lagging_realms = state.list_lagging_realms(&person).await;
+        realms = build_realm_list(&state, &reader, &query).await?.realms;
+        for realm in lagging_realms.into_iter().filter(|_| realms.is_empty()) {
+            require!(
+                !may_select_lagging_realm(&state, &person, realm, text, query.pending)?,
+                ReplicaBehind,
+                "this node is still fetching a realm that `reference` may name"
+            );
+        }
+    }
     require!(
         !(realms.is_empty() && may_lack_match),
         ReplicaBehind,
@@ -79,18 +103,58 @@ fn may_name_lost_realm(state: &ApiState, reference: &str) -> bool {
     realms.any(|realm| whole_id.is_none_or(|id| id == realm) && !is_denied(realm))
 }
 
+/// Returns whether `reference` would select `realm` if its missing commits have added `person`.
+fn may_select_lagging_realm(
+    api: &ApiState,
+    person: &Identity,
+    realm: RealmId,
+    reference: &str,
+    pending: Option<bool>,
+) -> Result<bool> {
+    let ledger = &api.ledgers.mirror;
+    if ledger.has_member(&realm, person) {
+        return Ok(false);
+    }
+    let acceptance = AnnotationKey::RealmAcceptance(person.person, realm);
+    let name_resolves = pending == Some(true) || api.read_annotation::<bool>(acceptance)?.is_some();
+    let descriptor = RealmSource { api, ledger, realm }.get_descriptor(realm.get_root_circle());
+    let has_other_name = matches!(descriptor, Ok(Ok(descriptor)) if descriptor.name != reference);
+    Ok(is_id_prefix(reference, realm) || (name_resolves && !has_other_name))
+}
+
+/// Lists all realms of `reader`. Also returns whether commits that the node is known to lack can have
+/// added the person to another one, which makes the list incomplete.
+pub(super) async fn build_whole_list(
+    state: &Arc<ApiState>,
+    reader: &Reader,
+) -> Result<(RealmList, bool)> {
+    let mut lagging_realms = state.list_lagging_realms(&reader.bundle.get_identity()).await;
+    let list = build_realm_list(state, reader, &RealmQuery::default()).await?;
+    list.realms.iter().for_each(|view| _ = lagging_realms.remove(&view.id));
+    let has_lagging_realm = !lagging_realms.is_empty();
+    Ok((
+        RealmList { is_incomplete: list.is_incomplete || has_lagging_realm, ..list },
+        has_lagging_realm,
+    ))
+}
+
 /// Call it after a read barrier. Without a `reference`, the list omits a realm that does not pass
 /// the gate for reads, so that it does not hide the remaining realms.
-pub(super) async fn build_realm_list(
+async fn build_realm_list(
     state: &Arc<ApiState>,
     reader: &Reader,
     query: &RealmQuery,
 ) -> Result<RealmList> {
     state.node.wait_for_catch_up(None).await?;
     state.record_earlier_realms().await?;
-    let (mut views, may_lack_realms) = (Vec::new(), state.station.may_lack_realms());
-    let mut has_all_known_realms = !may_lack_realms
-        || (!state.is_awaiting_mirrored_station()? && state.station.has_all_known_realms());
+    let judge_floors = || -> Result<(bool, bool)> {
+        let may_lack_realms = state.station.may_lack_realms();
+        let has_all_known_realms = !may_lack_realms
+            || (!state.is_awaiting_mirrored_station()? && state.station.has_all_known_realms());
+        Ok((may_lack_realms, has_all_known_realms))
+    };
+    let (mut views, (mut may_lack_realms, mut has_all_known_realms)) =
+        (Vec::new(), judge_floors()?);
     let person = reader.bundle.get_identity();
     let list_realms = || async {
         match &query.reference {
@@ -125,6 +189,12 @@ pub(super) async fn build_realm_list(
     for realm in gated_realms {
         tokio::task::coop::consume_budget().await;
         has_all_known_realms &= add_view(realm)?;
+    }
+    if query.reference.is_none() {
+        // The mirror can have deleted a copy meanwhile, in order to replay it.
+        let (may_lack_now, has_all_now) = judge_floors()?;
+        may_lack_realms |= may_lack_now;
+        has_all_known_realms &= has_all_now;
     }
     // The absence of a realm reveals its state too.
     let served_realms = match query.reference.is_some() && !views.is_empty() {

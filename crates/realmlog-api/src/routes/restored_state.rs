@@ -1,15 +1,13 @@
 //! Lets a person review and confirm what a recovery has restored for them.
 
 use axum::Json;
-use realmlog_client::{
-    Author, RealmQuery, RecoveryConfirmation, RestoredDisplayName, RestoredState,
-};
+use realmlog_client::{Author, RecoveryConfirmation, RestoredDisplayName, RestoredState};
 use realmlog_protocol::require;
 use utoipa_axum::routes;
 
 use super::Routes;
 use super::labels::check_person;
-use super::realms::build_realm_list;
+use super::realms::build_whole_list;
 use crate::annotations::AnnotationKey;
 use crate::error::Result;
 use crate::extract::{JsonBody, State};
@@ -36,7 +34,7 @@ async fn get_restored_state(
         restored.labels.push(Author { person_name, ..state.build_person_view(person)? });
     }
     restored.labels.sort_by_cached_key(|view| (view.person_name.clone(), view.get_identity()));
-    let list = build_realm_list(&state, &reader, &RealmQuery::default()).await?;
+    let (list, _) = build_whole_list(&state, &reader).await?;
     restored.is_incomplete = list.is_incomplete;
     for view in list.realms {
         if let Some(text) = state.read_unconfirmed_display_name(view.id, identity)? {

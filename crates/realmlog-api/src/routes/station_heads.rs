@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use axum::Json;
 use futures::future::join_all;
-use realmlog_client::{Head, ReadQuery, RealmList, RealmListQuery, RealmQuery};
+use realmlog_client::{Head, ReadQuery, RealmList, RealmListQuery};
 use realmlog_core::RealmState;
 use realmlog_protocol::{GrantKind, OrganizationId, RealmId, reject, require};
 use utoipa_axum::routes;
 
 use super::Routes;
-use super::realms::build_realm_list;
+use super::realms::build_whole_list;
 use crate::error::Result;
 use crate::extract::{Path, Query, State};
 use crate::reader::{LiveReader, Reader, RealmSource};
@@ -83,7 +83,7 @@ async fn get_realm_list(
         // The barrier covers realms that were transferred to this station meanwhile.
         reader.authorize(&state).await?;
     }
-    let list = build_realm_list(&state, &reader, &RealmQuery::default()).await?;
+    let (list, _) = build_whole_list(&state, &reader).await?;
     let has_all_heads = unreachable_stations.is_empty() && lagging_stations.is_empty();
     Ok(Json(RealmList {
         is_incomplete: list.is_incomplete || !has_all_heads,

@@ -100,6 +100,16 @@ impl Subscriber {
         realm: RealmId,
         query: EventQuery,
     ) -> Result<Box<Self>> {
+        api.confirm_refusal(realm, || Self::try_open(api.clone(), reader.clone(), realm, query))
+            .await
+    }
+
+    async fn try_open(
+        api: Arc<ApiState>,
+        reader: Reader,
+        realm: RealmId,
+        query: EventQuery,
+    ) -> Result<Box<Self>> {
         find_start(query.after)?;
         reader.check_mirroring(&api, &realm).await?;
         reader.refuse_outsider(&api, realm, query).await?;
@@ -146,7 +156,7 @@ impl Subscriber {
         if !error.0.code.is_retryable() {
             error = self.record_served().await.err().unwrap_or(error);
         }
-        error.adjust_for_known_realm(&self.realm)
+        self.api.adjust_for_replay(&self.realm, error.adjust_for_known_realm(&self.realm))
     }
 
     async fn record_served(&self) -> Result<()> {

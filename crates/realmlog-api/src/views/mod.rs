@@ -13,12 +13,10 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_client::{EventView, Head};
-use realmlog_core::RealmState;
-use realmlog_ledger::StoredEntry;
-use realmlog_protocol::{
-    Action, CircleDescriptor, CircleId, Generation, MessageReference, RealmId,
-};
+use realmlog_client::{EventView, Head, find_message_reference};
+use realmlog_core::{RealmState, VerifiedBundle};
+use realmlog_ledger::{LedgerError, StoredEntry};
+use realmlog_protocol::{CircleDescriptor, CircleId, Domain, EventId, Generation, RealmId, reject};
 
 pub(crate) use self::authors::RealmResponse;
 use self::labels::LabelCache;
@@ -59,18 +57,47 @@ pub(crate) fn build_head(state: &RealmState) -> Result<Head> {
 }
 
 impl RealmSource<'_> {
+    /// Returns the event `event_id` if it `is_visible`. A hidden event gives the same error as an
+    /// absent one, also while a source of released history is down.
+    pub fn read_visible_event(
+        &self,
+        event_id: EventId,
+        is_visible: impl FnOnce(&StoredEntry) -> Result<bool>,
+    ) -> Result<StoredEntry> {
+        let realm = &self.realm;
+        let absence = match self.ledger.read_event(realm, &event_id) {
+            Ok(Some(entry)) => match is_visible(&entry)? {
+                true => return Ok(entry),
+                // No event has this id, so its lookup has the outcome of an absent event's.
+                false => self.ledger.read_event(realm, &EventId(Domain::Body.hash(&event_id))),
+            },
+            absence => absence,
+        };
+        let message = format!("realm {realm} has no event {event_id} that the caller may read");
+        Err(match absence {
+            Ok(_) => reject!(NotFound, "{message}").into(),
+            Err(error @ LedgerError::UnverifiedAbsence) => {
+                reject!(UnverifiedAbsence, "{message}; {error}").into()
+            }
+            Err(error) => error.into(),
+        })
+    }
+
+    /// Like [`Self::read_visible_event`], for an event that `bundle` may read.
+    pub fn read_event_as(&self, bundle: &VerifiedBundle, event_id: EventId) -> Result<StoredEntry> {
+        self.read_state(|state| Ok(state.check_realm_access(bundle)?))?;
+        self.read_visible_event(event_id, |stored| {
+            let circle = stored.entry.event.get_body_circle(event_id);
+            self.read_state(|state| Ok(state.check_read(bundle, &circle).is_ok()))
+        })
+    }
+
     pub fn build_event_view(&self, entry: StoredEntry) -> Result<EventView> {
         let body = self.decode_body(&entry)?;
         let StoredEntry { position: cursor, timestamp, event_id, entry, .. } = entry;
         let event = entry.event.content;
         let author = self.api.get_author(&event.evidence_id)?;
-        let message = match event.action {
-            Action::MessagePost => {
-                Some(MessageReference { author: author.get_identity(), post: event_id })
-            }
-            Action::MessageEdit(message) | Action::MessageRedact(message) => Some(message),
-            _ => None,
-        };
+        let message = find_message_reference(&event.action, event_id, author.get_identity());
         Ok(EventView {
             cursor,
             event_id,

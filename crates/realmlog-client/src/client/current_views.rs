@@ -31,7 +31,20 @@ impl Client {
         }
     }
 
-    /// Like [`Self::list_realms`], and says whether the node may have omitted any.
+    /// Returns the realms of this client's person that its scope includes. Fails with
+    /// `replica_behind` if no node can list all of them.
+    pub async fn list_realms(&self) -> Result<Vec<RealmView>> {
+        let realms = self.get_json("/v1/realms", &()).await?;
+        let list = self.complete_realm_list(RealmList { realms, ..RealmList::default() }).await?;
+        if list.is_incomplete {
+            let rejection =
+                reject!(ReplicaBehind, "the node lacks a realm that this client has used");
+            return Err(ClientError::Api(Box::new(rejection.into())));
+        }
+        Ok(list.realms)
+    }
+
+    /// Like [`Self::list_realms`], but omits the realms that the node cannot serve yet, and says so.
     pub async fn get_realm_list(&self) -> Result<RealmList> {
         match self.fetch_realm_list(RealmListQuery::default()).await {
             Err(error) if error.code() == ErrorCode::UpgradeRequired => {

@@ -22,12 +22,6 @@ impl Client {
         self.fetch_head(realm, Some(commit_number)).await
     }
 
-    /// Returns the realms of this client's person that its scope includes. A node omits those that
-    /// it cannot serve yet, which [`Self::get_realm_list`] reports.
-    pub async fn list_realms(&self) -> Result<Vec<RealmView>> {
-        Ok(self.get_realm_list().await?.realms)
-    }
-
     /// Like [`Self::list_realms`], but only those that `reference` resolves to: by id prefix, or by
     /// name unless they are pending.
     pub async fn find_realms(&self, reference: &str) -> Result<Vec<RealmView>> {
@@ -106,7 +100,8 @@ impl Client {
     /// after the node has reached the station's head, unless the node runs release 0.2.0.
     pub async fn get_event(&self, realm: RealmId, event_id: EventId) -> Result<EventDetail> {
         match self.get_applied_event(realm, event_id).await {
-            Err(error) if error.code() == ErrorCode::NotFound => {}
+            Err(error)
+                if matches!(error.code(), ErrorCode::NotFound | ErrorCode::UnverifiedAbsence) => {}
             result => return result,
         }
         self.wait_for_station_head(realm).await?;

@@ -47,6 +47,7 @@ impl Client {
             Box::pin(self.secret_reads.run_read(realm, read)).await?;
         }
         let mut backoff = self.connection.transport().start_backoff();
+        let mut has_station_head = false;
         loop {
             if let Some(secret) = self.state.lock().secrets.get(&circle) {
                 return Ok(secret.hash_record_key(key));
@@ -59,6 +60,11 @@ impl Client {
                 }
                 Some(_) => {
                     reject!(OutOfScope, "the scope does not include the records of circle {circle}")
+                }
+                None if !has_station_head => {
+                    self.get_station_head(realm).await?;
+                    has_station_head = true;
+                    continue;
                 }
                 None => {
                     reject!(NotCircleMember, "circle {circle} is not visible to this credential")

@@ -4,14 +4,30 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use realmlog_protocol::{
-    Action, CircleId, Cursor, EventId, Identity, MessageId, Permission, RealmId, SignedEvent,
-    Timestamp,
+    Action, CircleId, Cursor, EventId, Identity, MessageId, MessageReference, Permission, RealmId,
+    SignedEvent, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::encoding::{cursor_text, optional_cursor, optional_identity};
 use super::{Author, Content, GrantView, Head};
+
+/// Returns the message or record value that the event `event_id` of `author` creates, edits or
+/// redacts. A redaction erases the events of its circle that have the same reference.
+pub fn find_message_reference(
+    action: &Action,
+    event_id: EventId,
+    author: Identity,
+) -> Option<MessageReference> {
+    match action {
+        Action::MessagePost | Action::RecordPut { .. } | Action::RecordDelete { .. } => {
+            Some(MessageReference { author, post: event_id })
+        }
+        Action::MessageEdit(message) | Action::MessageRedact(message) => Some(*message),
+        _ => None,
+    }
+}
 
 /// Selects the events of a page. A subscription takes only `after`, `circle` and `min_commit`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -141,7 +157,7 @@ pub struct EventView {
     /// The action's `type` and parameters.
     #[schema(value_type = Object)]
     pub action: Action,
-    /// The message that a post creates, or that an edit or redaction changes.
+    /// The message or record value that the event creates, edits or redacts.
     #[schema(value_type = Option<String>)]
     pub message_id: Option<MessageId>,
     pub body_status: BodyStatus,

@@ -25,9 +25,8 @@ impl Ledger {
     ) -> Result<SearchPage> {
         let is_match = |event: &Event| match &event.action {
             _ if event.circle != circle => false,
-            Action::MessagePost => event.compute_id() == message.post,
             Action::MessageEdit(target) | Action::MessageRedact(target) => target == message,
-            _ => false,
+            action => crate::is_redaction_target(action) && event.compute_id() == message.post,
         };
         let message_id = message.compute_message_id(*realm, circle);
         let keys = [Key::Event(&message.post), Key::Edit(&message_id), Key::Redaction(&message_id)];

@@ -437,14 +437,16 @@ fn source_cannot_omit_a_dropped_edit() {
 }
 
 #[test]
-#[should_panic = "known issue: the mirror trusts the source's denial"]
 fn source_cannot_deny_a_dropped_event() {
     let mut fixture = Fixture::new();
     let (mirror, message, _) = create_mirror_with_false_lookups(&mut fixture);
 
     let position = allow_remote_wait((), || mirror.find_event(&fixture.realm.id, &message.post));
 
-    assert!(!matches!(position, Ok(None)), "known issue: the mirror trusts the source's denial");
+    assert!(
+        matches!(position, Err(realmlog_ledger::LedgerError::UnverifiedAbsence)),
+        "{position:?}"
+    );
 }
 
 #[test]

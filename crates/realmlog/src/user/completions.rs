@@ -70,8 +70,9 @@ fn list_circle_paths(prefix: &str) -> Result<Vec<String>> {
     let fetch_names = async {
         let Some((realm, _)) = prefix.split_once('/') else {
             return Ok(client
-                .list_realms()
+                .get_realm_list()
                 .await?
+                .realms
                 .into_iter()
                 .filter_map(|view| view.name.filter(|_| !view.is_pending))
                 .collect());

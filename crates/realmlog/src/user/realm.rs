@@ -188,6 +188,7 @@ async fn show_realm(reference: &str, client: &Client, session: &Session) -> Resu
         ("closed", settings.closed.to_string()),
         ("events", head.event_count.to_string()),
         ("commit", format!("{} at {}", head.commit_number, format_time(head.timestamp))),
+        ("commit hash", head.commit_hash.to_string()),
         ("state digest", head.state_digest.to_string()),
     ];
     let predecessor = settings.predecessor.map(|Predecessor { realm, commit_number, .. }| {

@@ -158,7 +158,7 @@ async fn every_read_crosses_the_boundary_or_fails_with_a_retryable_error() {
         );
     }
     let error = member.get_event(realm, EventId::ZERO).await.unwrap_err();
-    assert_eq!(error.code(), ErrorCode::NotFound, "{error}");
+    assert_eq!(error.code(), ErrorCode::UnverifiedAbsence, "{error}");
     let as_operator = format!("--realm {realm} --config {}", node.directory().display());
     cli.run_json(&format!("audit export --bodies -o mirror.audit {as_operator}")).await;
     cli.run_json(&format!("audit prove {old_id} --body -o old.proof {as_operator}")).await;

@@ -102,8 +102,13 @@ async fn killed_organization_serves_what_it_had_served_while_it_is_isolated() {
     organization.start().await.unwrap();
 
     for node in organization.nodes() {
-        partners.assert_next_answer(&guest, node, Err(ErrorCode::NotRealmMember)).await;
         partners.assert_next_answer(&partners.persons[1], node, Ok(removal)).await;
+        // A commit that the node has missed can have added the guest again.
+        assert_eq!(partners.read_head(&guest, node).await, Err(ErrorCode::ReplicaBehind));
+    }
+    partners.federation.heal_partitions().await.unwrap();
+    for node in organization.nodes() {
+        partners.assert_next_answer(&guest, node, Err(ErrorCode::NotRealmMember)).await;
     }
 }
 

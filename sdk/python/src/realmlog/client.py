@@ -79,11 +79,20 @@ class Client:
         return await self._open_listed_circle(realm, circle_references)
 
     async def list_realms(self) -> list[Realm]:
-        """Return the person's realms that the scope includes, pending invitations too, by name."""
-        return (await self.get_realm_list())["realms"]
+        """Return the person's realms that the scope includes, pending invitations too, by name.
+
+        Fail with `replica_behind` if no node can list all of them.
+        """
+        realms = await self._signer.fetch_json(self.connection, Request("/v1/realms"))
+        result = RealmList(realms=realms, is_incomplete=False, has_all_known_realms=True)
+        result = await complete_realm_list(result, self._realms, self._get_session)
+        if result["is_incomplete"]:
+            message = "the node lacks a realm that this client has used"
+            raise RealmlogError("replica_behind", message, retryable=True)
+        return result["realms"]
 
     async def get_realm_list(self) -> RealmList:
-        """Like `list_realms`, and say whether the node may have omitted any."""
+        """Like `list_realms`, but omit the realms that the node cannot serve yet, and say so."""
         result = await fetch_realm_list(self.connection, self._signer)
         return await complete_realm_list(result, self._realms, self._get_session)
 

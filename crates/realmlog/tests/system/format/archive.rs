@@ -230,7 +230,7 @@ impl StartedArchive {
         for (realm, stored, _) in self.load_expected() {
             assert_eq!(describe_stored_realm(&node, realm).await, stored);
         }
-        self.load_client("carol").list_realms().await.unwrap();
+        self.load_client("carol").get_realm_list().await.unwrap();
         self.assert_revoked("dave").await;
     }
 
@@ -248,7 +248,7 @@ impl StartedArchive {
     /// Waits until the node lists Alice's realms, with or without those of a stopped peer.
     pub async fn wait_for_realm_list(&self) {
         let alice = self.load_client("alice");
-        retry_until_ok(TIMEOUT, || async { Ok(alice.list_realms().await?) }).await.unwrap();
+        retry_until_ok(TIMEOUT, || async { Ok(alice.get_realm_list().await?) }).await.unwrap();
     }
 
     /// Returns how many of Alice's realms are pending. Another person created one and invited her.
