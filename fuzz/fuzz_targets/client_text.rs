@@ -24,5 +24,6 @@ fuzz_target!(|input: (Mutation, &str)| {
     let _ = serde_json::from_str::<EventPage>(text);
     let _ = serde_json::from_str::<EventQuery>(text);
     let _ = serde_json::from_str::<Problem>(text);
+    realmlog_client::secrets::redact_parse_error(text);
     realmlog_client::fuzzing::decode_event_stream(text.as_bytes());
 });

@@ -7,6 +7,7 @@ use std::{env, fs, io};
 use serde::{Deserialize, Serialize};
 
 use crate::files::{lock_file, write_private_file};
+use crate::secrets::{describe_toml_error, redact_path, redact_setting};
 use crate::{Client, ClientError, Connection, ConnectionOptions, Credential, Result};
 
 /// The nodes of one organization, and the credential to use there.
@@ -103,8 +104,8 @@ impl Contexts {
             Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
             result => result.map_err(|error| ClientError::from_file(path, error))?,
         };
-        let contexts =
-            toml::from_str(&text).map_err(|error| ClientError::from_file(path, error))?;
+        let contexts = toml::from_str(&text)
+            .map_err(|error| ClientError::from_file(path, describe_toml_error(&text, &error)))?;
         Ok(Self { path: path.to_owned(), ..contexts })
     }
 
@@ -144,7 +145,8 @@ impl Contexts {
     /// Returns the context `name`. The error lists the existing names.
     pub fn get(&self, name: &str) -> Result<&Context> {
         self.contexts.get(name).ok_or_else(|| {
-            let (path, names) = (self.path.display(), Vec::from_iter(self.contexts.keys()));
+            let (path, names) = (redact_path(&self.path), Vec::from_iter(self.contexts.keys()));
+            let name = redact_setting(name);
             ClientError::InvalidInput(format!("{path} has no context {name:?}; it has {names:?}"))
         })
     }

@@ -1,20 +1,21 @@
 //! The SDK's error type.
 
-use std::io;
 use std::path::{Path, PathBuf};
+use std::{fmt, io};
 
 use realmlog_protocol::{ErrorCode, Rejection, Submission};
 
 use crate::Problem;
+use crate::secrets::{redact_path, redact_secrets};
 
 /// The result of an SDK call.
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
 
-/// Why an SDK call failed.
-#[derive(Debug, thiserror::Error)]
+/// Why an SDK call failed. Its `Display` and `Debug` texts hold no secret.
+#[derive(thiserror::Error)]
 pub enum ClientError {
     /// No copy of the event committed, and none will.
-    #[error("refused: {0}")]
+    #[error("refused: {}", redact_secrets(&.0.to_string()))]
     Refused(Rejection),
     /// The event is not in the log, and it is too old to commit.
     #[error("expired: {0}")]
@@ -36,7 +37,7 @@ pub enum ClientError {
         reason: Rejection,
     },
     /// The server answered with a problem document.
-    #[error("{}: {}", .0.code, .0.detail)]
+    #[error("{}: {}", .0.code, redact_secrets(&.0.detail))]
     Api(Box<Problem>),
     /// No response arrived.
     #[error("request to {url} failed: {cause}")]
@@ -50,19 +51,25 @@ pub enum ClientError {
     #[error("invalid response: {0}")]
     InvalidResponse(String),
     /// An argument or setting is invalid.
-    #[error("{0}")]
+    #[error("{}", redact_secrets(.0))]
     InvalidInput(String),
     /// Nothing visible to the caller has the given name.
-    #[error("{0}")]
+    #[error("{}", redact_secrets(.0))]
     NotFound(String),
     /// A local file could not be read, parsed or written.
-    #[error("{}: {reason}", path.display())]
+    #[error("{}: {}", redact_path(path), redact_secrets(reason))]
     File {
         /// The file.
         path: PathBuf,
         /// What went wrong.
         reason: String,
     },
+}
+
+impl fmt::Debug for ClientError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("ClientError").field(&self.code()).field(&self.to_string()).finish()
+    }
 }
 
 impl ClientError {

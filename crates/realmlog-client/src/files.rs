@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use self::replacement::{Access, replace_file};
 pub use self::replacement::{FileLock, check_file_is_creatable, create_directories, lock_file};
+use crate::secrets::redact_parse_error;
 use crate::types::encoding::base64_borsh;
 use crate::{ClientError, Result};
 
@@ -70,7 +71,7 @@ pub fn save_bundle(path: impl AsRef<Path>, bundle: &EvidenceBundle) -> Result<()
 pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = fs::read_to_string(path).map_err(|error| ClientError::from_file(path, error))?;
     serde_json::from_str(text.trim_start_matches('\u{feff}'))
-        .map_err(|error| ClientError::from_file(path, error))
+        .map_err(|error| ClientError::from_file(path, redact_parse_error(&error.to_string())))
 }
 
 /// Writes `value` as JSON, like [`write_private_file`].

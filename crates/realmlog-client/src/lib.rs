@@ -34,6 +34,7 @@ mod grant_request;
 mod names;
 pub mod pipelining;
 mod resuming_stream;
+pub mod secrets;
 mod signed_lifetime;
 mod subscription;
 mod transport;

@@ -146,9 +146,10 @@ impl ArchiveConfig {
         match (&self.access_key_id, &self.secret_access_key_file, self.use_platform_credentials) {
             (None, None, true) => Ok(S3Credentials::Platform),
             (Some(id), Some(path), false) => {
-                let secret = fs::read_to_string(path).with_context(|| {
-                    format!("cannot read secret_access_key_file {}", path.display())
-                })?;
+                // An S3 secret in place of the path has no format by which it could be redacted.
+                let secret = fs::read_to_string(path).context(
+                    "cannot read secret_access_key_file, which must be the path of a file",
+                )?;
                 let secret = secret.trim_start_matches('\u{feff}').trim().to_owned();
                 let is_token = |text: &str| {
                     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic())

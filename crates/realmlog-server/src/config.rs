@@ -6,8 +6,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use jiff::{SignedDuration, Span, SpanRelativeTo};
+use realmlog_client::secrets::describe_toml_error;
 use realmlog_federation::FederationConfig;
 use realmlog_protocol::OrganizationId;
 use realmlog_transport::{DEFAULT_MAX_TICK_INTERVAL, NodeIndex};
@@ -198,7 +199,8 @@ impl NodeConfig {
     }
 
     pub(crate) fn parse(text: &str, base_directory: &Path) -> Result<Self> {
-        let mut config: Self = toml::from_str(text)?;
+        let mut config: Self =
+            toml::from_str(text).map_err(|error| anyhow!(describe_toml_error(text, &error)))?;
         config.storage.message_retention =
             config.storage.message_retention.or(config.default_message_retention);
         let mut paths = vec![&mut config.data_directory, &mut config.identity_directory];

@@ -3,9 +3,10 @@
 use std::io;
 
 use realmlog_client::{ClientError, Problem};
-use realmlog_protocol::{ErrorCode, Rejection};
-use serde_json::{Value, json};
+use realmlog_protocol::{ErrorCode, Rejection, reject};
+use serde_json::json;
 
+use crate::argument_secrets::ArgumentSecrets;
 use crate::output::{escape_json, escape_lines};
 
 #[derive(Clone, Copy)]
@@ -19,29 +20,39 @@ enum ExitStatus {
     OutcomeUnknown = 7,
 }
 
-/// Prints `error` on standard error and returns its exit status.
-pub fn report_error(error: &anyhow::Error, json: bool) -> u8 {
+/// Like [`report_error`] for the argument parser, whose errors include `--help` and `--version`.
+pub fn report_usage_error(error: &clap::Error, json: bool) -> u8 {
+    let text = error.to_string();
+    if !error.use_stderr() || !(json || text.starts_with("error: ")) {
+        error.exit();
+    }
+    let rejection = reject!(InvalidRequest, "{}", text.trim_start_matches("error: ").trim_end());
+    let failure = if json { rejection.into() } else { anyhow::Error::msg(rejection.message) };
+    report_error(&failure, &ArgumentSecrets::from_usage_error(error), json);
+    ExitStatus::InvalidInput as u8
+}
+
+/// Prints `error` on standard error without `secrets`, and returns its exit status.
+pub fn report_error(error: &anyhow::Error, secrets: &ArgumentSecrets, json: bool) -> u8 {
     // A reader such as `head` has closed standard output.
     let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     if error.chain().count() == 1 && error.downcast_ref().is_some_and(is_broken_pipe) {
         return ExitStatus::Failure as u8;
     }
+    let message = secrets.redact_message(&format!("{error:#}"));
     if json {
-        eprintln!("{}", escape_json(&describe_error(error).to_string()));
+        // The code is null for a local failure that has none.
+        let code = find_rejection(error).map(|rejection| rejection.code);
+        let document = json!({ "error": { "code": code, "message": message } });
+        eprintln!("{}", escape_json(&document.to_string()));
     } else {
-        eprintln!("error: {}", escape_lines(&format!("{error:#}")));
+        eprintln!("error: {}", escape_lines(&message));
     }
     let status = match error.downcast_ref() {
         Some(ClientError::InvalidResponse(_)) => ExitStatus::Failure,
         _ => find_rejection(error).map_or(ExitStatus::Failure, classify_rejection),
     };
     status as u8
-}
-
-/// Returns `{"error": {"code", "message"}}`. The code is null for a local failure that has none.
-fn describe_error(error: &anyhow::Error) -> Value {
-    let code = find_rejection(error).map(|rejection| rejection.code);
-    json!({ "error": { "code": code, "message": format!("{error:#}") } })
 }
 
 /// Returns the stable code and the message of `error`, if it has a code.

@@ -1,6 +1,7 @@
 //! The `realmlog` command: parses arguments and dispatches to one module per command.
 
 mod archive;
+mod argument_secrets;
 mod audit;
 mod audit_events;
 mod audit_head;
@@ -23,8 +24,9 @@ use std::ffi::OsString;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
+use crate::argument_secrets::ArgumentSecrets;
 use crate::runtime::run_until_interrupted;
 
 #[global_allocator]
@@ -100,17 +102,16 @@ fn main() -> ExitCode {
 
 /// Runs a real or a simulated process, and returns its exit status.
 fn run_program(arguments: Vec<OsString>) -> u8 {
-    let cli = match Cli::try_parse_from(&arguments) {
-        Ok(cli) => cli,
-        Err(error) if error.use_stderr() && arguments.iter().any(|text| text == "--json") => {
-            let rejection = realmlog_protocol::reject!(
-                InvalidRequest,
-                "{}",
-                error.to_string().trim_start_matches("error: ").trim_end()
-            );
-            return exit_status::report_error(&rejection.into(), true);
+    let parse_arguments = || {
+        let matches = Cli::command().try_get_matches_from(&arguments)?;
+        Ok((Cli::from_arg_matches(&matches)?, ArgumentSecrets::from_matches(&matches)))
+    };
+    let (cli, secrets) = match parse_arguments() {
+        Ok(parsed) => parsed,
+        Err(error) => {
+            let json = arguments.iter().any(|text| text == "--json");
+            return exit_status::report_usage_error(&error, json);
         }
-        Err(error) => error.exit(),
     };
     let json = cli.json;
     let result = match cli.command.find_simulation_seed() {
@@ -120,7 +121,7 @@ fn run_program(arguments: Vec<OsString>) -> u8 {
         }
         _ => run_command(cli).map(|()| 0),
     };
-    result.unwrap_or_else(|error| exit_status::report_error(&error, json))
+    result.unwrap_or_else(|error| exit_status::report_error(&error, &secrets, json))
 }
 
 fn format_long_version() -> &'static str {

@@ -10,11 +10,12 @@ use anyhow::{Context, Result, anyhow, ensure};
 use argon2::{Algorithm, Argon2, Params, Version};
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use realmlog_client::files::{load_key, read_json_file, write_json_file};
+use realmlog_client::secrets::MIN_SECRET_LENGTH;
 use realmlog_protocol::{PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
 
-const PASSPHRASE_VARIABLE: &str = "REALMLOG_PASSPHRASE";
-const MIN_PASSPHRASE_LENGTH: usize = 12;
+pub const PASSPHRASE_VARIABLE: &str = "REALMLOG_PASSPHRASE";
+const MIN_PASSPHRASE_LENGTH: usize = MIN_SECRET_LENGTH;
 const FILE_VERSION: u32 = 1;
 /// The second recommended option of RFC 9106. A change needs a new `FILE_VERSION`.
 const ARGON2_MEMORY_KIB: u32 = 64 << 10;

@@ -1,6 +1,6 @@
 //! `realmlog server`: prepares the process and runs one node in it.
 
-use std::io::IsTerminal;
+use std::io::{self, IsTerminal, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::pin::pin;
@@ -9,6 +9,7 @@ use std::sync::Once;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use realmlog_client::secrets::redact_secrets;
 use realmlog_server::config::{LogConfig, LogFormat, LogLevel, NodeConfig};
 use realmlog_server::operator::Faults;
 use realmlog_server::{Exit, RunOptions, run_node};
@@ -130,6 +131,20 @@ fn abort_on_panic() {
     }));
 }
 
+/// Writes to standard error. The logger passes each line in one call, so no secret is split.
+struct RedactingWriter;
+
+impl Write for RedactingWriter {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        io::stderr().write_all(redact_secrets(&String::from_utf8_lossy(line)).as_bytes())?;
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        io::stderr().flush()
+    }
+}
+
 fn install_logger(LogConfig { level, format }: LogConfig) {
     let level = match level {
         LogLevel::Error => LevelFilter::ERROR,
@@ -142,10 +157,10 @@ fn install_logger(LogConfig { level, format }: LogConfig) {
         if level == LevelFilter::DEBUG { LevelFilter::WARN } else { LevelFilter::OFF };
     let filter = Targets::new().with_target("realmlog", level).with_default(library_level);
     let layer =
-        tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
+        tracing_subscriber::fmt::layer().with_writer(|| RedactingWriter).log_internal_errors(false);
     let registry = tracing_subscriber::registry().with(filter);
     match format {
-        LogFormat::Text => registry.with(layer.with_ansi(std::io::stderr().is_terminal())).init(),
+        LogFormat::Text => registry.with(layer.with_ansi(io::stderr().is_terminal())).init(),
         LogFormat::Json => registry.with(layer.json().flatten_event(true)).init(),
     }
 }

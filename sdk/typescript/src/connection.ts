@@ -15,6 +15,7 @@ import { StationFlow } from "./flow.js";
 import { NodeHealth } from "./health.js";
 import { type Station, verifyStationIdentity } from "./proofs.js";
 import type { StationIdentity } from "./protocol.js";
+import { describeFileError } from "./redaction.js";
 import { parseJson } from "./types.js";
 import { UploadRate } from "./upload.js";
 
@@ -48,7 +49,7 @@ function readCertificates(path: string): Buffer {
   try {
     return readFileSync(path);
   } catch (error) {
-    throw new RealmlogError("invalid_request", `cannot load ${path}: ${error}`);
+    throw new RealmlogError("invalid_request", `cannot load ${describeFileError(path, error)}`);
   }
 }
 

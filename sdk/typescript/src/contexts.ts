@@ -9,6 +9,7 @@ import { Client } from "./client.js";
 import { Connection } from "./connection.js";
 import type { Credential } from "./credential.js";
 import { RealmlogError } from "./errors.js";
+import { describeFileError, redactSetting } from "./redaction.js";
 
 interface Context {
   endpoints?: string[];
@@ -20,7 +21,7 @@ function readContexts(path: string): { current?: string; contexts?: Record<strin
   try {
     return existsSync(path) ? parse(new TextDecoder().decode(readFileSync(path))) : {};
   } catch (error) {
-    throw new RealmlogError("invalid_request", `cannot load ${path}: ${error}`);
+    throw new RealmlogError("invalid_request", `cannot load ${describeFileError(path, error)}`);
   }
 }
 
@@ -45,7 +46,8 @@ function loadContext(requestedName?: string): Context {
   const { current, contexts = {} } = readContexts(path);
   const name = getSetting("REALMLOG_CONTEXT", requestedName) || current;
   if (name && !Object.hasOwn(contexts, name)) {
-    throw new RealmlogError("invalid_request", `${path} has no context "${name}"`);
+    const message = `${redactSetting(path)} has no context "${redactSetting(name)}"`;
+    throw new RealmlogError("invalid_request", message);
   }
   return name ? contexts[name] : {};
 }

@@ -16,6 +16,7 @@ import {
   READ_TOKEN,
   type StateProof,
 } from "./protocol.js";
+import { describeFileError } from "./redaction.js";
 import { decodeLifetime } from "./signed-lifetime.js";
 import { getTimeAfter } from "./types.js";
 
@@ -77,9 +78,8 @@ export class Credential {
       const isValid = lifetime_ms && lifetime_ms <= (signed.lifetimeMs ?? 0) + maxDelayMs;
       return isValid ? new Credential(signed.key, signed.bundle, lifetime_ms) : signed;
     } catch (error) {
-      // A SyntaxError quotes the file, which holds the secret key.
-      const reason = error instanceof SyntaxError ? "invalid JSON" : error;
-      throw new RealmlogError("invalid_request", `cannot load credential file ${path}: ${reason}`);
+      const message = `cannot load credential file ${describeFileError(path, error)}`;
+      throw new RealmlogError("invalid_request", message);
     }
   }
 

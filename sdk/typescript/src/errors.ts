@@ -1,5 +1,7 @@
 /** The errors of the SDK. */
 
+import { redactSecrets } from "./redaction.js";
+
 /**
  * A failure with a stable `code`, such as `version_conflict`. A write that throws it did not commit
  * and never will, unless it is an {@link UnknownOutcomeError}.
@@ -10,7 +12,7 @@ export class RealmlogError extends Error {
     message: string,
     readonly retryable = false,
   ) {
-    super(`${code}: ${message}`);
+    super(`${code}: ${redactSecrets(String(message))}`);
   }
 }
 

@@ -6,7 +6,8 @@ mod validation;
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use realmlog_client::secrets::describe_toml_error;
 
 pub use schema::*;
 pub use target::Target;
@@ -55,7 +56,8 @@ impl Workload {
     /// Parses and validates the TOML document `text`.
     pub fn parse(text: &str, size: Size) -> Result<Self> {
         let mut skipped_keys = Vec::new();
-        let deserializer = toml::Deserializer::parse(text)?;
+        let deserializer = toml::Deserializer::parse(text)
+            .map_err(|error| anyhow!(describe_toml_error(text, &error)))?;
         let mut common: WorkloadFile = serde_ignored::deserialize(deserializer, |path| {
             skipped_keys.push(path.to_string().replace(".?", ""));
         })?;

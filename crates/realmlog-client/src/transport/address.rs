@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::pipelining::parse_decimal;
+use crate::secrets::redact_setting;
 use crate::{ClientError, Result};
 
 pub(super) const HTTP1_ALPN: &[u8] = b"http/1.1";
@@ -40,8 +41,9 @@ pub(super) struct Address {
 
 impl Address {
     pub fn parse(url: &str, ca_certificate_pem: Option<&str>) -> Result<Self> {
-        Self::try_parse(url, ca_certificate_pem)
-            .map_err(|reason| ClientError::InvalidInput(format!("endpoint {url:?}: {reason}")))
+        Self::try_parse(url, ca_certificate_pem).map_err(|reason| {
+            ClientError::InvalidInput(format!("endpoint {:?}: {reason}", redact_setting(url)))
+        })
     }
 
     fn try_parse(

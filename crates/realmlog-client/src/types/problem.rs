@@ -5,6 +5,8 @@ use realmlog_protocol::{ErrorCode, Rejection};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::secrets::redact_secrets;
+
 /// An RFC 9457 problem document.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
@@ -26,11 +28,18 @@ pub struct Problem {
 
 impl From<Rejection> for Problem {
     fn from(Rejection { code, message }: Rejection) -> Self {
+        // Only these codes quote a request's text, and the others are frequent under overload.
+        let detail = match code {
+            ErrorCode::InvalidRequest | ErrorCode::InvalidCursor | ErrorCode::NotFound => {
+                redact_secrets(&message).into_owned()
+            }
+            _ => message,
+        };
         Self {
             type_uri: format!("urn:realmlog:error:{code}"),
             title: code.as_str().replace('_', " "),
             status: get_http_status(code).as_u16(),
-            detail: message,
+            detail,
             code,
             retryable: code.is_retryable(),
         }
@@ -42,7 +51,9 @@ fn get_http_status(code: ErrorCode) -> StatusCode {
     match code {
         Unauthenticated => StatusCode::UNAUTHORIZED,
         Forbidden | RevocationNotPermitted => StatusCode::FORBIDDEN,
-        NotFound | UnknownRealm | UnknownEvidence | UnknownGrant => StatusCode::NOT_FOUND,
+        NotFound | UnknownRealm | UnknownEvidence | UnknownGrant | UnverifiedAbsence => {
+            StatusCode::NOT_FOUND
+        }
         Quarantined | Diverged => StatusCode::CONFLICT,
         RequestTooLarge | BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         Overloaded => StatusCode::TOO_MANY_REQUESTS,

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use anyhow::Context;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_client::secrets::redact_secrets;
 use realmlog_crypto::sha256;
 use realmlog_protocol::{Hash, KeyEpoch, OrganizationId, RealmId, decode, encode};
 use realmlog_store::disk::DiskFaults;
@@ -197,7 +198,11 @@ pub struct Finding {
 
 impl Finding {
     pub fn new(subject: &str, severity: Severity, message: impl Into<String>) -> Self {
-        Self { subject: subject.to_owned(), severity, message: message.into() }
+        Self {
+            subject: subject.to_owned(),
+            severity,
+            message: redact_secrets(&message.into()).into_owned(),
+        }
     }
 }
 

@@ -19,7 +19,13 @@ use realmlog_transport::{NodeAddress, NodeIndex};
 #[derive(Args)]
 pub struct ConfigArgument {
     /// The node's configuration file, or the directory that holds node.toml
-    #[arg(long, value_name = "PATH", env = "REALMLOG_CONFIG", default_value = "/var/lib/realmlog")]
+    #[arg(
+        long,
+        value_name = "PATH",
+        env = "REALMLOG_CONFIG",
+        hide_env_values = true,
+        default_value = "/var/lib/realmlog"
+    )]
     pub config: PathBuf,
 }
 

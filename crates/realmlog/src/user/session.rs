@@ -16,25 +16,51 @@ use crate::output::Output;
 #[command(next_help_heading = "Connection")]
 pub struct SessionArguments {
     /// The context to use instead of the current one
-    #[arg(long, short = 'c', global = true, env = "REALMLOG_CONTEXT", value_name = "CONTEXT")]
+    #[arg(
+        long,
+        short = 'c',
+        global = true,
+        env = "REALMLOG_CONTEXT",
+        hide_env_values = true,
+        value_name = "CONTEXT"
+    )]
     context: Option<String>,
     /// Client URLs of your organization's nodes, instead of the context's
     #[arg(
         long = "endpoint",
         global = true,
         env = "REALMLOG_ENDPOINTS",
+        hide_env_values = true,
         value_name = "URL",
         value_delimiter = ','
     )]
     endpoints: Vec<String>,
     /// The credential file, instead of the context's
-    #[arg(long, global = true, env = "REALMLOG_CREDENTIAL", value_name = "FILE")]
+    #[arg(
+        long,
+        global = true,
+        env = "REALMLOG_CREDENTIAL",
+        hide_env_values = true,
+        value_name = "FILE"
+    )]
     credential: Option<PathBuf>,
     /// PEM certificates to trust, instead of the context's or the system's
-    #[arg(long, global = true, env = "REALMLOG_CA_CERTIFICATE", value_name = "FILE")]
+    #[arg(
+        long,
+        global = true,
+        env = "REALMLOG_CA_CERTIFICATE",
+        hide_env_values = true,
+        value_name = "FILE"
+    )]
     ca_certificate: Option<PathBuf>,
     /// Remember the record versions that you read and claim under this name, which only one sequential worker may use
-    #[arg(long, global = true, env = "REALMLOG_WORKER", value_name = "NAME")]
+    #[arg(
+        long,
+        global = true,
+        env = "REALMLOG_WORKER",
+        hide_env_values = true,
+        value_name = "NAME"
+    )]
     worker: Option<String>,
     /// How long to retry a request
     #[arg(long, global = true, default_value = "30s", value_name = "DURATION", value_parser = parse_duration)]

@@ -28,6 +28,7 @@ from .flow import StationFlow
 from .health import NodeHealth
 from .proofs import Station, verify_station_identity
 from .protocol import Fields
+from .redaction import describe_file_error
 from .sockets import SocketPool
 from .upload import UploadRate
 
@@ -113,9 +114,8 @@ class Connection:
         try:
             tls = ssl.create_default_context(cafile=ca_certificate) if ca_certificate else None
         except OSError as error:
-            raise RealmlogError(
-                "invalid_request", f"cannot load {ca_certificate}: {error}"
-            ) from error
+            message = f"cannot load {describe_file_error(ca_certificate, error)}"
+            raise RealmlogError("invalid_request", message) from None
         self.sockets = SocketPool(tls)
 
     async def close(self) -> None:

@@ -9,6 +9,7 @@ from .connection import Connection
 from .credential import Credential
 from .errors import RealmlogError
 from .protocol import Fields
+from .redaction import describe_file_error, redact_setting
 
 
 def get_setting(variable: str, argument: str | None = None) -> str | None:
@@ -28,11 +29,13 @@ def load_context(name: str | None) -> Fields:
     try:
         document = tomllib.loads(path.read_text("utf-8-sig")) if path.exists() else {}
     except (OSError, ValueError) as error:
-        raise RealmlogError("invalid_request", f"cannot load {path}: {error}") from error
+        message = f"cannot load {describe_file_error(path, error)}"
+        raise RealmlogError("invalid_request", message) from None
     name = get_setting("REALMLOG_CONTEXT", name) or document.get("current")
     contexts: dict[str, Fields] = document.get("contexts", {})
     if name is not None and name not in contexts:
-        raise RealmlogError("invalid_request", f"{path} has no context {name!r}")
+        message = f"{redact_setting(path)} has no context {redact_setting(name)!r}"
+        raise RealmlogError("invalid_request", message)
     return {} if name is None else contexts[name]
 
 

@@ -10,6 +10,7 @@ from nacl.signing import SigningKey
 from .errors import RealmlogError
 from .files import write_private_file
 from .protocol import BUNDLE, GRANT, READ_TOKEN, Domain, Fields, compute_evidence_id, compute_hash
+from .redaction import describe_file_error
 from .signed_lifetime import decode_lifetime
 from .types import Identity, get_time_after
 
@@ -75,8 +76,8 @@ class Credential:
                     credential.lifetime = lifetime_ms / 1000
             return credential
         except (OSError, ValueError, LookupError, TypeError) as error:
-            message = f"cannot load credential file {path}: {type(error).__name__} {error}"
-            raise RealmlogError("invalid_request", message) from error
+            message = f"cannot load credential file {describe_file_error(path, error)}"
+            raise RealmlogError("invalid_request", message) from None
 
     def save(self, path: str | Path) -> None:
         """Replace `path` atomically with a credential file of mode 0600 that has the same owner."""

@@ -4,6 +4,7 @@ import ipaddress
 import re
 
 from .errors import RealmlogError
+from .redaction import redact_setting
 
 URL_PATTERN = re.compile(r"((https?)://([a-z0-9._-]+|\[[0-9a-f:.]+\])(?::([0-9]+))?)/?")
 
@@ -24,4 +25,4 @@ def parse_endpoint(url: str) -> str:
         reason = "the scheme must be https, or http for a loopback address"
     else:
         return match[1]
-    raise RealmlogError("invalid_request", f"endpoint {url!r}: {reason}")
+    raise RealmlogError("invalid_request", f"endpoint {redact_setting(url)!r}: {reason}")

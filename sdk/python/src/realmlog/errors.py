@@ -3,6 +3,8 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from .redaction import redact_secrets
+
 
 class RealmlogError(Exception):
     """A failure with a stable `code`, such as `version_conflict`.
@@ -11,7 +13,7 @@ class RealmlogError(Exception):
     """
 
     def __init__(self, code: str, message: str, *, retryable: bool = False) -> None:
-        super().__init__(f"{code}: {message}")
+        super().__init__(f"{code}: {redact_secrets(message)}")
         self.code = code
         self.retryable = retryable
 

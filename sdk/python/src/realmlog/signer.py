@@ -1,6 +1,7 @@
 """A client's current credential and read token, and the wait for their renewal."""
 
 import asyncio
+import os
 import time
 from contextlib import suppress
 from dataclasses import replace
@@ -31,7 +32,7 @@ class Signer:
         self._loaded_at = time.monotonic()
         if not isinstance(source, Credential):
             # A pipe can be read only once.
-            self._path = Path(source).absolute() if Path(source).is_file() else None
+            self._path = Path(source).absolute() if os.path.isfile(source) else None
             source = Credential.load(source)
         self._use_credential(source)
         self._was_expired_at_start = source.is_expired()

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use realmlog_client::secrets::redact_secrets;
 use realmlog_client::{Client, EventOrder, EventQuery, RecordListQuery};
 use realmlog_protocol::{
     CircleId, ErrorCode, ExpectedVersion, GrantKind, RealmId, Role, reject, require,
@@ -318,7 +319,9 @@ impl AgentTools {
     fn describe_error(&self, error: &anyhow::Error) -> Value {
         let code = find_rejection(error).map_or(ErrorCode::Internal, |rejection| rejection.code);
         let retryable = code.is_retryable();
-        let mut value = json!({ "error": { "code": code, "message": format!("{error:#}"), "retryable": retryable } });
+        let message = redact_secrets(&format!("{error:#}")).into_owned();
+        let mut value =
+            json!({ "error": { "code": code, "message": message, "retryable": retryable } });
         self.budget.shorten_strings(&mut value);
         value
     }
