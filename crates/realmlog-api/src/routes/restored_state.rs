@@ -64,12 +64,16 @@ async fn confirm_restored_state(
         InvalidSignature,
         "the confirmation is not signed by the token's key"
     );
+    let person = reader.bundle.grant.person;
+    let Some(recovery) = state.find_unconfirmed_recovery(person)? else {
+        return Ok(Json(RestoredState::default()));
+    };
     require!(
-        state.read_last_recovery()?.is_some_and(|recovery| recovery.key_epoch == key_epoch),
+        recovery.key_epoch == key_epoch,
         InvalidRequest,
         "key_epoch {key_epoch} is not that of the station's last recovery"
     );
-    let key = AnnotationKey::RecoveryConfirmation(reader.bundle.grant.person, key_epoch);
+    let key = AnnotationKey::RecoveryConfirmation(person, key_epoch);
     state.write_annotations(vec![key.with_value(&true)]).await?;
     Ok(Json(RestoredState::default()))
 }

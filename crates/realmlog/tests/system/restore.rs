@@ -188,10 +188,10 @@ async fn backup_from_before_two_root_rotations_recovers_by_repeating_them() {
     partners.run_station_command(0, "restore backup.bin").await;
     start_without_quorum(station).await;
     let rotations = "--repeat-rotation third.key --repeat-rotation fourth.key";
-    certify(&format!("--root-key second.key {rotations} --counter 1 --output key.json")).await;
+    certify(&format!("--root-key second.key {rotations} --output key.json")).await;
     let recovered = partners.run_station_command(0, "recover key.json").await;
 
-    assert_eq!(recovered["key_epoch"], json!({ "root_generation": 2, "counter": 1 }));
+    assert_eq!(recovered["key_epoch"]["root_generation"], json!(2));
     let next = persons[0].post_message(*realm, realm.get_root_circle(), "next").await.unwrap();
     assert_eq!(next.receipt.header.previous_hash, lost.receipt.header.compute_hash());
     partners.wait_for_equal_heads().await;

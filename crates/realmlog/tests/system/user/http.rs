@@ -62,6 +62,7 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         "/v1/subscription": { "realms": { realm.to_string(): { "after": "0.0" } } },
         "/v1/labels": PersonLabel::new(project.bob.credential().identity(), "Bob", credential.key()),
         "/v1/display-names": DisplayName::new(*realm, "Alice", credential.key()),
+        "/v1/restored-state": realmlog_client::RecoveryConfirmation::new(Default::default(), credential.key()),
         "/v1/explain": { "realm": realm, "circle": realm, "action": { "type": "member.leave" } },
         "/v1/audit/pages": { "realm": realm, "first_commit": 0, "include_bodies": true },
         "/v1/audit/proofs": { "realm": realm, "event_id": committed.event_id, "include_body": true },
