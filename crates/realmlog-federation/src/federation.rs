@@ -151,6 +151,7 @@ impl Federation {
         context.spawn_task(context.clone().run_intake());
         context.spawn_task(context.clone().run_publisher());
         context.spawn_task(context.clone().run_maintenance());
+        context.spawn_task(context.clone().run_mirror_repair());
         context.spawn_task(context.clone().watch_directory());
         context.spawn_task(context.clone().refresh_transfer_certificates());
         context.spawn_task(context.clone().sync_mirror_on_request());

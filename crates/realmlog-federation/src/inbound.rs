@@ -414,7 +414,8 @@ impl Context {
                 encode(&Response::Bodies(self.serve_bodies(caller, &realm, &cursors)))
             }
             Request::MirroredHeads => {
-                encode(&Response::MirroredHeads(self.serve_mirrored_heads(caller)))
+                let heads = self.include_salvaged_heads(caller, self.serve_mirrored_heads(caller));
+                encode(&heads.map_or(Response::Unavailable, Response::MirroredHeads))
             }
             Request::TenureEnd(end) => encode(&self.serve_tenure_end(&end)),
             Request::TransferCertificate { commit, hash } => {

@@ -24,6 +24,7 @@ mod initial_heads;
 mod intake;
 mod key_epochs;
 mod maintenance;
+mod mirror_repair;
 mod misbehaviour;
 mod outbound;
 mod policy;

@@ -3,9 +3,9 @@
 use std::sync::atomic::Ordering;
 
 use realmlog_protocol::{Action, Body, Cursor, Event};
-use realmlog_store::{BodyLocation, Result, filter_local};
+use realmlog_store::{BodyLocation, Result, StoreError, filter_local};
 
-use crate::commit_record::{SALT_BYTES, select_body_log};
+use crate::commit_record::{parse_body, select_body_log};
 use crate::content::Content;
 use crate::keys::Key;
 use crate::ledger::LedgerKind;
@@ -19,7 +19,8 @@ use crate::side_record::SideRecord;
 pub enum BodyStatus {
     /// The body is stored.
     Present(Body),
-    /// The event has no body, or the body was not requested or has not been received.
+    /// The event has no body, or the body was not requested or has not been received, or a mirror's
+    /// copy is damaged.
     Unavailable,
     /// The body has expired on this node, was erased by a redaction that a recovery has lost, or the
     /// realm's station lacks it. In the last case it becomes present if another member supplies it.
@@ -56,11 +57,12 @@ impl RealmReader<'_> {
             {
                 return Ok(None);
             }
-            if let Some(bytes) = filter_local(self.reader.read_body(&location))? {
-                return Ok(bytes.and_then(|bytes| {
-                    let (salt, content) = (*bytes.first_chunk()?, bytes.slice(SALT_BYTES..));
-                    Some(BodyStatus::Present(Body { salt, content }))
-                }));
+            match filter_local(self.reader.read_body(&location)) {
+                Ok(Some(bytes)) => {
+                    return Ok(bytes.as_ref().and_then(parse_body).map(BodyStatus::Present));
+                }
+                Ok(None) => {}
+                Err(error) => return self.judge_unreadable_body(entry, error).map(Some),
             }
         } else if event.body.is_none() || !self.is_body_remote(entry.position.commit_number) {
             return Ok(None);
@@ -72,6 +74,27 @@ impl RealmReader<'_> {
             BodyStatus::Redacted if self.is_redaction_lost(event)? => BodyStatus::Gone,
             status => status,
         }))
+    }
+
+    /// A mirror's damaged body counts as missing until it is repaired.
+    #[cold]
+    fn judge_unreadable_body(
+        &mut self,
+        entry: &LocatedEntry,
+        error: StoreError,
+    ) -> Result<BodyStatus> {
+        if self.content.kind != LedgerKind::Mirror || !error.is_corruption() {
+            return Err(error);
+        }
+        let (realm, position) = (self.view.head.realm, entry.position);
+        self.content.record_damaged_body(realm, position, &error);
+        Ok(if self.is_redacted(&entry.stored.entry.event)? {
+            BodyStatus::Redacted
+        } else if self.content.damage.lock().bodies.get(&(realm, position)) == Some(&true) {
+            BodyStatus::Gone
+        } else {
+            BodyStatus::Unavailable
+        })
     }
 
     /// Judges an `event` whose body has been erased by the realm's current log, because a redaction

@@ -1,9 +1,11 @@
 //! The stored form of a commit: consecutive records, each holding a chunk of its entries, so that
 //! reading one entry of a large commit decodes only its chunk.
 
+use bytes::Bytes;
 use realmlog_core::{CommitSummary, VerifiedCommit};
 use realmlog_protocol::{
-    Action, Basis, CommitCertificate, Cursor, Entry, Event, EvidenceId, Handoff, Hash, RealmId,
+    Action, Basis, Body, CommitCertificate, Cursor, Entry, Event, EvidenceId, Handoff, Hash,
+    RealmId,
 };
 use realmlog_store::codec::{
     self, CodecError, DecodeDictionary, EncodeDictionary, EntryContext, ValueClass, read_array,
@@ -115,6 +117,11 @@ impl ChunkHeader {
 pub(crate) fn parse_predecessor(mut payload: &[u8]) -> Option<Hash> {
     ChunkHeader::decode(&mut payload, read_array).ok()?;
     read_borsh(&mut payload).ok()
+}
+
+/// Splits stored `bytes` into a salt and a content.
+pub(crate) fn parse_body(bytes: &Bytes) -> Option<Body> {
+    Some(Body { salt: *bytes.first_chunk()?, content: bytes.slice(SALT_BYTES..) })
 }
 
 /// Returns the log for the body of `event`.

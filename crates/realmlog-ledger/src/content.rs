@@ -24,6 +24,7 @@ use crate::evidence::RecentIdSet;
 use crate::failure::LedgerFailure;
 use crate::keys::{Key, REALM_STATE_NAMESPACE};
 use crate::ledger::LedgerKind;
+use crate::mirror_damage::MirrorDamage;
 use crate::missing_bodies::MissingBodies;
 use crate::realm::{Realm, ResidentState, SharedRealm};
 use crate::remote::{RemoteReads, forbid_remote_wait};
@@ -70,6 +71,8 @@ pub(crate) struct Content {
     /// Whether the failure handler has been called for `failure`.
     pub is_failure_reported: AtomicBool,
     pub has_read_damage: AtomicBool,
+    /// Stays empty in a governed ledger.
+    pub damage: Mutex<MirrorDamage>,
 }
 
 impl Content {

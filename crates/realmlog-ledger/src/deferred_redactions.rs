@@ -20,9 +20,11 @@ struct DeferredRedaction {
     location: u64,
 }
 
+pub(crate) const METADATA_PREFIX: &str = "deferred_redactions/";
+
 /// Returns the name of the metadata that holds the [`DeferredRedaction`]s of `realm`.
 fn build_metadata_name(realm: &RealmId) -> String {
-    format!("deferred_redactions/{realm}")
+    format!("{METADATA_PREFIX}{realm}")
 }
 
 /// Returns the key in that metadata of the record that `event` writes.

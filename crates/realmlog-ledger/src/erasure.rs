@@ -95,8 +95,8 @@ impl Content {
     /// Erases all redacted bodies and a bounded part of those of dropped realms. One thread at a
     /// time may call it.
     pub fn erase_queued_bodies(&self) -> Result<()> {
-        self.expand_queued_edits()?;
-        self.erase_redacted_bodies()?;
+        // A damaged edit must not postpone the erasure of other bodies.
+        self.expand_queued_edits().and(self.erase_redacted_bodies())?;
 
         let mut remaining_bytes = MAX_SCANNED_BYTES;
         while remaining_bytes > 0 {

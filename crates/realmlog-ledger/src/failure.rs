@@ -9,7 +9,7 @@ use realmlog_store::StoreError;
 
 use crate::content::Content;
 use crate::error::LedgerError;
-use crate::ledger::{Ledger, Shared};
+use crate::ledger::{Ledger, LedgerKind, Shared};
 
 /// Why a ledger refuses writes and checkpoints until it is reopened, reset or replaced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,7 +41,7 @@ impl Ledger {
         self.shared.call_failure_handler(&content);
     }
 
-    /// With a `handler`, damage that a read finds fails only that read.
+    /// With a `handler`, damage that a read finds in a governed ledger fails only that read.
     pub fn set_damage_handler(&self, handler: DamageHandler) {
         *self.shared.damage_handler.write() = Some(handler);
     }
@@ -59,12 +59,13 @@ impl Ledger {
 }
 
 impl Shared {
-    /// Fails the ledger if `error` interrupted a change, or is damage for which there is no handler.
+    /// Fails the ledger if `error` interrupted a change, or is damage in a governed ledger without a
+    /// handler.
     pub fn handle_read_error(&self, content: &Content, error: &LedgerError) {
-        if error.is_corruption()
-            && !error.is_interruption()
-            && let Some(handler) = &*self.damage_handler.read()
-        {
+        let is_read_damage = error.is_corruption() && !error.is_interruption();
+        if is_read_damage && self.kind == LedgerKind::Mirror {
+            content.record_damage(error);
+        } else if is_read_damage && let Some(handler) = &*self.damage_handler.read() {
             tracing::error!(kind = ?self.kind, %error, "a read found damage");
             content.has_read_damage.store(true, Ordering::Relaxed);
             handler();

@@ -15,6 +15,7 @@ use crate::error::{LedgerError, Result};
 use crate::failure::{DamageHandler, FailureHandler, LedgerFailure};
 use crate::maintenance::MaintenanceThread;
 use crate::retention::RetentionClock;
+use crate::salvage::{DamagedMirror, prepare_damaged_directory};
 
 /// Which of a node's two ledgers this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +92,7 @@ pub(crate) struct Shared {
     pub retention_clock: OnceLock<RetentionClock>,
     pub failure_handler: RwLock<Option<FailureHandler>>,
     pub damage_handler: RwLock<Option<DamageHandler>>,
+    pub damaged_mirrors: Mutex<Vec<DamagedMirror>>,
 }
 
 impl Ledger {
@@ -140,6 +142,7 @@ impl Ledger {
             retention_clock: OnceLock::new(),
             failure_handler: RwLock::new(None),
             damage_handler: RwLock::new(None),
+            damaged_mirrors: Mutex::default(),
         });
         Self {
             maintenance: MaintenanceThread::default(),
@@ -149,11 +152,11 @@ impl Ledger {
         }
     }
 
-    /// Like [`Ledger::open`], but for corrupt content it returns an empty ledger and the description
-    /// of the corruption.
+    /// Like [`Ledger::open`], but for corrupt content it returns another ledger and the description of
+    /// the corruption. Either kind may be the only copy.
     ///
-    /// A mirror's files are deleted. A governed ledger may be the only copy, so its files stay
-    /// unchanged, and the returned ledger has failed until it is reset or replaced.
+    /// A mirror is rebuilt from the intact items in its files. A governed ledger's files stay
+    /// unchanged, and the returned ledger is empty and has failed until it is reset or replaced.
     pub fn open_or_substitute(
         directory: &Path,
         kind: LedgerKind,
@@ -165,7 +168,8 @@ impl Ledger {
         let open = |path: &Path| Content::open(path, kind, &evidence_cache, &disk, &options);
         let (content, corruption) = match open(directory) {
             Err(error) if error.is_corruption() && kind == LedgerKind::Mirror => {
-                realmlog_store::clear_directory(directory, &disk)?;
+                let output_directory = prepare_damaged_directory(directory, &disk)?;
+                realmlog_store::move_directory(directory, &output_directory, &disk)?;
                 (open(directory)?, Some(error.to_string()))
             }
             Err(error) if error.is_corruption() => {
@@ -176,7 +180,9 @@ impl Ledger {
             result => (result?, None),
         };
         let ledger = Self::create(content, directory, evidence_cache, disk, options);
-        Ok((ledger.start_maintenance()?, corruption))
+        let ledger = ledger.start_maintenance()?;
+        ledger.begin_salvage()?;
+        Ok((ledger, corruption))
     }
 
     /// Returns which of a node's ledgers this is.

@@ -23,12 +23,12 @@ use crate::{Ledger, LedgerKind};
 
 /// The metadata of [`RealmId::ZERO`] that holds the locations of the records that remain to be checked.
 /// The name stays without values, which marks a ledger that has none.
-const METADATA_NAME: &str = "legacy_redactions";
+pub(crate) const METADATA_NAME: &str = "legacy_redactions";
 /// The metadata that holds, under its message id, each [`LegacyRedaction`] whose event may have been released.
-const LOOKUPS_METADATA_NAME: &str = "legacy_lookups";
+pub(crate) const LOOKUPS_METADATA_NAME: &str = "legacy_lookups";
 /// The metadata that holds, under the id of each event whose body the pass has redacted in a governed
 /// ledger, its realm and commit number, until this node has erased that body in the archive.
-const ERASURES_METADATA_NAME: &str = "legacy_erasures";
+pub(crate) const ERASURES_METADATA_NAME: &str = "legacy_erasures";
 /// Bounds the time for which one pass delays the other maintenance.
 const MAX_PASS_DURATION: Duration = Duration::from_secs(1);
 /// Half of the ledger's concurrent fetches.

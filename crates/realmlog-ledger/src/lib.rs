@@ -32,7 +32,9 @@ mod keys;
 mod ledger;
 mod ledgers;
 mod legacy_redactions;
+mod logged_commit;
 mod maintenance;
+mod mirror_damage;
 mod missing_bodies;
 mod prefetch;
 mod priority;
@@ -48,6 +50,7 @@ mod remote;
 mod retention;
 mod revocation_archive;
 mod revocation_log;
+mod salvage;
 mod scrub;
 mod search;
 mod side_record;
@@ -73,6 +76,7 @@ pub use history::LedgerHistory;
 pub use history_reads::{HistoryPage, HistoryRequest, OversizedRun, StoredCommit};
 pub use ledger::{BatchListener, Ledger, LedgerKind, LedgerOptions};
 pub use ledgers::Ledgers;
+pub use mirror_damage::MirrorDamage;
 pub use missing_bodies::{RepairPlan, RepairScope};
 pub use priority::{ThreadPriority, lower_thread_priority};
 pub use realm::{RealmHead, RealmUsage};
@@ -85,6 +89,7 @@ pub use remote::{
 pub use retention::RetentionClock;
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;
+pub use salvage::{SalvagedRealm, get_damaged_mirrors_directory};
 pub use search::{
     EntryFilter, LogId, SearchIndex, SearchPage, SearchRange, SizedCache, map_in_parallel,
 };

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use realmlog_store::StoreError;
 
 use crate::content::Content;
+use crate::failure::build_interruption_error;
 use crate::ledger::{LedgerKind, Shared};
 use crate::priority::{ThreadPriority, lower_thread_priority};
 use crate::realm::{ResidentState, list_member_fingerprints};
@@ -125,7 +126,13 @@ impl Shared {
                 && !self.lock_content().store.is_disk_full()
             {
                 self.run_task("checkpoint", |content| {
-                    content.write_checkpoint(content.plan_checkpoint(None))
+                    // Without checkpoints, the index would fill the memory.
+                    content.write_checkpoint(content.plan_checkpoint(None)).map_err(|error| {
+                        match error.is_corruption() {
+                            true => build_interruption_error("a checkpoint failed", error),
+                            false => error,
+                        }
+                    })
                 });
             }
             self.run_task("index merge", |content| content.store.merge_index_runs());

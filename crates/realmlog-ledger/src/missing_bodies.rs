@@ -24,9 +24,9 @@ use crate::realm_reader::RealmReader;
 use crate::side_record::SideRecord;
 
 /// The checkpoint's realm metadata that lists each incomplete circle and its first incomplete commit.
-const METADATA_NAME: &str = "incomplete_circles";
+pub(crate) const METADATA_NAME: &str = "incomplete_circles";
 /// The same for [`IncompleteCircle::gone_end`].
-const GONE_METADATA_NAME: &str = "gone_bodies";
+pub(crate) const GONE_METADATA_NAME: &str = "gone_bodies";
 /// Beyond these counts a circle's cursors are replaced by a range of the log to scan.
 const MAX_CURSORS_PER_CIRCLE: usize = 8_192;
 const MAX_CURSORS: usize = 1 << 19;

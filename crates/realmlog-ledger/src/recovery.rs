@@ -5,19 +5,20 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RecursiveRwLock, RwLock};
-use realmlog_core::{CommitError, EvidenceCache, Pending, VerifiedCommit, Verifier};
-use realmlog_protocol::{Commit, CommitRun, EvidenceId, Hash, RealmId};
+use realmlog_core::{CommitError, EvidenceCache, Pending, VerifiedCommit};
+use realmlog_protocol::{Cursor, Hash, RealmId};
 use realmlog_store::disk::Disk;
-use realmlog_store::{BodyLocation, LogEnds, Record, Store, StoreReader};
+use realmlog_store::{BodyLocation, LogEnds, Record, ScannedRecord, Store, StoreReader};
 
 use crate::changes::ChangeLog;
 use crate::commit_facts::CommitFacts;
-use crate::commit_record::{ChunkHeader, decode_chunk, parse_predecessor};
+use crate::commit_record::{ChunkHeader, parse_predecessor};
 use crate::content::{Content, read_snapshot};
 use crate::error::{LedgerError, Result};
-use crate::evidence_closure::{EvidenceReloader, load_closure};
+use crate::evidence_closure::EvidenceReloader;
 use crate::keys::{LEDGER_STATE_KEY, REALM_SUMMARY_NAMESPACE};
 use crate::ledger::{LedgerKind, LedgerOptions};
+use crate::logged_commit::{LoggedChunk, LoggedCommit};
 use crate::realm::{Realm, ResidentState, SavedSummary};
 use crate::side_record::SideRecord;
 
@@ -29,7 +30,11 @@ impl Content {
         disk: &Disk,
         options: &LedgerOptions,
     ) -> Result<Self> {
-        let store = Store::open(directory, disk.clone(), options.segment_bytes)?;
+        let open_store = match kind {
+            LedgerKind::Governed => Store::open,
+            LedgerKind::Mirror => Store::open_with_manifest_copy,
+        };
+        let store = open_store(directory, disk.clone(), options.segment_bytes)?;
         let content = Self::load_checkpoint(store, kind)?;
         content.load_remote_prefixes();
         content.load_early_redactions()?;
@@ -73,21 +78,9 @@ impl Content {
             failure: OnceLock::new(),
             is_failure_reported: Default::default(),
             has_read_damage: Default::default(),
+            damage: Mutex::default(),
         })
     }
-}
-
-/// What indexing a chunk needs besides its verified entries.
-struct TailChunk {
-    header: ChunkHeader,
-    locations: std::ops::Range<u64>,
-    bodies: Vec<Option<BodyLocation>>,
-}
-
-/// The unit of replay, read completely before any of it is applied.
-enum TailItem {
-    Side(SideRecord<'static>),
-    Commit(VerifiedCommit, Vec<TailChunk>),
 }
 
 struct TailReplay<'a> {
@@ -112,139 +105,129 @@ impl<'a> TailReplay<'a> {
         }
     }
 
-    /// Applies items up to the first incomplete or damaged one, and returns where they end.
+    /// Applies the items before an interrupted write, and returns where they end. Any other invalid
+    /// item is corruption, since the items after it may have no other copy.
     fn replay_records(mut self) -> Result<LogEnds> {
-        let record_end = self.content.store.get_ends().get_record_end();
-        while self.ends.get_record_end() < record_end {
-            let valid_ends = self.ends;
-            let location = valid_ends.get_record_end();
-            match self.read_item() {
-                Ok(TailItem::Side(record)) => self.content.apply_side_record(record, location),
-                Ok(TailItem::Commit(commit, chunks)) => {
-                    if !self.apply_commit(&commit, chunks)? {
-                        return Ok(valid_ends);
-                    }
-                }
-                Err(error)
-                    if error.is_corruption()
-                        || matches!(error, LedgerError::MissingEvidence(_)) =>
-                {
-                    let discarded_bytes = record_end - location;
-                    tracing::info!(%error, discarded_bytes, "discarding the end of the mirror's log");
-                    return Ok(valid_ends);
+        let file_ends = self.content.store.get_ends();
+        while self.ends.get_record_end() < file_ends.get_record_end() {
+            let location = self.ends.get_record_end();
+            match self.replay_item(location, &file_ends) {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(error) if error.is_corruption() && self.is_torn_item(location)? => {}
+                Err(error @ LedgerError::MissingEvidence(_)) => {
+                    return Err(self.content.build_corruption_error(error.to_string()).into());
                 }
                 Err(error) => return Err(error),
             }
+            let discarded_bytes = file_ends.get_record_end() - location;
+            tracing::info!(discarded_bytes, "discarding the unfinished end of the mirror's log");
+            break;
         }
         Ok(self.ends)
     }
 
-    fn read_item(&mut self) -> Result<TailItem> {
-        let record = self.read_next_record()?;
-        match SideRecord::decode(&mut self.reader, &record)? {
-            Some(side_record) => {
-                if let SideRecord::LateBody { body, .. } = &side_record {
-                    self.verify_body(body)?;
+    /// Returns whether the record log ends inside the item at `location`.
+    fn is_torn_item(&mut self, location: u64) -> Result<bool> {
+        let store = &self.content.store;
+        let mut locations = location..store.get_ends().get_record_end();
+        loop {
+            match self.reader.scan_record(&mut locations)? {
+                None => return Ok(true),
+                Some(ScannedRecord::Damaged(range)) => return Ok(store.is_torn_end(&range)?),
+                Some(ScannedRecord::Intact(record)) => {
+                    if !ChunkHeader::parse(&record.payload).is_some_and(|it| it.has_continuation) {
+                        return Ok(false);
+                    }
                 }
-                Ok(TailItem::Side(side_record))
-            }
-            None => {
-                let (run, chunks) = self.read_commit(record)?;
-                Ok(TailItem::Commit(self.restore_commit(run)?, chunks))
             }
         }
     }
 
-    fn read_next_record(&mut self) -> Result<Record> {
-        let record = self.reader.read_record(self.ends.get_record_end())?;
-        self.ends.include_record(&record);
-        Ok(record)
+    /// Returns `false`, having applied nothing, if a body of the item is beyond `file_ends`.
+    fn replay_item(&mut self, location: u64, file_ends: &LogEnds) -> Result<bool> {
+        let (record, mut ends) = (self.reader.read_record(location)?, self.ends);
+        ends.extend_record_log(record.next_location);
+        match SideRecord::decode(&mut self.reader, &record)? {
+            Some(side_record) => {
+                if let SideRecord::LateBody { realm, position, body } = &side_record {
+                    if !file_ends.contains_body(body) {
+                        return Ok(false);
+                    }
+                    self.verify_body(*realm, *position, body, &mut ends)?;
+                }
+                self.content.apply_side_record(side_record, location);
+            }
+            None => {
+                let realm = self.identify_realm(&record)?;
+                let commit = LoggedCommit::read(&mut self.reader, realm, record)?;
+                for (position, body) in commit.list_bodies() {
+                    match body {
+                        Some(body) if !file_ends.contains_body(&body) => return Ok(false),
+                        Some(body) => self.verify_body(realm, position, &body, &mut ends)?,
+                        None => {}
+                    }
+                }
+                commit.chunks.iter().for_each(|chunk| ends.extend_record_log(chunk.locations.end));
+                let verified = self.content.restore_commit(self.evidence_cache, commit.run)?;
+                self.apply_commit(&verified, commit.chunks)?;
+            }
+        }
+        self.ends = ends;
+        Ok(true)
     }
 
-    fn verify_body(&mut self, body: &BodyLocation) -> Result<()> {
-        self.reader.read_body(body)?;
-        self.ends.include_body(body);
+    fn verify_body(
+        &mut self,
+        realm: RealmId,
+        position: Cursor,
+        body: &BodyLocation,
+        ends: &mut LogEnds,
+    ) -> Result<()> {
+        match self.reader.read_body(body) {
+            Err(error) if error.is_corruption() => {
+                self.content.record_damaged_body(realm, position, &error)
+            }
+            result => drop(result?),
+        }
+        ends.include_body(body);
         Ok(())
     }
 
-    /// Reads the commit that starts with `record`, as a run of one.
-    fn read_commit(&mut self, mut record: Record) -> Result<(CommitRun, Vec<TailChunk>)> {
-        let identified = ChunkHeader::parse(&record.payload).and_then(|header| {
+    /// Returns the realm of the commit that starts with `record`.
+    fn identify_realm(&mut self, record: &Record) -> Result<RealmId> {
+        let realm = ChunkHeader::parse(&record.payload).and_then(|header| {
             if header.commit_number == 0 {
                 self.realms_by_start
                     .insert(record.location, RealmId(parse_predecessor(&record.payload)?));
             }
-            Some((header, *self.realms_by_start.get(&header.realm_start)?))
+            self.realms_by_start.get(&header.realm_start).copied()
         });
-        let (header, realm) = identified.ok_or_else(|| {
+        realm.ok_or_else(|| {
             let reason = format!("the commit at {:#x} belongs to no realm", record.location);
-            self.content.build_corruption_error(reason)
-        })?;
-        let (timestamp, state_digest) = (header.summary.timestamp, header.summary.state_digest);
-        let mut commit = Commit { timestamp, state_digest, handoff: None, entries: Vec::new() };
-        let (first_number, mut previous_hash) = (header.commit_number, Hash::ZERO);
-        let mut chunks = Vec::new();
-        loop {
-            let chunk = self.reader.decode_record(&record, |input, dictionary| {
-                decode_chunk(realm, record.location, input, dictionary)
-            })?;
-            if let Some(links) = chunk.links {
-                previous_hash = if first_number == 0 { Hash::ZERO } else { links.predecessor };
-                commit.handoff = links.handoff;
-            }
-            let bodies: Vec<_> = chunk.entries.iter().map(|entry| entry.body).collect();
-            bodies.iter().flatten().try_for_each(|body| self.verify_body(body))?;
-            commit.entries.extend(chunk.entries.into_iter().map(|stored| stored.entry));
-            let locations = record.location..record.next_location;
-            chunks.push(TailChunk { header: chunk.header, locations, bodies });
-            if !chunk.header.has_continuation {
-                let run = CommitRun { realm, first_number, previous_hash, commits: vec![commit] };
-                return Ok((run, chunks));
-            }
-            record = self.read_next_record()?;
-        }
+            self.content.build_corruption_error(reason).into()
+        })
     }
 
-    fn restore_commit(&self, run: CommitRun) -> Result<VerifiedCommit> {
-        let mut commits =
-            Verifier::restore_run(self.evidence_cache, run).or_else(|unverified| {
-                // The error omits a revocation log whose station certificate is missing too.
-                let ids = Vec::from_iter(
-                    unverified.input.commits.iter().flat_map(Commit::list_evidence_ids),
-                );
-                let _pin = self.evidence_cache.pin_evidence(ids.clone());
-                ids.iter().try_for_each(|id| self.load_evidence(id))?;
-                Verifier::restore_run(self.evidence_cache, unverified.input)
-                    .map_err(|unverified| LedgerError::MissingEvidence(unverified.error[0]))
-            })?;
-        Ok(commits.swap_remove(0))
-    }
-
-    fn load_evidence(&self, id: &EvidenceId) -> Result<()> {
-        let is_loaded = load_closure(self.evidence_cache, id, self.content)?;
-        if is_loaded { Ok(()) } else { Err(LedgerError::MissingEvidence(*id)) }
-    }
-
-    /// Returns `false`, having changed nothing, if the check does not accept `commit`.
-    fn apply_commit(&self, commit: &VerifiedCommit, chunks: Vec<TailChunk>) -> Result<bool> {
+    fn apply_commit(&self, commit: &VerifiedCommit, chunks: Vec<LoggedChunk>) -> Result<()> {
         let content = self.content;
         content.extend_realm(&commit.get_header().realm, |realm| {
             content.load_state(realm)?;
             if let Err(error) = self.reduce_state(realm, commit)? {
-                tracing::info!(%error, "discarding the mirror's log from a commit that fails");
-                return Ok(false);
+                let reason =
+                    format!("the commit at {:#x} fails: {error}", chunks[0].locations.start);
+                return Err(content.build_corruption_error(reason).into());
             }
             let commit = &CommitFacts::new(commit, &[]);
             let mut writer = content.store.lock_writer();
             let commit_location = chunks[0].locations.start;
-            for TailChunk { header, locations, bodies } in chunks {
+            for LoggedChunk { header, locations, bodies } in chunks {
                 let entries = &commit.entries[header.first_entry_index as usize..];
                 let entries = &entries[..bodies.len()];
                 content.index_chunk(&mut writer, realm, &header, locations, entries, &bodies);
             }
             drop(writer);
-            content.complete_commit(realm, commit, commit_location)?;
-            Ok(true)
+            Ok(content.complete_commit(realm, commit, commit_location)?)
         })
     }
 

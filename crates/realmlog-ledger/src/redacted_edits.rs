@@ -13,7 +13,7 @@ use crate::realm_reader::RealmReader;
 
 /// The metadata that holds, under each message's id, its realm, circle and reference, and the
 /// location of the realm's commit 0.
-const METADATA_NAME: &str = "redacted_edits";
+pub(crate) const METADATA_NAME: &str = "redacted_edits";
 /// The chunks whose edits are queued under one lock of their realm.
 const CHUNKS_PER_LOCK: usize = 64;
 

@@ -24,7 +24,7 @@ use crate::realm_reader::{LocatedEntry, RealmReader};
 use crate::side_record::SideRecord;
 
 /// The realm metadata that holds [`EarlyRedactions`].
-const METADATA_NAME: &str = "early_redactions";
+pub(crate) const METADATA_NAME: &str = "early_redactions";
 
 /// A realm's recent redactions of posts that were not in its log.
 ///

@@ -8,7 +8,7 @@ use realmlog_store::{BodyLocation, Result, StoreError, filter_local};
 
 use crate::content::Content;
 use crate::erasure::decode_body_locations;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, LedgerKind};
 
 /// A step ends with the record that takes it over this size.
 const MAX_STEP_BYTES: u64 = 1 << 20;
@@ -33,19 +33,33 @@ impl Ledger {
 
     /// Like [`Self::scrub_files`], and returns the first event whose body is erased without a redaction.
     /// That is damage, unless the redaction has been lost or has yet to be replayed.
+    ///
+    /// A mirror goes on after a damaged body, and adds what it finds to its [`crate::MirrorDamage`].
     pub fn scrub_erasures(
         &self,
         report_step: impl FnMut(u64),
     ) -> Result<Option<(RealmId, EventId)>> {
-        let mut first_event = None;
-        self.scrub_with_handler(report_step, |realm, _, fault| match fault {
-            BodyFault::Unreadable(error) => Err(error),
-            BodyFault::Unredacted(id) => {
-                first_event.get_or_insert((realm, id));
-                Ok(())
+        let is_mirror_damage =
+            |error: &StoreError| self.get_kind() == LedgerKind::Mirror && error.is_corruption();
+        if self.get_kind() == LedgerKind::Mirror {
+            self.shared.lock_content().store.repair_manifest()?;
+        }
+        let (mut first_event, mut first_body_error) = (None, None);
+        let result = self.scrub_with_handler(report_step, |realm, position, fault| {
+            match fault {
+                BodyFault::Unreadable(error) if is_mirror_damage(&error) => {
+                    self.shared.lock_content().record_damaged_body(realm, position, &error);
+                    first_body_error.get_or_insert(error);
+                }
+                BodyFault::Unreadable(error) => return Err(error),
+                BodyFault::Unredacted(id) => _ = first_event.get_or_insert((realm, id)),
             }
-        })?;
-        Ok(first_event)
+            Ok(())
+        });
+        if let Some(error) = result.as_ref().err().filter(|error| is_mirror_damage(error)) {
+            self.shared.lock_content().record_damage(error);
+        }
+        result.and(first_body_error.map_or(Ok(first_event), Err))
     }
 
     /// Goes on after each fault of a body for which `handle_fault` succeeds.

@@ -49,8 +49,8 @@ pub struct RunOptions {
 pub enum Exit {
     /// The node was asked to shut down.
     Stopped,
-    /// The node discarded its corrupt mirror ledger. A new process with these options must
-    /// continue, so that nothing derived from that ledger stays in memory.
+    /// The node has set its damaged mirror ledger aside. A new process with these options must
+    /// rebuild it, so that nothing derived from that ledger stays in memory.
     Restart(RunOptions),
 }
 
@@ -209,14 +209,20 @@ impl Node {
             .context("the shutdown timed out")?;
         if let Some(failure) = self.ledgers.mirror.get_failure().filter(|_| has_mirror_failed) {
             ensure!(failure.is_corruption, "the mirror ledger failed: {}", failure.reason);
-            tracing::error!("the mirror ledger is corrupt; restarting to fetch it again");
-            self.ledgers.mirror.reset()?;
+            tracing::error!("the mirror ledger is corrupt; restarting to rebuild it");
+            self.ledgers.mirror.set_aside()?;
             return Ok(Exit::Restart(RunOptions {
                 faults: self.faults.lock().clone(),
                 is_restored: false,
             }));
         }
         self.ledgers.mirror.sync()?;
+        // After a checkpoint, no start can mistake damage for an interrupted write.
+        if self.ledgers.mirror.get_bytes_since_checkpoint() > 0
+            && let Err(error) = self.ledgers.mirror.begin_checkpoint(Default::default()).write()
+        {
+            tracing::warn!(%error, "cannot write the mirror's last checkpoint");
+        }
         Ok(Exit::Stopped)
     }
 
@@ -263,7 +269,7 @@ fn create_transport(config: &NodeConfig, secret: &StationSecret) -> Result<Trans
     Ok(transport)
 }
 
-/// Opens a ledger. For a corrupt one it returns an empty one and the damage.
+/// Opens a ledger. For a corrupt one it returns a substitute and the damage.
 fn open_ledger(
     config: &NodeConfig,
     name: &str,
@@ -283,7 +289,7 @@ fn open_ledger(
         Ledger::open_or_substitute(&directory, kind, evidence.clone(), disk.clone(), options)
             .with_context(|| format!("cannot open the ledger in {}", directory.display()))?;
     if let Some(corruption) = &corruption {
-        tracing::error!(ledger = name, %corruption, "the ledger is corrupt; it must be fetched again");
+        tracing::error!(ledger = name, %corruption, "the ledger is corrupt; what it has lost must be fetched again");
     }
     Ok((ledger, corruption))
 }

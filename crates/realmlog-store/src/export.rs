@@ -41,7 +41,7 @@ impl Store {
             File::open(&path).map_err(|error| StoreError::from_read_error(&path, error))
         };
         let manifest = self.manifest.lock();
-        manifest.repair_stored_copy(&self.directory)?;
+        manifest.repair_stored_files(&self.directory)?;
         let mut files = Vec::new();
         for ReferencedFile { name, length } in manifest.list_files() {
             let file = open_file(&name)?;

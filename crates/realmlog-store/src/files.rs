@@ -11,12 +11,19 @@ use crate::error::{Result, StoreError};
 pub(crate) struct StoreDirectory {
     pub path: PathBuf,
     pub disk: Disk,
+    /// Whether the manifest is stored twice.
+    pub has_manifest_copy: bool,
     sync_failure: OnceLock<String>,
 }
 
 impl StoreDirectory {
     pub fn new(path: &Path, disk: Disk) -> Self {
-        Self { path: path.to_owned(), disk, sync_failure: OnceLock::new() }
+        Self {
+            path: path.to_owned(),
+            disk,
+            has_manifest_copy: false,
+            sync_failure: OnceLock::new(),
+        }
     }
 
     /// Opens a file that the manifest names, so its absence is corruption.

@@ -14,7 +14,7 @@ use crate::pack::PackDescriptor;
 use crate::segment_log::LogExtent;
 use crate::snapshots::{SnapshotCatalog, get_snapshot_file_name};
 use crate::spans::Seal;
-use crate::store::{LOG_COUNT, LOG_EXTENSIONS};
+use crate::store::{LOG_COUNT, LOG_EXTENSIONS, LogEnds};
 
 /// The version of every file in a store. Version 2 differs from 1 only in that a station's older
 /// revoked grants are records instead of a part of its snapshot, where an earlier build would miss them.
@@ -24,6 +24,7 @@ const FIRST_VERSION_WITH_SPANS: u32 = 3;
 /// A store of an earlier version gets the current one with its next checkpoint.
 const MIN_READABLE_VERSION: u32 = 1;
 pub(crate) const MANIFEST_NAME: &str = "manifest";
+pub(crate) const MANIFEST_COPY_NAME: &str = "manifest-copy";
 const TEMPORARY_MANIFEST_NAME: &str = "manifest.tmp";
 const MAGIC: &[u8; 8] = b"RLMSTORE";
 /// Magic, checksum of the rest, version.
@@ -73,21 +74,44 @@ impl ReferencedFile {
 }
 
 impl Manifest {
-    /// Reads the manifest, or creates one if the directory is empty.
+    /// Reads the manifest or its copy, or creates one if the directory is empty.
     pub fn load_or_create(directory: &StoreDirectory) -> Result<Self> {
-        let path = directory.path.join(MANIFEST_NAME);
-        let bytes = match fs::read(&path) {
-            Ok(bytes) => bytes,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                if directory.list_file_names()?.iter().any(|name| name != TEMPORARY_MANIFEST_NAME) {
-                    return Err(StoreError::from_read_error(&path, error));
+        match Self::load(directory) {
+            Ok(manifest) => {
+                let bytes = manifest.encode()?;
+                let stored_copy = fs::read(directory.path.join(MANIFEST_COPY_NAME));
+                if !stored_copy.is_ok_and(|copy| copy == bytes) {
+                    write_copy(directory, &bytes)?;
                 }
-                let manifest = Self { key_seed: rand::random(), ..Self::default() };
-                manifest.write(directory)?;
-                return Ok(manifest);
+                Ok(manifest)
             }
-            Err(error) => return Err(error.into()),
-        };
+            Err(error) if error.is_corruption() => {
+                let names = directory.list_file_names()?;
+                let manifest = if names.iter().all(|name| name == TEMPORARY_MANIFEST_NAME) {
+                    Self { key_seed: rand::random(), ..Self::default() }
+                } else if directory.has_manifest_copy {
+                    Self::load_copy(directory)
+                        .map_err(|other| if other.is_corruption() { error } else { other })?
+                } else {
+                    return Err(error);
+                };
+                manifest.write(directory)?;
+                Ok(manifest)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn load(directory: &StoreDirectory) -> Result<Self> {
+        Self::load_file(directory.path.join(MANIFEST_NAME))
+    }
+
+    pub fn load_copy(directory: &StoreDirectory) -> Result<Self> {
+        Self::load_file(directory.path.join(MANIFEST_COPY_NAME))
+    }
+
+    fn load_file(path: PathBuf) -> Result<Self> {
+        let bytes = fs::read(&path).map_err(|error| StoreError::from_read_error(&path, error))?;
         Self::parse(path, &bytes)
     }
 
@@ -106,14 +130,20 @@ impl Manifest {
         }
     }
 
-    /// Stores this manifest again if the stored one is missing or damaged.
-    pub fn repair_stored_copy(&self, directory: &StoreDirectory) -> Result<()> {
-        let path = directory.path.join(MANIFEST_NAME);
-        let bytes = fs::read(&path).map_err(|error| StoreError::from_read_error(&path, error));
-        match bytes.and_then(|bytes| Self::parse(path, &bytes)) {
+    /// Stores this manifest again if a stored one is missing or damaged.
+    pub fn repair_stored_files(&self, directory: &StoreDirectory) -> Result<()> {
+        let result = Self::load(directory).and_then(|manifest| match directory.has_manifest_copy {
+            true => Self::load_copy(directory),
+            false => Ok(manifest),
+        });
+        match result {
             Err(error) if error.is_corruption() => self.write(directory),
             result => result.map(drop),
         }
+    }
+
+    pub fn get_ends(&self) -> LogEnds {
+        LogEnds(self.logs.each_ref().map(|extent| extent.end))
     }
 
     fn parse(path: PathBuf, bytes: &[u8]) -> Result<Self> {
@@ -142,20 +172,26 @@ impl Manifest {
         Ok(manifest)
     }
 
-    /// Durably stores the manifest in `directory`.
-    pub fn write(&self, directory: &StoreDirectory) -> Result<()> {
+    fn encode(&self) -> io::Result<Vec<u8>> {
         let mut bytes = [MAGIC.as_slice(), &[0; 4], &STORAGE_FORMAT_VERSION.to_le_bytes()].concat();
         let packs = self.logs.each_ref().map(|extent| &extent.packs);
         (self, &self.seals, &self.unpurged_locations, packs).serialize(&mut bytes)?;
         let checksum = compute_checksum(0, &bytes[12..]);
         bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
+        Ok(bytes)
+    }
+
+    /// Durably stores the manifest in `directory`.
+    pub fn write(&self, directory: &StoreDirectory) -> Result<()> {
+        let bytes = self.encode()?;
         let file = directory.create_file(TEMPORARY_MANIFEST_NAME)?;
         file.write_all_at(&bytes, 0)?;
         directory.sync_file(&file)?;
         // The names of new files must be durable before a manifest that refers to them.
         directory.sync_names()?;
         fs::rename(file.get_path(), directory.path.join(MANIFEST_NAME))?;
-        directory.sync_names()
+        directory.sync_names()?;
+        write_copy(directory, &bytes)
     }
 
     /// Makes `next` the current manifest, calls `publish` so that readers stop using the files
@@ -214,6 +250,19 @@ impl Manifest {
         let snapshots = self.snapshots.file_lengths.iter();
         runs.chain(snapshots.map(|(number, length)| (get_snapshot_file_name(*number), *length)))
             .map(|(name, length)| ReferencedFile { name, length })
+    }
+}
+
+/// Must precede the removal of any file that the previous manifest lists, so that an intact copy always
+/// describes a whole checkpoint. A copy that cannot be written is removed.
+fn write_copy(directory: &StoreDirectory, bytes: &[u8]) -> Result<()> {
+    if !directory.has_manifest_copy {
+        return Ok(());
+    }
+    let file = directory.create_file(MANIFEST_COPY_NAME);
+    match file.and_then(|file| Ok(file.write_all_at(bytes, 0).map(|()| file)?)) {
+        Ok(file) => directory.sync_file(&file),
+        Err(_) => directory.remove_file(MANIFEST_COPY_NAME).and_then(|()| directory.sync_names()),
     }
 }
 

@@ -72,6 +72,10 @@ impl Store {
 }
 
 impl<'a> StoreReader<'a> {
+    pub(crate) fn get_store(&self) -> &'a Store {
+        self.store
+    }
+
     /// Reads the record at `location` and verifies its checksum.
     pub fn read_record(&mut self, location: u64) -> Result<Record> {
         self.read_record_once(location).or_else(|error| {
@@ -105,7 +109,7 @@ impl<'a> StoreReader<'a> {
     }
 
     /// Moves the start of `locations` toward the next stored record. Returns whether it is there.
-    fn seek_record(&self, locations: &mut Range<u64>) -> Result<bool> {
+    pub(crate) fn seek_record(&self, locations: &mut Range<u64>) -> Result<bool> {
         let Range { start, end } = *locations;
         let max_length = (end - start).min(u32::MAX.into()) as usize;
         let slice = self.store.state.lock().logs[RECORD_LOG].locate(start, max_length)?;

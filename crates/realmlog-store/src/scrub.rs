@@ -11,6 +11,11 @@ impl Store {
         Manifest::verify_stored_files(&self.directory)
     }
 
+    /// Writes the manifest from memory if a stored one is missing or damaged.
+    pub fn repair_manifest(&self) -> Result<()> {
+        self.manifest.lock().repair_stored_files(&self.directory)
+    }
+
     /// Returns an iterator that verifies the index and snapshot files of the last checkpoint, and
     /// yields the number of bytes that each step read. It keeps those files open and holds no lock.
     pub fn scrub_immutable_files(&self) -> impl Iterator<Item = Result<u64>> + use<> {

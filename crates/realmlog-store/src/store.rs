@@ -12,7 +12,7 @@ use crate::error::Result;
 use crate::files::StoreDirectory;
 use crate::index::{IndexLevels, KeyHasher, Memtable, Run};
 use crate::literal_cache::LiteralCache;
-use crate::manifest::{MANIFEST_NAME, Manifest};
+use crate::manifest::{MANIFEST_COPY_NAME, MANIFEST_NAME, Manifest};
 use crate::record::LiteralTable;
 use crate::segment_log::SegmentLog;
 use crate::snapshots::{SnapshotKey, Snapshots};
@@ -52,9 +52,14 @@ impl LogEnds {
         self.0.iter().sum()
     }
 
-    /// Moves the end of the record log past `record`.
-    pub fn include_record(&mut self, record: &crate::Record) {
-        self.0[RECORD_LOG] = record.next_location;
+    /// Moves the end of the record log to `end`.
+    pub fn extend_record_log(&mut self, end: u64) {
+        self.0[RECORD_LOG] = end;
+    }
+
+    /// Returns whether `body` ends within its log.
+    pub fn contains_body(&self, body: &crate::BodyLocation) -> bool {
+        body.get_range().end <= self.0[body.log as usize]
     }
 
     /// Moves the end of a body log past `body`.
@@ -139,12 +144,30 @@ impl Store {
     /// Bytes appended after the last checkpoint are readable, unverified and not indexed. Before
     /// appending, the caller passes the ends that it keeps to [`Store::discard_tail`].
     pub fn open(path: &Path, disk: Disk, segment_bytes: u64) -> Result<Self> {
-        crate::export::recover_directory(path, &disk)?;
-        let directory = Arc::new(StoreDirectory::new(path, disk));
+        Self::open_directory(StoreDirectory::new(path, disk), segment_bytes)
+    }
+
+    /// Like [`Store::open`], for a store that keeps a second manifest and uses it if the first is damaged.
+    pub fn open_with_manifest_copy(path: &Path, disk: Disk, segment_bytes: u64) -> Result<Self> {
+        let mut directory = StoreDirectory::new(path, disk);
+        directory.has_manifest_copy = true;
+        Self::open_directory(directory, segment_bytes)
+    }
+
+    fn open_directory(directory: StoreDirectory, segment_bytes: u64) -> Result<Self> {
+        crate::export::recover_directory(&directory.path, &directory.disk)?;
         // A killed process can leave its manifest renamed but not durable. Callers delete the
         // files and log entries that only the previous manifest needs.
         directory.sync_names()?;
         let manifest = Manifest::load_or_create(&directory)?;
+        Self::open_files(Arc::new(directory), manifest, segment_bytes)
+    }
+
+    pub(crate) fn open_files(
+        directory: Arc<StoreDirectory>,
+        manifest: Manifest,
+        segment_bytes: u64,
+    ) -> Result<Self> {
         let open_log = |index: usize| -> Result<SegmentLog> {
             let (extension, extent) = (LOG_EXTENSIONS[index], manifest.logs[index].clone());
             let mut log = SegmentLog::open(directory.clone(), extension, extent, segment_bytes)?;
@@ -153,7 +176,7 @@ impl Store {
         };
         let runs = manifest.runs.iter().map(|run| Run::open(&directory, *run).map(Arc::new));
         let runs = runs.collect::<Result<_>>()?;
-        let checkpoint_ends = LogEnds(manifest.logs.each_ref().map(|extent| extent.end));
+        let checkpoint_ends = manifest.get_ends();
         let mut state = StoreState {
             logs: [open_log(0)?, open_log(1)?, open_log(2)?],
             literals: LiteralTable::default(),
@@ -190,6 +213,7 @@ impl Store {
         let mut kept_names: HashSet<_> =
             self.manifest.lock().list_files().map(|file| file.name).collect();
         kept_names.insert(MANIFEST_NAME.to_owned());
+        kept_names.extend(self.directory.has_manifest_copy.then(|| MANIFEST_COPY_NAME.to_owned()));
         let tail_starts = self.get_checkpoint_ends().0;
         for (index, log) in self.state.lock().logs.iter_mut().enumerate() {
             log.truncate(ends.0[index])?;

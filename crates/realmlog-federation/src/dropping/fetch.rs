@@ -209,7 +209,7 @@ impl Context {
 
     /// Returns the nodes of the stations of the mirror's head and of the next commit, and then those
     /// of the siblings, some members and the station that a replay has yet to reach.
-    pub(super) fn list_block_sources(&self, realm: &RealmId) -> (Vec<Link>, Vec<Link>) {
+    pub fn list_block_sources(&self, realm: &RealmId) -> (Vec<Link>, Vec<Link>) {
         let stations = self.ledgers.mirror.read_membership(realm, |state| {
             let number = state.get_head()?.header.number;
             Some([state.find_station_at(number)?, state.find_station_at(number + 1)?])

@@ -19,8 +19,10 @@ use std::sync::Arc;
 
 pub use archiving::PrefixMark;
 pub(crate) use collection::EvidenceMarks;
+pub(crate) use dropping::ABANDONED_METADATA_NAME;
 pub(crate) use fetching::{RemoteBlock, RemoteReads, forbid_remote_wait};
 pub use fetching::{allow_remote_wait, detect_pending_fetch};
+pub(crate) use prefix::METADATA_NAME as PREFIX_METADATA_NAME;
 use realmlog_core::CommitSummary;
 use realmlog_protocol::{
     Action, CommitCertificate, Entry, EventId, Handoff, Hash, MessageId, OrganizationId, RealmId,

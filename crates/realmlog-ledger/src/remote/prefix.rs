@@ -14,7 +14,7 @@ use crate::realm::{Realm, RealmView, RecentCommit};
 use crate::realm_reader::RealmReader;
 
 /// The realm metadata that holds a [`RemotePrefix`].
-const METADATA_NAME: &str = "remote_prefix";
+pub(crate) const METADATA_NAME: &str = "remote_prefix";
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RemotePrefix {

@@ -1,10 +1,10 @@
 //! Damaged files are reported and never give a wrong answer.
 
 use std::fs;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 
 use bytes::Bytes;
-use realmlog_ledger::{Ledger, LedgerKind, Result};
+use realmlog_ledger::Result;
 
 use crate::fixture::{Fixture, flip_bit};
 
@@ -65,22 +65,6 @@ fn corruption_found_by_a_read_is_reported_once_and_stops_writes_until_a_reset() 
     assert!(ledger.begin_checkpoint(Bytes::new()).write().unwrap_err().is_corruption());
     ledger.reset().unwrap();
     assert_eq!(ledger.write_batch(|batch| batch.append_control_record(&[], b"")), 0);
-}
-
-#[test]
-fn corrupt_mirror_is_emptied_when_it_is_opened() {
-    let mut ledger = Fixture::new().governed;
-    ledger.write_checkpoint("");
-    ledger.close();
-    flip_bit(&ledger.get_path().join("manifest"), 40);
-
-    let (kind, disk, options) = (LedgerKind::Mirror, ledger.disk.clone(), ledger.options.clone());
-    let (reopened, reason) =
-        Ledger::open_or_substitute(&ledger.get_path(), kind, Arc::default(), disk, options)
-            .unwrap();
-
-    assert!(reason.unwrap().contains("manifest"));
-    assert_eq!(reopened.list_heads(), []);
 }
 
 #[test]

@@ -60,6 +60,14 @@ impl TestLedger {
         Ok(())
     }
 
+    /// Opens the directory again as a node does.
+    pub fn reopen_or_substitute(&mut self) {
+        self.close();
+        let (path, disk, options) = (self.get_path(), self.disk.clone(), self.options.clone());
+        let result = Ledger::open_or_substitute(&path, self.kind, Arc::default(), disk, options);
+        self.ledger = Some(result.unwrap().0);
+    }
+
     pub fn get_path(&self) -> PathBuf {
         self.root.path().join("ledger")
     }

@@ -66,6 +66,7 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     findings.extend(check_grants(&node));
     findings.extend(check_files(&node));
     findings.extend(crate::stored_directory::check_identity_directory(&node));
+    findings.extend(super::damage::check_mirror(&node));
     findings.extend(check_preserved_files(&node));
     findings.extend(super::archive::check_archive(&node));
     findings.extend(check_realms(&node));

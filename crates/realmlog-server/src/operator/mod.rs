@@ -3,6 +3,7 @@
 mod archive;
 mod audit;
 mod client;
+mod damage;
 mod diagnostics;
 mod disk;
 mod feed;

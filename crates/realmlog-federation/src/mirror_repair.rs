@@ -1,0 +1,167 @@
+//! Repairs the mirror's damage from other nodes: a body in place, and anything else by a rebuild.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId};
+use realmlog_transport::Link;
+use tokio::time::{Instant, sleep};
+
+use crate::context::Context;
+use crate::error::{FederationError, Result};
+use crate::wire::{PageRequest, Request, Response};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// The pause after an attempt that has left damage, in multiples of its duration.
+const RETRY_PAUSE_FACTOR: u32 = 4;
+
+impl Context {
+    /// Runs until the federation layer shuts down. Without damage, each round takes two locks.
+    pub async fn run_mirror_repair(self: Arc<Self>) {
+        let mut gaps = None;
+        loop {
+            let start = Instant::now();
+            if let Err(error) = self.repair_mirror(&mut gaps).await {
+                tracing::warn!(%error, "cannot repair the mirror");
+            }
+            sleep(POLL_INTERVAL.max(start.elapsed() * RETRY_PAUSE_FACTOR)).await;
+        }
+    }
+
+    /// `gaps` caches [`realmlog_ledger::Ledger::list_realms_with_gaps`], which reads every record.
+    async fn repair_mirror(self: &Arc<Self>, gaps: &mut Option<Vec<(RealmId, u64)>>) -> Result<()> {
+        let damage = self.ledgers.mirror.get_mirror_damage();
+        let bodies = Vec::from_iter(damage.bodies.into_keys());
+        for bodies in bodies.chunk_by(|left, right| left.0 == right.0) {
+            let positions = bodies.iter().map(|(_, position)| *position).collect();
+            self.repair_damaged_bodies(bodies[0].0, positions).await?;
+        }
+        if !self.ledgers.mirror.list_salvaged_realms().is_empty() {
+            let ledgers = self.ledgers.clone();
+            run_blocking(move || ledgers.continue_salvage()).await?;
+        }
+        if damage.first_error.is_some() {
+            let mirror = self.ledgers.mirror.clone();
+            let known_gaps = match gaps.take() {
+                Some(known_gaps) => known_gaps,
+                None => run_blocking(move || mirror.list_realms_with_gaps()).await?,
+            };
+            // A rebuilt mirror would serve a realm only up to its gap, and this one serves the rest.
+            for (realm, number) in gaps.insert(known_gaps) {
+                if !self.has_commit_source(*realm, *number).await {
+                    return Ok(());
+                }
+            }
+            self.ledgers.mirror.request_rebuild();
+        }
+        Ok(())
+    }
+
+    /// Raises `heads`, the last commits of `station` that this node can serve, to those that only a
+    /// damaged mirror's files hold. Returns `None` if such commits may belong to any station.
+    pub fn include_salvaged_heads(
+        &self,
+        station: &OrganizationId,
+        mut heads: Vec<(RealmId, u64)>,
+    ) -> Option<Vec<(RealmId, u64)>> {
+        for (_, salvaged) in self.ledgers.mirror.list_salvaged_realms() {
+            let realm = salvaged.realm?;
+            let head = self.ledgers.get_head(&realm);
+            let stations = [salvaged.station, head.map(|head| head.station)];
+            stations.iter().flatten().next()?;
+            if stations.contains(&Some(*station))
+                && head.is_none_or(|head| head.number + 1 < salvaged.commit_count)
+            {
+                heads.retain(|(other, _)| *other != realm);
+                heads.push((realm, salvaged.commit_count - 1));
+            }
+        }
+        Some(heads)
+    }
+
+    /// Asks the station, the siblings and some members for the bodies at `positions`.
+    async fn repair_damaged_bodies(
+        self: &Arc<Self>,
+        realm: RealmId,
+        positions: Vec<Cursor>,
+    ) -> Result<()> {
+        let commit_count = self.get_next_number(&realm);
+        let mut positions =
+            self.store_repairs(realm, positions.into_iter().map(|at| (at, None)).collect()).await?;
+        let (station_links, other_links) = self.list_block_sources(&realm);
+        let mut denying_station = None;
+        for link in station_links.iter().chain(&other_links).copied() {
+            if positions.is_empty() {
+                break;
+            }
+            let probe = PageRequest::for_authority_probe(realm, commit_count.saturating_sub(1));
+            let is_authority = station_links.contains(&link) && self.has_page(link, probe).await;
+            let (mut answered_count, mut unrepaired) = (0, Vec::new());
+            while answered_count < positions.len()
+                && let Ok(bodies) =
+                    self.request_bodies(link, realm, &positions[answered_count..]).await
+            {
+                let answers =
+                    Vec::from_iter(positions[answered_count..].iter().copied().zip(bodies));
+                answered_count += answers.len();
+                unrepaired.extend(self.store_repairs(realm, answers).await?);
+            }
+            if is_authority && answered_count == positions.len() {
+                denying_station = Some(link);
+            }
+            positions.splice(..answered_count, unrepaired);
+        }
+        if let Some(link) = denying_station.filter(|_| !positions.is_empty())
+            && self.ledgers.mirror.has_current_organization(&realm, &self.organization)
+            && self.confirm_denials(link, realm, commit_count).await.is_ok()
+        {
+            positions.iter().for_each(|at| self.ledgers.mirror.mark_damaged_body_gone(&realm, *at));
+        }
+        Ok(())
+    }
+
+    /// Returns the positions of `answers` whose body is still damaged.
+    async fn store_repairs(
+        &self,
+        realm: RealmId,
+        answers: Vec<(Cursor, Option<Body>)>,
+    ) -> Result<Vec<Cursor>> {
+        let mirror = self.ledgers.mirror.clone();
+        let is_unrepaired = move |(position, body): &(Cursor, Option<Body>)| {
+            let result = mirror.repair_mirrored_body(&realm, *position, body.as_ref());
+            let log_error =
+                |error: &_| tracing::warn!(%realm, %position, %error, "cannot repair a body");
+            !result.inspect_err(log_error).unwrap_or(false)
+        };
+        run_blocking(move || Ok(answers.into_iter().filter(is_unrepaired).map(|it| it.0).collect()))
+            .await
+    }
+
+    /// Returns whether another node offers commit `number`, or the mirror no longer needs it.
+    async fn has_commit_source(&self, realm: RealmId, number: u64) -> bool {
+        if self.get_next_number(&realm) <= number {
+            return true;
+        }
+        let (station_links, other_links) = self.list_block_sources(&realm);
+        for link in station_links.into_iter().chain(other_links) {
+            let request =
+                PageRequest::for_dropped_commits(realm, number..self.get_next_number(&realm));
+            if self.has_page(link, request).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn has_page(&self, link: Link, request: PageRequest) -> bool {
+        let response = self.call_peer(link, &Request::History(request), REQUEST_TIMEOUT).await;
+        matches!(response, Ok(Response::History(_)))
+    }
+}
+
+async fn run_blocking<T: Send + 'static>(
+    job: impl FnOnce() -> realmlog_ledger::Result<T> + Send + 'static,
+) -> Result<T> {
+    Ok(tokio::task::spawn_blocking(job).await.map_err(|_| FederationError::ShuttingDown)??)
+}

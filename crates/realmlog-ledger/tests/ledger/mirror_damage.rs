@@ -1,0 +1,274 @@
+//! Damage in a mirror costs only the damaged item, because the mirror may be the only copy.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use realmlog_ledger::*;
+use realmlog_protocol::*;
+
+use crate::fixture::{Fixture, TestLedger, flip_bit};
+
+const METADATA_NAME: &str = "caller's value";
+
+/// Two realms, whose commits alternate in the files of a closed mirror.
+struct Scenario {
+    fixtures: [Fixture; 2],
+    original: TestLedger,
+}
+
+impl Scenario {
+    fn new(has_checkpoint: bool) -> Self {
+        let mut fixtures = [1, 2].map(|nonce| Fixture::with_genesis_nonce([nonce; 8]));
+        let mut original = fixtures[0].create_mirror(|options| options.segment_bytes = 2048);
+        fixtures[1].store_evidence(&original);
+        for entry_count in [1, 17, 1] {
+            for fixture in &mut fixtures {
+                fixture.commit_posts(1, entry_count);
+                fixture.synchronize(&original, true);
+                original.flush().unwrap();
+            }
+        }
+        if has_checkpoint {
+            original.write_checkpoint("");
+        }
+        original.close();
+        Self { fixtures, original }
+    }
+
+    /// Opens a copy of the files after `damage` has changed it. Rebuilds it if a scrub finds damage
+    /// outside the bodies.
+    fn open_damaged_copy(&self, damage: impl FnOnce(&Path)) -> TestLedger {
+        let mut mirror = TestLedger::new(LedgerKind::Mirror, |_| {});
+        mirror.close();
+        for path in self.original.list_files("") {
+            fs::copy(&path, mirror.get_path().join(path.file_name().unwrap())).unwrap();
+        }
+        damage(&mirror.get_path());
+        mirror.reopen_or_substitute();
+        if mirror.scrub_files(drop).is_err() && mirror.get_mirror_damage().first_error.is_some() {
+            mirror.set_aside().unwrap();
+            mirror.reopen_or_substitute();
+        }
+        mirror
+    }
+
+    /// Supplies the evidence, and then single commits at which an import stops, until nothing is
+    /// left in the damaged files. Returns the number of those commits.
+    fn supply_commits(&self, mirror: &TestLedger) -> usize {
+        let governed = TestLedger::new(LedgerKind::Governed, |_| {});
+        let ledgers = Ledgers { governed: Arc::clone(&governed), mirror: Arc::clone(mirror) };
+        self.fixtures.iter().for_each(|fixture| fixture.store_evidence(mirror));
+        let mut supplied_count = 0;
+        for fixture in &self.fixtures {
+            loop {
+                ledgers.continue_salvage().unwrap();
+                let number = mirror.get_commit_count(&fixture.realm.id);
+                let request = HistoryRequest {
+                    first_number: number,
+                    last_number: number,
+                    max_bytes: 1 << 20,
+                    include_bodies: true,
+                };
+                let page = fixture.governed.read_history_page(&fixture.realm.id, &request);
+                let Some(page) = page.unwrap() else { break };
+                assert_eq!(fixture.apply_run(mirror, page.run, page.bodies).failure, None);
+                supplied_count += 1;
+            }
+        }
+        assert_eq!(mirror.list_salvaged_realms(), []);
+        assert_eq!(list_damaged_files(mirror), [] as [PathBuf; 0]);
+        supplied_count
+    }
+
+    /// Checks every entry, and returns the number of bodies that are unavailable.
+    fn count_unavailable_bodies(&self, mirror: &TestLedger) -> usize {
+        let mut unavailable_count = 0;
+        for fixture in &self.fixtures {
+            let entries = mirror.read_all_entries(&fixture.realm.id).unwrap();
+            assert_eq!(entries.len(), fixture.expected_entries.len());
+            for (entry, expected) in entries.into_iter().zip(&fixture.expected_entries) {
+                let is_unavailable = entry.body == BodyStatus::Unavailable;
+                unavailable_count += usize::from(is_unavailable);
+                let body = if is_unavailable { expected.body.clone() } else { entry.body.clone() };
+                assert_eq!(&StoredEntry { body, ..entry }, expected);
+            }
+        }
+        unavailable_count
+    }
+}
+
+fn list_damaged_files(mirror: &TestLedger) -> Vec<PathBuf> {
+    let list =
+        |path: PathBuf| fs::read_dir(path).into_iter().flatten().map(|it| it.unwrap().path());
+    list(get_damaged_mirrors_directory(&mirror.get_path())).flat_map(list).collect()
+}
+
+fn list_offsets(path: &Path, step: usize) -> impl Iterator<Item = usize> + use<> {
+    let length = path.metadata().unwrap().len() as usize;
+    (0..length).step_by(step).chain(length.checked_sub(1))
+}
+
+#[test]
+fn damaged_index_state_or_manifest_costs_nothing() {
+    let scenario = Scenario::new(true);
+    for suffix in [".index", ".snapshot", "manifest", "manifest-copy"] {
+        let [path] = &scenario.original.list_files(suffix)[..] else { panic!("one {suffix} file") };
+        let name = path.file_name().unwrap();
+        let assert_complete = |damage: &dyn Fn(&Path)| {
+            let mirror = scenario.open_damaged_copy(|directory| damage(&directory.join(name)));
+            assert_eq!(scenario.count_unavailable_bodies(&mirror), 0, "{name:?}");
+            assert_eq!(list_damaged_files(&mirror), [] as [PathBuf; 0], "{name:?}");
+            mirror.scrub_files(drop).unwrap();
+        };
+        list_offsets(path, 131).for_each(|offset| assert_complete(&|path| flip_bit(path, offset)));
+        assert_complete(&|path| fs::write(path, b"").unwrap());
+        assert_complete(&|path| fs::remove_file(path).unwrap());
+    }
+    let mirror = scenario.open_damaged_copy(|directory| {
+        fs::remove_file(directory.join("manifest")).unwrap();
+        fs::remove_file(directory.join("manifest-copy")).unwrap();
+    });
+    assert_eq!(scenario.count_unavailable_bodies(&mirror), 0);
+}
+
+#[test]
+fn damaged_body_costs_only_that_body_and_is_repaired_in_place() {
+    for has_checkpoint in [false, true] {
+        let scenario = Scenario::new(has_checkpoint);
+        for path in
+            [".messages", ".values"].map(|suffix| scenario.original.list_files(suffix)).concat()
+        {
+            for offset in list_offsets(&path, 97) {
+                let name = path.file_name().unwrap();
+                let mirror = scenario.open_damaged_copy(|it| flip_bit(&it.join(name), offset));
+                assert_eq!(scenario.count_unavailable_bodies(&mirror), 1);
+                let MirrorDamage { bodies, first_error: None } = mirror.get_mirror_damage() else {
+                    panic!("a damaged body needs no rebuild")
+                };
+                let [(realm, position)] = Vec::from_iter(bodies.into_keys())[..] else { panic!() };
+                let fixture = scenario.fixtures.iter().find(|it| it.realm.id == realm).unwrap();
+                let stored = fixture.governed.read_entry(&realm, position).unwrap().unwrap();
+                let repair = |body| mirror.repair_mirrored_body(&realm, position, body);
+                let other_body = Body::new("another text");
+
+                assert!(!repair(None).unwrap());
+                assert!(repair(Some(&other_body)).is_err());
+                assert!(repair(stored.body.get_present()).unwrap());
+
+                assert_eq!(scenario.count_unavailable_bodies(&mirror), 0);
+                assert!(mirror.get_mirror_damage().bodies.is_empty());
+            }
+        }
+    }
+}
+
+#[test]
+fn damaged_record_needs_only_the_commits_that_use_its_bytes() {
+    for has_checkpoint in [false, true] {
+        let scenario = Scenario::new(has_checkpoint);
+        let mut supplied_counts = Vec::new();
+        for path in scenario.original.list_files(".records") {
+            for offset in list_offsets(&path, 211) {
+                let name = path.file_name().unwrap();
+                let mirror = scenario.open_damaged_copy(|it| flip_bit(&it.join(name), offset));
+                for fixture in &scenario.fixtures {
+                    let (realm, salvaged) = (fixture.realm.id, mirror.list_salvaged_realms());
+                    let commit_count = fixture.governed.get_commit_count(&realm);
+                    let is_reported = salvaged.iter().any(|(_, salvaged)| {
+                        salvaged.commit_count == commit_count
+                            && salvaged.realm.is_none_or(|other| other == realm)
+                    });
+                    let is_complete = mirror.get_commit_count(&realm) == commit_count;
+                    assert!(is_complete || is_reported, "{name:?}, offset {offset}");
+                }
+                supplied_counts.push(scenario.supply_commits(&mirror));
+                assert_eq!(scenario.count_unavailable_bodies(&mirror), 0);
+            }
+        }
+        // More are needed only if the bit is in an id that later records refer to.
+        let single_count = supplied_counts.iter().filter(|count| **count <= 1).count();
+        assert!(single_count * 10 >= supplied_counts.len() * 9, "{supplied_counts:?}");
+    }
+}
+
+#[test]
+fn missing_or_truncated_segment_costs_only_its_items() {
+    let scenario = Scenario::new(true);
+    for suffix in [".records", ".messages"] {
+        for path in scenario.original.list_files(suffix) {
+            let (name, bytes) = (path.file_name().unwrap(), fs::read(&path).unwrap());
+            let truncated = scenario.open_damaged_copy(|it| {
+                fs::write(it.join(name), &bytes[..bytes.len() - 1]).unwrap()
+            });
+            assert!(scenario.supply_commits(&truncated) <= 1);
+            assert!(scenario.count_unavailable_bodies(&truncated) <= 1);
+            let mirror = scenario.open_damaged_copy(|it| fs::remove_file(it.join(name)).unwrap());
+            let supplied_count = scenario.supply_commits(&mirror);
+            let unavailable_count = scenario.count_unavailable_bodies(&mirror);
+            assert_eq!(if suffix == ".records" { unavailable_count } else { supplied_count }, 0);
+        }
+    }
+}
+
+#[test]
+fn damaged_files_keep_only_the_bodies_that_the_mirror_lacks() {
+    let [mut blocked, mut intact] = [1, 2].map(|nonce| Fixture::with_genesis_nonce([nonce; 8]));
+    let mut mirror = blocked.create_mirror(|_| {});
+    intact.store_evidence(&mirror);
+    intact.commit_action(Action::MessagePost, "imported text");
+    intact.synchronize(&mirror, true);
+    blocked.synchronize(&mirror, true);
+    blocked.commit_action(Action::MessagePost, "text of the damaged commit");
+    blocked.synchronize(&mirror, true);
+    mirror.flush().unwrap();
+    let path = mirror.list_files(".records").pop().unwrap();
+    let damaged_offset = path.metadata().unwrap().len() as usize - 1;
+    blocked.commit_action(Action::MessagePost, "text after the gap");
+    blocked.synchronize(&mirror, true);
+    let (realm, value) = (blocked.realm.id, Some(bytes::Bytes::from("value")));
+    mirror.write_batch(|batch| batch.set_realm_metadata(&realm, METADATA_NAME, value.clone()));
+    mirror.write_checkpoint("");
+    flip_bit(&path, damaged_offset);
+
+    assert!(mirror.read_all_entries(&realm).unwrap_err().is_corruption());
+    intact.commit_posts(1, 1);
+    intact.synchronize(&mirror, true);
+    assert_eq!(mirror.list_realms_with_gaps().unwrap(), [(realm, 2)]);
+    mirror.request_rebuild();
+    assert!(mirror.get_failure().unwrap().is_corruption);
+    mirror.set_aside().unwrap();
+
+    for _ in 0..2 {
+        mirror.reopen_or_substitute();
+        intact.assert_all_entries(&mirror);
+        assert_eq!(mirror.get_realm_metadata(&realm, METADATA_NAME), value);
+        let [(_, salvaged)] = &mirror.list_salvaged_realms()[..] else { panic!("one realm") };
+        assert_eq!((salvaged.realm, salvaged.commit_count), (Some(realm), 4));
+        assert_eq!(salvaged.certified_header.as_ref().unwrap().0, blocked.realm.get_head().header);
+        let bytes =
+            list_damaged_files(&mirror).iter().flat_map(fs::read).flatten().collect::<Vec<_>>();
+        let text = String::from_utf8_lossy(&bytes);
+        assert!(text.contains("text after the gap") && !text.contains("imported text"));
+    }
+}
+
+#[test]
+fn rebuild_revives_no_dropped_realm_and_no_redacted_body() {
+    let [mut kept, dropped] = [1, 2].map(|nonce| Fixture::with_genesis_nonce([nonce; 8]));
+    let mut mirror = kept.create_mirror(|_| {});
+    dropped.store_evidence(&mirror);
+    dropped.synchronize(&mirror, true);
+    let post = kept.commit_action(Action::MessagePost, "secret");
+    let message = MessageReference { author: kept.owner.get_identity(), post: post.event_id };
+    kept.commit_action(Action::MessageRedact(message), "");
+    kept.synchronize(&mirror, true);
+    mirror.write_batch(|batch| batch.drop_realm(&dropped.realm.id));
+
+    mirror.set_aside().unwrap();
+    mirror.reopen_or_substitute();
+
+    assert_eq!(mirror.list_heads(), kept.governed.list_heads());
+    assert_eq!(mirror.read_body(&post), BodyStatus::Redacted);
+    assert_eq!(list_damaged_files(&mirror), [] as [PathBuf; 0]);
+}
