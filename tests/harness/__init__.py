@@ -1,5 +1,6 @@
 """The API of the cases in tests/cases. docs/testing.md describes it."""
 
+from harness.archives import create_archive_table, enable_archive, start_minio, wait_for_manifest
 from harness.certificates import (
     AUTHORITY_EXTENSIONS,
     SERVER_EXTENSIONS,
@@ -29,8 +30,6 @@ from harness.load_balancers import find_tunnel_node, start_haproxy, start_nginx
 from harness.mcp import McpServer
 from harness.nodes import (
     Node,
-    create_archive_table,
-    enable_archive,
     find_leader,
     get_doctor_line,
     list_endpoint_options,
@@ -69,6 +68,7 @@ from harness.realms import (
     post_message,
     read_body_status,
     transfer_realm,
+    wait_for_head,
 )
 from harness.recovery import build_recover_arguments, certify_key, recover_station, restore_backup, run_recovery
 from harness.sdk_clients import (
@@ -81,6 +81,7 @@ from harness.sdk_clients import (
     run_typescript_client,
 )
 from harness.signers import Realm, Signer, SigningOrganization
+from harness.strace import attach_strace
 from harness.throttled_link import ThrottledLink, count_lagging_realms, create_linked_organizations
 from harness.volumes import LoopVolume, mount_file_system, mount_points, move_data_to_volume, unmount_file_system
 from harness.waiting import WaitTimeoutError, wait_until

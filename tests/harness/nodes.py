@@ -9,7 +9,6 @@ from pathlib import Path
 
 from harness.child_processes import start_process
 from harness.cli import build_cli_command, retry_cli, run_cli
-from harness.environment import WORK_DIRECTORY
 from harness.ports import allocate_port
 from harness.waiting import wait_until
 
@@ -135,11 +134,11 @@ class Node:
         fields = dict(line.split(":", 1) for line in Path(f"/proc/{self.process.pid}/status").read_text().splitlines())
         return int(fields[field].split()[0]) // 1024
 
-    def list_thread_ids(self, thread_name):
+    def list_thread_ids(self, thread_name=None):
         thread_ids = []
         for path in Path(f"/proc/{self.process.pid}/task").glob("*/comm"):
             with contextlib.suppress(OSError):
-                if path.read_text().strip() == thread_name:
+                if thread_name in (None, path.read_text().strip()):
                     thread_ids.append(int(path.parent.name))
         return sorted(thread_ids)
 
@@ -190,16 +189,3 @@ def wait_for_realm_finding(node, text):
     """Return whether `doctor` at `node` reports `text` for the realms within 20 s, and its line."""
     has_text = wait_until(lambda: text in (get_doctor_line(node, "realms") or ""), 20, interval_seconds=1)
     return has_text, get_doctor_line(node, "realms")
-
-
-def create_archive_table(directory, interval="2s"):
-    Path(directory).mkdir(exist_ok=True)
-    return f'[archive]\ndirectory = "{Path(directory).resolve()}"\ninterval = "{interval}"\n'
-
-
-def enable_archive(nodes, disk_budget="64 MiB"):
-    """Restart `nodes` with a directory archive that has 1 s rounds, and return that directory."""
-    storage_table = f'[storage]\ndisk_budget = "{disk_budget}"\nmin_local_history = "1s"\n'
-    for node in nodes:
-        node.restart_server(storage_table + create_archive_table("archive", "1s"))
-    return WORK_DIRECTORY / "archive"

@@ -61,6 +61,17 @@ def transfer_realm(realm, target_node, owner_context):
     run_cli("realm", "transfer", path, "-c", owner_context)
 
 
+def wait_for_head(realm, station_node, *nodes):
+    """Return once `nodes` have applied every commit of `realm` that `station_node` has now."""
+
+    def get_commit_number(node):
+        return (node.get_operator_json(f"/realms/{realm}/head") or {}).get("commit_number", -1)
+
+    commit_number = get_commit_number(station_node)
+    has_commit = lambda: all(get_commit_number(node) >= commit_number for node in nodes)
+    wait_until(has_commit, 30, f"commit {commit_number} of realm {realm}", 0.05)
+
+
 def post_message(circle, content, context="alpha", **options):
     """Post `content` and return the command's result, whose standard output is JSON."""
     return run_cli("post", circle, "--file", "-", "--json", "-c", context, input=content, **options)

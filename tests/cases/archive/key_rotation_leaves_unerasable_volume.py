@@ -6,11 +6,9 @@ With --control the key is rotated after the upload.
 
 import contextlib
 import json
-import os
 import socket
 import threading
 import time
-from pathlib import Path
 
 from harness import (
     IS_CONTROL,
@@ -22,7 +20,7 @@ from harness import (
     run_case,
     run_cli,
     run_json,
-    start_process,
+    start_minio,
     wait_until,
 )
 
@@ -54,21 +52,9 @@ def start_delaying_proxy(upstream_port):
 
 
 def run_scenario():
-    minio_port = allocate_port()
-    Path("minio/bucket").mkdir(parents=True)
-    Path("archive.secret").write_text("test-secret-key")
-    environment = dict(
-        os.environ,
-        MINIO_ROOT_USER="access",
-        MINIO_ROOT_PASSWORD="test-secret-key",
-        MINIO_UPDATE="off",
-        MINIO_BROWSER="off",
-    )
-    binary = os.getenv("MINIO", Path.home() / ".cache/realmlog-minio/bin/minio")
-    start_process([binary, "server", "minio", "--address", f"127.0.0.1:{minio_port}"], "minio.log", env=environment)
-    time.sleep(3)
+    minio_port = start_minio()
     tables = (
-        f'[storage]\nmin_local_history = "2s"\n[archive]\ninterval = "1s"\nurl = "s3://bucket"\naccess_key_id = "access"\n'
+        f'[storage]\nmin_local_history = "2s"\n[archive]\ninterval = "1s"\nurl = "s3://bucket"\naccess_key_id = "test-user"\n'
         f'endpoint = "http://127.0.0.1:{start_delaying_proxy(minio_port)}"\nsecret_access_key_file = "{WORK_DIRECTORY}/archive.secret"\n'
     )
     (node,) = create_organization("alpha", tables=tables)

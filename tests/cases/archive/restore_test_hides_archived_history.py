@@ -37,7 +37,7 @@ def run_trial_restore(production):
     path.write_text(settings.replace(f":{production.client_port}", f":{trial.client_port}"))
     trial.run_command("station", "restore", "station.backup")
     trial.start_server()
-    time.sleep(2)
+    trial.wait_until_listening()
     recover_station(trial, "alpha", "--wait", 10, counter=1, check=False)
     time.sleep(5)
     trial.stop_server()
@@ -70,7 +70,7 @@ def run_scenario():
     shutil.rmtree(node.directory / "data")
     node.run_command("station", "restore", "station.backup")
     node.start_server()
-    time.sleep(2)
+    node.wait_until_listening()
     recovery = recover_station(node, "alpha", "--wait", 10, counter=1, check=False)
     if "certify a later key" in recovery.stderr:
         recovery = recover_station(node, "alpha", "--wait", 10, counter=10, check=False)

@@ -17,6 +17,7 @@ from harness import (
     post_message,
     run_case,
     run_cli,
+    wait_for_manifest,
     wait_until,
 )
 
@@ -32,8 +33,7 @@ def run_scenario():
     run_cli("realm", "create", "project", "-c", "alpha")
     run_cli("realm", "create", "other", "-c", "alpha")
     event_id = json.loads(post_message("project", "post-to-redact").stdout)["event_id"]
-    wait_until(lambda: find_files_with(archive_directory, "post-to-redact"), 60, "the post is archived")
-    time.sleep(2)
+    wait_for_manifest("post-to-redact", 60)
     post_message("other", "later-post")
     wait_until(lambda: find_files_with(archive_directory, "later-post"), 60, "a later volume exists")
     time.sleep(2)

@@ -21,13 +21,13 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
+    attach_strace,
     create_organization,
     find_files_with,
     post_lines,
     run_case,
     run_cli,
     run_recovery,
-    start_process,
     wait_until,
 )
 
@@ -48,20 +48,9 @@ def inject_error(nodes, system_call, thread_name, pattern, trigger_call):
     """Fail the first `system_call` of `thread_name` on a file of `pattern`. `None` selects all files."""
     tracers = []
     for node in nodes:
-        targets = [f"-p{thread_id}" for thread_id in node.list_thread_ids(thread_name)]
         paths = [f"-P{path}" for path in node.data_directory.glob(pattern)] if pattern else []
-        command = [
-            "strace",
-            "-y",
-            "-e",
-            f"trace={system_call}",
-            "-e",
-            f"inject={system_call}:error=EIO:when=1",
-            *targets,
-            *paths,
-        ]
-        tracers.append(start_process(command, f"strace-{node.name}.log"))
-    time.sleep(1)
+        options = ["-y", "-e", f"trace={system_call}", "-e", f"inject={system_call}:error=EIO:when=1", *paths]
+        tracers.append(attach_strace(node, *options, thread_name=thread_name, log_name=f"strace-{node.name}.log"))
     trigger_call()
     for node in nodes:
         wait_until(lambda: "INJECTED" in Path(f"strace-{node.name}.log").read_text(), 30, f"one {system_call} fails")

@@ -9,13 +9,13 @@ import time
 
 from harness import (
     IS_CONTROL,
+    attach_strace,
     create_organization,
     create_shared_realm,
     find_leader,
     post_lines,
     run_case,
     run_cli,
-    start_process,
     wait_until,
 )
 
@@ -40,23 +40,8 @@ def run_scenario():
         for extension in ("records", "messages", "values")
         for path in (target.data_directory / "mirror").glob(f"*.{extension}")
     ]
-    start_process(
-        [
-            "strace",
-            "-f",
-            "-o",
-            "/dev/null",
-            "-e",
-            "trace=pwrite64",
-            "-e",
-            "inject=pwrite64:error=EIO",
-            *(f"-P{path}" for path in paths),
-            "-p",
-            target.process.pid,
-        ],
-        "strace.log",
-    )
-    time.sleep(1)
+    options = ["-e", "trace=pwrite64", "-e", "inject=pwrite64:error=EIO", *(f"-P{path}" for path in paths)]
+    attach_strace(target, "-o", "/dev/null", *options)
     for _ in range(30):
         post_lines("notes", "beta", ["x" * 1000] * 50)
     commit_number = json.loads(run_cli("post", "notes", "last", "-c", "beta", "--json").stdout)["commit_number"]

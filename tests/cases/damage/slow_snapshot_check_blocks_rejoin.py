@@ -14,13 +14,13 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
+    attach_strace,
     create_organization,
     find_leader,
     log_progress,
     post_lines,
     run_case,
     run_cli,
-    start_process,
     wait_until,
 )
 
@@ -29,9 +29,7 @@ REJOIN_TIMEOUT_SECONDS = 130
 
 
 def start_tracer(node, log_name, *options):
-    tracer = start_process(["strace", "-f", "-e", "trace=pread64", *options, "-p", node.process.pid], log_name)
-    time.sleep(1)
-    return tracer
+    return attach_strace(node, "-e", "trace=pread64", *options, log_name=log_name)
 
 
 def count_scrub_reads(node):

@@ -12,13 +12,13 @@ import time
 
 from harness import (
     IS_CONTROL,
+    attach_strace,
     create_organization,
     find_files_with,
     find_leader,
     post_lines,
     run_case,
     run_cli,
-    start_process,
     wait_until,
 )
 
@@ -35,8 +35,7 @@ def damage_file(leader, path):
         os.truncate(path, path.stat().st_size // 2)
     else:
         options = ["-e", "trace=pread64", "-e", "inject=pread64:error=EIO", f"-P{path}"]
-        start_process(["strace", "-f", "-o", "/dev/null", *options, "-p", leader.process.pid], "strace.log")
-        time.sleep(1)
+        attach_strace(leader, "-o", "/dev/null", *options)
 
 
 def run_scenario():

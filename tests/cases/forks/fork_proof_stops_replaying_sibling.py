@@ -23,6 +23,7 @@ from harness import (
     run_cli,
     summarize_result,
     transfer_realm,
+    wait_for_head,
     wait_for_realm_finding,
     wait_until,
 )
@@ -38,7 +39,7 @@ def run_scenario():
     post_filler(realm, "alpha", 40 << 20)
     transfer_realm(realm, target, "alpha")
     retry_cli("post", realm, "at the new station", "-c", "gamma")
-    time.sleep(2)
+    wait_for_head(realm, target, former, *members)
     for node in [target, *members]:
         node.stop_server()
     restore_backup(former, "alpha.backup")

@@ -4,9 +4,17 @@ Cursors and record versions of its lost commits then name other events. The cont
 during the recovery.
 """
 
-import time
-
-from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, summarize_result, wait_until
+from harness import (
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_for_head,
+    wait_until,
+)
 
 EXPECTED = "the lost cursor and the lost record version both fail with invalid_cursor"
 
@@ -16,7 +24,7 @@ def run_scenario():
     alpha.nodes[0].run_command("station", "backup", "station.backup")
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("member", "remove", realm, beta.person_reference, "-c", "alpha")
-    time.sleep(1)
+    wait_for_head(realm, *alpha.nodes, *beta.nodes)
     lost_version = run_cli("record", "put", realm, "key", "lost", "-c", "alpha").stdout.split()[-1]
     lost_cursor = run_cli("post", realm, "lost", "-c", "alpha").stdout.split()[-1]
 

@@ -5,22 +5,22 @@ receives that realm's bodies and cannot leave it with the documented command. Th
 `grant revoke` instead of the first offboarding.
 """
 
-import time
-
 from harness import (
     IS_CONTROL,
     create_organization,
+    create_realm,
     create_shared_realm,
     get_person_reference,
     run_case,
     run_cli,
     run_json,
+    wait_for_head,
 )
 
 
 def run_scenario():
-    create_organization("alpha", worker_threads=None)
-    create_organization("beta", worker_threads=None)
+    (station,) = create_organization("alpha", worker_threads=None)
+    (member,) = create_organization("beta", worker_threads=None)
     create_shared_realm("first")
     reference = get_person_reference("beta")
     person_id = reference.partition("@")[0]
@@ -29,9 +29,9 @@ def run_scenario():
         run_cli("grant", "revoke", "person", *admin_options)
     elif not run_json("person", "offboard", "person", *admin_options)["has_left_all_realms"]:
         raise RuntimeError("the first offboarding is unfinished")
-    run_cli("realm", "create", "second", "-c", "alpha")
+    realm = create_realm("second", "alpha")
     run_cli("invite", reference, "second", "-c", "alpha")
-    time.sleep(2)
+    wait_for_head(realm, station, member)
     result = run_cli("person", "offboard", person_id, *admin_options, check=False)
     is_member = person_id in run_cli("member", "list", "second", "-c", "alpha").stdout
     return not is_member, f"status {result.returncode}, is_member={is_member}: {result.stderr.strip()}"

@@ -4,9 +4,7 @@ The id is that of a member from another organization, given without `@ORGANIZATI
 of its own organization, whose grants it could check. The control passes `ID@ORGANIZATION`.
 """
 
-import time
-
-from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json, summarize_result
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, run_json, summarize_result, wait_for_head
 
 EXPECTED = "the command refuses the unknown person, or the realm has an owner who can sign"
 
@@ -18,7 +16,7 @@ def run_scenario():
     result = run_cli("person", "offboard", "alpha", "--new-owner", new_owner, "-c", "alpha-admin", check=False)
     if result.returncode:
         return True, summarize_result(result)
-    time.sleep(2)
+    wait_for_head(realm, *alpha.nodes, *beta.nodes)
     members = run_json("member", "list", realm, "-c", "beta")["members"]
     owners = [
         f"{view['member']['person']}@{view['member']['organization_name']}"

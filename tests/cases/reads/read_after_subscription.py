@@ -21,6 +21,7 @@ from harness import (
     run_cli,
     run_python_client,
     start_process,
+    wait_for_head,
 )
 
 BACKLOG_EVENT_COUNT = 500_000
@@ -64,13 +65,13 @@ async fn main() -> realmlog_client::Result<()> {
 def run_scenario():
     program = build_rust_client("read_after_subscription", RUST_SOURCE)
     run_python_client("import realmlog")
-    create_organization("alpha", worker_threads=None)
+    (station,) = create_organization("alpha", worker_threads=None)
     nodes = create_organization("beta", 3, worker_threads=None)
-    create_shared_realm("project")
+    realm = create_shared_realm("project")
     run_cli("circle", "create", "project/tasks", "-c", "alpha")
     run_cli("invite", get_person_reference("beta"), "project/tasks", "-c", "alpha")
     run_cli("record", "put", "project/tasks", "task", "old", "-c", "alpha")
-    time.sleep(2)
+    wait_for_head(realm, station, *nodes)
     (leader,), (first, second) = (
         [node for node in nodes if node.is_leader()],
         [node for node in nodes if not node.is_leader()],

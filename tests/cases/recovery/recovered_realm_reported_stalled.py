@@ -7,13 +7,13 @@ The report lasts until the realm's next commit, and for ever in a closed realm. 
 
 import time
 
-from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli
+from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, wait_for_head
 
 EXPECTED = "30 s after the recovery, doctor names no stalled realm"
 
 
 def run_scenario():
-    alpha, _beta = Organization("alpha"), Organization("beta")
+    alpha, beta = Organization("alpha"), Organization("beta")
     node = alpha.nodes[0]
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
     if not IS_CONTROL:
@@ -21,7 +21,7 @@ def run_scenario():
     node.run_command("station", "backup", "station.backup")
     run_cli("post", realm, "after the backup", "-c", "alpha")
     run_cli("realm", "close", realm, "-c", "alpha")
-    time.sleep(1)
+    wait_for_head(realm, node, *beta.nodes)
     alpha.restore_backup("station.backup")
     alpha.recover_station()
     time.sleep(30)

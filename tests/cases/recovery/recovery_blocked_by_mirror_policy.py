@@ -4,15 +4,22 @@ Alpha takes a realm over from beta and then puts beta in `denied_stations`. The 
 into the mirror from commit 0. The control has no mirror policy.
 """
 
-import time
-
-from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, summarize_result
+from harness import (
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    summarize_result,
+    wait_for_head,
+)
 
 EXPECTED = "with all members running, the recovery succeeds and returns the post made after the backup"
 
 
 def run_scenario():
-    alpha, beta, _gamma = Organization("alpha"), Organization("beta"), Organization("gamma")
+    alpha, beta, gamma = Organization("alpha"), Organization("beta"), Organization("gamma")
     node = alpha.nodes[0]
     realm = create_realm("project", "beta", "alpha", "gamma", is_accepted=False)
     node.run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
@@ -26,7 +33,7 @@ def run_scenario():
         alpha.start_servers()
     retry_cli("station", "backup", "station.backup", "--config", node.directory)
     run_cli("post", realm, "after the backup", "-c", "alpha")
-    time.sleep(1)
+    wait_for_head(realm, node, *beta.nodes, *gamma.nodes)
     alpha.restore_backup("station.backup")
     recovery = alpha.recover_station("--wait", 40, check=False)
     page = run_cli("events", realm, "-c", "alpha", "--retry-timeout", "3s", check=False)

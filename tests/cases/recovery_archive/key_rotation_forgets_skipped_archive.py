@@ -17,6 +17,7 @@ from harness import (
     recover_station,
     run_case,
     run_cli,
+    wait_for_manifest,
     wait_until,
 )
 
@@ -33,8 +34,7 @@ def run_scenario():
     time.sleep(4)
     node.run_command("station", "backup", "station.backup")
     run_cli("post", "damaged", "DAMAGED-MARKER", "-c", "alpha")
-    wait_until(lambda: find_files_with("archive", "DAMAGED-MARKER"), 20, "the post is archived")
-    time.sleep(2)
+    wait_for_manifest("DAMAGED-MARKER", 20)
     node.kill_server()
     member_node.stop_server()
     shutil.rmtree(node.directory / "data")

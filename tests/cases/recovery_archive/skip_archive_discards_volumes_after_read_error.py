@@ -7,7 +7,6 @@ With --control the same object is deleted instead.
 """
 
 import shutil
-import time
 
 from harness import (
     BINARY,
@@ -21,6 +20,7 @@ from harness import (
     run_cli,
     run_json,
     start_process,
+    wait_for_manifest,
     wait_until,
 )
 
@@ -38,8 +38,7 @@ def run_scenario():
     run_cli("post", "damaged", "DAMAGED-MARKER", "-c", "alpha")
     wait_until(lambda: find_files_with("archive", "DAMAGED-MARKER"), 20, "the second post is archived")
     receipt = run_json("post", "intact", "INTACT-MARKER", "-c", "alpha")
-    wait_until(lambda: find_files_with("archive", "INTACT-MARKER"), 20, "the third post is archived")
-    time.sleep(2)
+    wait_for_manifest("INTACT-MARKER", 20)
     (object_path,) = find_files_with("archive", "DAMAGED-MARKER")
 
     node.kill_server()

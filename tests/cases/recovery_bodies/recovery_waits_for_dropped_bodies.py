@@ -6,7 +6,6 @@ until the member has answered. With --control the member has no disk budget, and
 
 import re
 import shutil
-import time
 from pathlib import Path
 
 from harness import (
@@ -20,6 +19,7 @@ from harness import (
     run_case,
     run_cli,
     run_recovery,
+    wait_for_manifest,
     wait_until,
 )
 
@@ -42,8 +42,7 @@ def run_scenario():
         wait_until(lambda: not find_files_with(member.directory / "data", MARKER), 40, "the member drops the post")
     wait_until(lambda: not find_files_with("archive", MARKER), 60, "the post expires in the archive")
     run_cli("post", "project", "LAST-MESSAGE-MARKER", "-c", "alpha")
-    wait_until(lambda: find_files_with("archive", "LAST-MESSAGE-MARKER"), 30, "the last commit is archived")
-    time.sleep(1)
+    wait_for_manifest("LAST-MESSAGE-MARKER", 30)
 
     node.kill_server()
     shutil.rmtree(node.directory / "data")

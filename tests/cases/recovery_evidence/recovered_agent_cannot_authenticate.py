@@ -5,8 +5,6 @@ The agent is issued after the backup and has only read, so no archived commit na
 The control lets the agent post once before the loss.
 """
 
-import subprocess
-import time
 from pathlib import Path
 
 from harness import (
@@ -18,6 +16,7 @@ from harness import (
     run_cli,
     run_json,
     summarize_result,
+    wait_for_manifest,
     wait_until,
 )
 
@@ -44,8 +43,7 @@ def run_scenario():
     if IS_CONTROL:
         run_cli("post", realm, "from the agent", *agent_options)
     run_cli("post", realm, "ARCHIVED-MARKER", "-c", "alpha")
-    assert wait_until(lambda: subprocess.run(["grep", "-rqs", "ARCHIVED-MARKER", "archive"]).returncode == 0, 30)
-    time.sleep(2)
+    wait_for_manifest("ARCHIVED-MARKER", 30)
 
     alpha.restore_backup("alpha.backup")
     alpha.recover_station()

@@ -3,15 +3,12 @@
 `--control` takes the backup after the enrolment.
 """
 
-import time
-
 from harness import (
     IS_CONTROL,
     add_person,
     create_archive_table,
     create_organization,
     create_realm,
-    find_files_with,
     invite_person,
     read_body_status,
     recover_station,
@@ -20,7 +17,7 @@ from harness import (
     run_cli,
     run_json,
     summarize_result,
-    wait_until,
+    wait_for_manifest,
 )
 
 
@@ -37,8 +34,7 @@ def run_scenario():
     if IS_CONTROL:
         node.run_command("station", "backup", "alpha.backup")
     post_id = run_json("post", realm, "BY-THE-NEWCOMER", "-c", "newcomer")["event_id"]
-    wait_until(lambda: find_files_with("archive", "BY-THE-NEWCOMER"), 30, "the post is archived")
-    time.sleep(3)
+    wait_for_manifest("BY-THE-NEWCOMER", 30)
 
     restore_backup(node, "alpha.backup")
     recovery = recover_station(node, "alpha")

@@ -5,7 +5,7 @@ strace delays each fsync of the two followers. The leader is then killed and res
 
 import time
 
-from harness import IS_CONTROL, create_organization, find_leader, run_case, run_cli, start_process
+from harness import IS_CONTROL, attach_strace, create_organization, find_leader, run_case, run_cli
 
 DELAY_MS = 200 if IS_CONTROL else 900
 
@@ -16,22 +16,8 @@ def run_scenario():
     leader = find_leader(nodes, 20)
     for node in nodes:
         if node is not leader:
-            start_process(
-                [
-                    "strace",
-                    "-f",
-                    "-o",
-                    "/dev/null",
-                    "-e",
-                    "trace=fdatasync,fsync",
-                    "-e",
-                    f"inject=fdatasync,fsync:delay_exit={DELAY_MS}ms",
-                    "-p",
-                    node.process.pid,
-                ],
-                "strace.log",
-            )
-    time.sleep(1)
+            options = ["-e", "trace=fdatasync,fsync", "-e", f"inject=fdatasync,fsync:delay_exit={DELAY_MS}ms"]
+            attach_strace(node, "-o", "/dev/null", *options)
     run_cli("post", "notes", "commits on the slow disks", "-c", "alpha", "--retry-timeout", "5s")
     leader.kill_server()
     leader.start_server()

@@ -7,55 +7,23 @@ back as docs/archive.md describes (without overwriting) makes `doctor` and `arch
 Needs `minio` in PATH or in MINIO_BINARY. With --control all nodes have the right prefix.
 """
 
-import contextlib
-import os
-import shutil
 import subprocess
 import time
-import urllib.request
-from pathlib import Path
 
 from harness import (
     IS_CONTROL,
     WORK_DIRECTORY,
-    allocate_port,
     create_organization,
     create_realm,
     find_files_with,
     run_case,
     run_cli,
     run_json,
-    start_process,
+    start_minio,
     wait_until,
 )
 
 SECRET = "expire-me-7f3a9c1e5b"
-
-
-def start_minio():
-    """Return the port of a MinIO on loopback that has the bucket `bucket`."""
-    search_path = os.pathsep.join([os.environ["PATH"], os.path.expanduser("~/.cache/realmlog-minio/bin")])
-    binary = os.getenv("MINIO_BINARY") or shutil.which("minio", path=search_path)
-    if not binary:
-        raise RuntimeError("minio was not found; add it to PATH or set MINIO_BINARY")
-    port = allocate_port()
-    Path("minio/bucket").mkdir(parents=True)
-    Path("archive.secret").write_text("test-secret-key")
-    environment = dict(
-        os.environ,
-        MINIO_ROOT_USER="test-user",
-        MINIO_ROOT_PASSWORD="test-secret-key",
-        MINIO_BROWSER="off",
-        MINIO_UPDATE="off",
-    )
-    start_process([binary, "server", "minio", "--address", f"127.0.0.1:{port}"], "minio.log", env=environment)
-
-    def is_ready():
-        with contextlib.suppress(OSError):
-            return urllib.request.urlopen(f"http://127.0.0.1:{port}/minio/health/cluster", timeout=5).status == 200
-
-    wait_until(is_ready, 60, "MinIO")
-    return port
 
 
 def elect_last_node(nodes, realm):

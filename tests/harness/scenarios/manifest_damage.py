@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import create_archive_table, find_files_with, run_json, wait_until
+from harness import create_archive_table, run_json, wait_for_manifest
 
 
 def create_tables(storage_settings=""):
@@ -16,9 +16,7 @@ def list_manifests():
 def archive_post(realm, text, context="alpha"):
     """Return the receipt of a new post and the path of its volume's manifest."""
     receipt = run_json("post", realm, text, "-c", context, "--retry-timeout", "60s")
-    path = wait_until(lambda: find_files_with("archive", text), 60, f"{text} is archived")[0].with_suffix(".manifest")
-    wait_until(path.exists, 60, f"{path} exists")
-    return receipt, path
+    return receipt, wait_for_manifest(text, 60)
 
 
 def flip_bit(path, offset=10):
