@@ -10,7 +10,7 @@ from realmlog_verifier.history import MismatchError, compare_history
 
 
 def generate_history(seed, step_count):
-    command = "cargo run --quiet --locked -p realmlog-core --example generate_history"
+    command = "cargo run --quiet --locked --example generate_history"
     return subprocess.check_output(
         [*command.split(), str(seed), str(step_count)], cwd=Path(__file__).parents[2], text=True
     ).splitlines()
