@@ -11,7 +11,7 @@ from harness.certificates import (
 )
 from harness.child_processes import processes, run_process, run_program, start_process, summarize_result
 from harness.cli import build_cli_command, retry_cli, run_cli, run_json, run_shell_script, set_default_binary
-from harness.clocks import create_faketime_environment, enable_faketime, set_clock_offset
+from harness.clocks import build_faketime_environment, create_faketime_environment, enable_faketime, set_clock_offset
 from harness.delayed_link import DelayedLink
 from harness.environment import (
     BINARY,
@@ -83,5 +83,12 @@ from harness.sdk_clients import (
 from harness.signers import Realm, Signer, SigningOrganization
 from harness.strace import attach_strace
 from harness.throttled_link import ThrottledLink, count_lagging_realms, create_linked_organizations
-from harness.volumes import LoopVolume, mount_file_system, mount_points, move_data_to_volume, unmount_file_system
+from harness.volumes import (
+    LoopVolume,
+    mount_file_system,
+    mount_points,
+    move_data_to_volume,
+    move_identity_to_volume,
+    unmount_file_system,
+)
 from harness.waiting import WaitTimeoutError, wait_until

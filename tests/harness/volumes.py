@@ -67,3 +67,14 @@ def move_data_to_volume(node):
     if saved_directory.exists():
         shutil.copytree(saved_directory, data_directory, dirs_exist_ok=True)
     return volume
+
+
+def move_identity_to_volume(node):
+    """Put `identity/` on a new `LoopVolume`. A node detects a rollback of `data/` alone, and then stops."""
+    directory, saved_directory = node.directory / "identity", Path(f"{node.directory}.saved-identity")
+    directory.rename(saved_directory)
+    volume = LoopVolume(directory)
+    # The default image path is that of the data volume.
+    volume.image_path = Path(volume.image_path).rename(f"{node.directory}.identity.img")
+    shutil.copytree(saved_directory, directory, dirs_exist_ok=True)
+    return volume

@@ -33,7 +33,7 @@ def is_successful(*command: str) -> bool:
     return bool(shutil.which(command[0])) and subprocess.run(command, capture_output=True).returncode == 0
 
 
-VOLUME_PATTERN = r"LoopVolume|open_fixture|move_data_to_volume|mkfs"
+VOLUME_PATTERN = r"LoopVolume|open_fixture|move_\w+_to_volume|mkfs"
 REQUIREMENTS = [
     Requirement(
         "root and namespaces",

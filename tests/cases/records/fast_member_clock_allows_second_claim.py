@@ -5,17 +5,15 @@ organization's. The only node of `beta` is 2 minutes ahead. The station and all 
 control all clocks are right.
 """
 
-import glob
 import os
 
 from harness import (
-    BINARY,
     IS_CONTROL,
+    build_faketime_environment,
     create_organization,
     create_shared_realm,
     run_case,
     run_cli,
-    start_process,
     wait_until,
 )
 
@@ -25,20 +23,8 @@ def run_scenario():
     (beta,) = create_organization("beta", worker_threads=None)
     realm_id = create_shared_realm("project")
     run_cli("record", "put", realm_id, "task", "todo", "-c", "alpha")
-    environment = dict(os.environ)
-    if not IS_CONTROL:
-        (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-        environment.update(
-            LD_PRELOAD=library,
-            FAKETIME="+120",
-            FAKETIME_DONT_FAKE_MONOTONIC="1",
-            FAKETIME_DISABLE_SHM="1",
-            FAKETIME_FORCE_MONOTONIC_FIX="0",
-            NO_FAKE_STAT="1",
-        )
-    beta.process.terminate()
-    beta.process.wait()
-    start_process([BINARY, "server", "--config", beta.directory], "beta0.log", env=environment)
+    beta.stop_server()
+    beta.start_server(env=None if IS_CONTROL else build_faketime_environment(FAKETIME="+120"))
     beta.wait_until_ready(60)
     wait_until(
         lambda: "todo" in run_cli("events", realm_id, "-c", "beta").stdout,

@@ -6,31 +6,25 @@ of `beta` sets its hold by `GET /v1/time` of its own organization, but the realm
 clocks are right.
 """
 
-import glob
-import os
 import time
 
-from harness import IS_CONTROL, Node, Organization, create_realm, run_case, run_cli, summarize_result
+from harness import (
+    IS_CONTROL,
+    Organization,
+    build_faketime_environment,
+    create_realm,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 EXPECTED = "the second claim fails within the first claim's hold of 3 s"
 
 
 def run_scenario():
     Organization("alpha")
-    environment = dict(os.environ)
-    if not IS_CONTROL:
-        (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-        environment.update(
-            LD_PRELOAD=library,
-            FAKETIME="-120",
-            FAKETIME_DONT_FAKE_MONOTONIC="1",
-            FAKETIME_DISABLE_SHM="1",
-            FAKETIME_FORCE_MONOTONIC_FIX="0",
-            NO_FAKE_STAT="1",
-        )
-    start_server = Node.start_server
-    Node.start_server = lambda node: start_server(node, env=environment)
-    Organization("beta")
+    environment = None if IS_CONTROL else build_faketime_environment(FAKETIME="-120")
+    Organization("beta", prepare_node=lambda node: node.process_options.update(env=environment))
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("record", "put", realm, "task", "todo", "-c", "alpha")
     time.sleep(5)

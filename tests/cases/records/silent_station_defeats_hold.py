@@ -5,13 +5,19 @@ during that worker's claim. `GET /v1/time?realm=` gives `not_found`, and the hol
 its own organization's time is available. `--control` omits the pause.
 """
 
-import glob
-import os
 import signal
 import threading
 import time
 
-from harness import IS_CONTROL, Organization, create_realm, run_case, run_cli, summarize_result
+from harness import (
+    IS_CONTROL,
+    Organization,
+    build_faketime_environment,
+    create_realm,
+    run_case,
+    run_cli,
+    summarize_result,
+)
 
 EXPECTED = "at most one of two claims succeeds within a hold of 5 s"
 PAUSE_SECONDS = 1.5
@@ -21,15 +27,7 @@ def run_scenario():
     alpha, _beta = Organization("alpha"), Organization("beta")
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("record", "put", realm, "task", "todo", "-c", "alpha")
-    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    environment = os.environ | {
-        "LD_PRELOAD": library,
-        "FAKETIME": "-120",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "FAKETIME_DISABLE_SHM": "1",
-        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-        "NO_FAKE_STAT": "1",
-    }
+    environment = build_faketime_environment(FAKETIME="-120")
     # The newest commit's time is a lower bound for the client, so the realm must be idle for longer than the hold.
     time.sleep(6)
     if not IS_CONTROL:

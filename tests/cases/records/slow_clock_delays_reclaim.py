@@ -4,13 +4,12 @@ Promise: SDK-4 (a dead worker's task is claimed again when its hold ends). Needs
 Trigger: the worker's clock is 10 minutes behind, and the task has a hold of 2 s. In the control the clock is right.
 """
 
-import glob
-import os
 from pathlib import Path
 
 from harness import (
     IS_CONTROL,
     Organization,
+    build_faketime_environment,
     build_python_command,
     build_typescript_command,
     create_realm,
@@ -47,14 +46,7 @@ def list_pending_keys():
 def run_scenario():
     Organization("alpha")
     create_realm("project", "alpha")
-    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    environment = dict(
-        os.environ,
-        LD_PRELOAD=library,
-        FAKETIME="+0" if IS_CONTROL else "-600",
-        FAKETIME_DONT_FAKE_MONOTONIC="1",
-        FAKETIME_DISABLE_SHM="1",
-    )
+    environment = build_faketime_environment(FAKETIME="+0" if IS_CONTROL else "-600")
     commands = {
         "Python": build_python_command(PYTHON_SOURCE),
         "TypeScript": build_typescript_command(TYPESCRIPT_SOURCE),

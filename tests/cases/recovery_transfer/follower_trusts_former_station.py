@@ -6,17 +6,16 @@ empty `data/`, and every later read goes to one follower. Needs root for the loo
 
 import shutil
 import time
-from pathlib import Path
 
 from harness import (
     IS_CONTROL,
-    LoopVolume,
     add_person,
     create_organization,
     create_realm,
     find_leader,
     get_person_reference,
     move_data_to_volume,
+    move_identity_to_volume,
     read_body_status,
     recover_station,
     restore_backup,
@@ -27,17 +26,6 @@ from harness import (
     transfer_realm,
     wait_until,
 )
-
-
-def move_identity_to_volume(node):
-    """The witness in `identity/` exposes a rollback of `data/` alone, which then stops the node."""
-    directory, saved_directory = node.directory / "identity", Path(f"{node.directory}.saved-identity")
-    directory.rename(saved_directory)
-    volume = LoopVolume(directory)
-    # The default image path is that of the data volume.
-    volume.image_path = Path(volume.image_path).rename(f"{node.directory}.identity.img")
-    shutil.copytree(saved_directory, directory, dirs_exist_ok=True)
-    return volume
 
 
 def run_scenario():

@@ -5,17 +5,14 @@ gamma is restored with `--skip-unreachable`, replays the realm from alpha and ac
 `--control` leaves out alpha's rollback.
 """
 
-import shutil
-from pathlib import Path
-
 from harness import (
     IS_CONTROL,
-    LoopVolume,
     add_person,
     create_organization,
     create_realm,
     get_person_reference,
     move_data_to_volume,
+    move_identity_to_volume,
     read_body_status,
     recover_station,
     restore_backup,
@@ -26,17 +23,6 @@ from harness import (
     transfer_realm,
     wait_until,
 )
-
-
-def move_identity_to_volume(node):
-    """The witness in `identity/` exposes a rollback of `data/` alone, which then stops the node."""
-    directory, saved_directory = node.directory / "identity", Path(f"{node.directory}.saved-identity")
-    directory.rename(saved_directory)
-    volume = LoopVolume(directory)
-    # The default image path is that of the data volume.
-    volume.image_path = Path(volume.image_path).rename(f"{node.directory}.identity.img")
-    shutil.copytree(saved_directory, directory, dirs_exist_ok=True)
-    return volume
 
 
 def run_scenario():

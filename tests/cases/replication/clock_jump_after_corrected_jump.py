@@ -4,12 +4,20 @@ The clocks of all three nodes are 23 hours ahead for 3 s while nothing commits, 
 46 hours ahead. The script needs libfaketime. The control leaves out the first jump.
 """
 
-import glob
 import os
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, WORK_DIRECTORY, Node, create_organization, find_leader, run_case, run_cli
+from harness import (
+    IS_CONTROL,
+    WORK_DIRECTORY,
+    Node,
+    build_faketime_environment,
+    create_organization,
+    find_leader,
+    run_case,
+    run_cli,
+)
 
 
 def set_clock_offset(offset):
@@ -19,23 +27,7 @@ def set_clock_offset(offset):
 
 
 def load_faketime_environment():
-    libraries = [
-        path
-        for pattern in (os.getenv("LIBFAKETIME", ""), "/usr/lib/*/faketime/libfaketimeMT.so.1")
-        for path in glob.glob(pattern)
-    ]
-    if not libraries:
-        raise RuntimeError("libfaketimeMT.so.1 was not found; install libfaketime or set LIBFAKETIME")
-    return dict(
-        os.environ,
-        LD_PRELOAD=libraries[0],
-        FAKETIME_TIMESTAMP_FILE=str(WORK_DIRECTORY / "clock-offset"),
-        FAKETIME_CACHE_DURATION="1",
-        FAKETIME_DONT_FAKE_MONOTONIC="1",
-        NO_FAKE_STAT="1",
-        FAKETIME_DISABLE_SHM="1",
-        FAKETIME_FORCE_MONOTONIC_FIX="0",
-    )
+    return build_faketime_environment(FAKETIME_TIMESTAMP_FILE=str(WORK_DIRECTORY / "clock-offset"))
 
 
 class FakeTimeNode(Node):

@@ -5,12 +5,12 @@ Beta has three nodes, and has dropped the history of alpha's realm. One follower
 """
 
 import contextlib
-import glob
 import os
 import time
 
 from harness import (
     IS_CONTROL,
+    build_faketime_environment,
     create_organization,
     create_pending_realm,
     run_cli,
@@ -61,17 +61,7 @@ def check_wrong_clock():
 
     wait_until(post_filler, 90, "beta drops the messages", interval_seconds=0.1)
     node.stop_server()
-    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    variables = {
-        "LD_PRELOAD": library,
-        "FAKETIME": "+0" if IS_CONTROL else "+2d",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "NO_FAKE_STAT": "1",
-    }
-    os.environ.update(variables)
-    node.start_server()
-    for name in variables:
-        del os.environ[name]
+    node.start_server(env=build_faketime_environment(FAKETIME="+0" if IS_CONTROL else "+2d"))
     node.wait_until_ready(60)
     time.sleep(3)
     return list_statuses(realm, nodes[0]), list_statuses(realm, node)

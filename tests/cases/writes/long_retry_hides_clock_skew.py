@@ -5,7 +5,6 @@ ahead, and its requests for the time fail for 7 s. The control drops none. Needs
 """
 
 import functools
-import glob
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import (
     IS_CONTROL,
     FaultProxy,
+    build_faketime_environment,
     create_organization,
     run_case,
     run_cli,
@@ -58,9 +58,7 @@ def measure_excess_ms(node, realm_id, key):
 def run_scenario():
     (node,) = create_organization("alpha", worker_threads=None)
     realm_id = run_json("realm", "create", "project")["realm"]
-    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    os.environ.update(LD_PRELOAD=library, FAKETIME="+6", FAKETIME_DONT_FAKE_MONOTONIC="1", NO_FAKE_STAT="1")
-    os.environ.update(FAKETIME_DISABLE_SHM="1", FAKETIME_FORCE_MONOTONIC_FIX="0")
+    os.environ.update(build_faketime_environment(FAKETIME="+6"))
     with ThreadPoolExecutor() as pool:
         excesses = list(pool.map(functools.partial(measure_excess_ms, node, realm_id), CLAIM_FUNCTIONS))
     return max(excesses) <= 2000, f"the holds of {list(CLAIM_FUNCTIONS)} end {excesses} ms late"
