@@ -4,7 +4,6 @@ Subscriptions do not raise the client's `min_commit`. In Rust, `claim_record` th
 that it claims, and takes a record that another worker with the same credential holds.
 """
 
-import os
 import signal
 import subprocess
 import time
@@ -12,7 +11,7 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
-    PROJECT_DIRECTORY,
+    build_python_command,
     build_rust_client,
     create_organization,
     create_shared_realm,
@@ -77,16 +76,10 @@ def run_scenario():
         [node for node in nodes if not node.is_leader()],
     )
     endpoints = ",".join(node.url for node in (first, second, leader))
-    environment = dict(os.environ, PYTHONPATH=str(PROJECT_DIRECTORY / "sdk/python/src"))
-    commands = {"Python": [PROJECT_DIRECTORY / "sdk/python/.venv/bin/python", "-c", PYTHON_SOURCE], "Rust": [program]}
+    commands = {"Python": build_python_command(PYTHON_SOURCE), "Rust": [program]}
     clients = {
         name: start_process(
-            [*command, endpoints],
-            "client.log",
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-            env=environment,
+            [*command, endpoints], "client.log", stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
         for name, command in commands.items()
     }
