@@ -1,6 +1,6 @@
 # Audits and clients accept a retired station key
 
-**Found by** a model, in the documents' caveats. It is fixed in part.
+**Found by** a model, in the documents' caveats. The rest is a limit, whose remedy is in [audit-head.md](../audit-head.md).
 
 **How it showed.** The holder of a retired key could extend a realm's current log, and `audit verify` accepted the export.
 

@@ -1,4 +1,4 @@
-# A lookup in dropped history trusted the station (partly open)
+# A lookup in dropped history trusted the station
 
 **Found by** a model that read the documents. A source that omitted a commit from its answer made a mirror show a message without its edit.
 
@@ -9,7 +9,7 @@ A zero event id marks the stub, so the format is unchanged. History that 0.2.0 d
 
 **Cost.** A calculated 175 to 370 bytes per edit that a mirror never frees: 7 to 11 bytes per event if 4% are edits.
 
-**Open.** A station can still deny an event, and the member answers `not_found`: `source_cannot_deny_a_dropped_event`, which is expected to fail.
+**Limit.** A station can still deny an event. The member then answers `unverified_absence` instead of `not_found`: `source_cannot_deny_a_dropped_event`.
 The same stub for every chunk keeps up to a quarter of the history's size. Filters per block must all be read for each unknown id.
 A denial that is cheap to verify needs an authenticated set of event ids in the state digest, which is a new `rules_version`.
 
@@ -17,4 +17,4 @@ A denial that is cheap to verify needs an authenticated set of event ids in the 
 one mistyped id downloaded every body of the realm and still got 503 after 40 s at 1 MB/s, concurrent lookups took all fetch slots from other realms, and above 16 million dropped events no id was ever `not_found`.
 `reads/unknown_posts_block_dropped_reads` keeps the second.
 
-**Also open,** found in that review: while the station is down, an absent event gives 503 and a hidden local one 404 (`privacy/station_outage_reveals_hidden_event`, expected to fail). No fix was tried.
+That review also found that an outage told a hidden event from an absent one. [refusals-of-a-mirror.md](../refusals-of-a-mirror.md) has the fix.

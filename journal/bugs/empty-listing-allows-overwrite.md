@@ -6,7 +6,7 @@
 
 **Cause.** A listing stored only the keys that it returned, so the put expected any version.
 
-**Fix.** A listing also stores its prefix and head. A write of an unread key under a listed prefix reads the record at the station's head, and fails if its version follows the first such listing. Without a worker name the head is unknown, so the write fails unless the record is absent or the caller's own.
+**Fix.** A listing also stores its prefix and head. A write of an unread key under a listed prefix reads the record at the station's head, and fails if its version follows the first such listing. Without a worker name the head is unknown, so the write fails unless the record is absent.
 
 **Cost.** Such a write makes two to four more requests and is conditional, so two concurrent ones can conflict. It also fails for a record beyond the listed page that was written since. `--expect any` overwrites.
 

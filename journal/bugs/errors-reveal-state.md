@@ -17,8 +17,7 @@ Which entries are valid, and the verdict on a certified commit, have not changed
 
 | Leak | Why |
 |---|---|
-| A node that can never confirm its copy of a realm can show its last commit to an outsider | See [isolated-mirror-shows-head.md](isolated-mirror-shows-head.md) |
 | `head.timestamp` of other routes is the last commit's time | Every member may see the head, and can time it by polling |
 | A write-only agent can test a version by the code | That is what a conditional write reports |
-| The duration of a first filtered search grows with all events, hidden ones too | The index is shared by all readers. No fix was tried. `privacy/search_duration_shows_hidden_events` is expected to fail: about 50 ms with 200,000 hidden events, and 3 ms without. It varies only their number, which a page also reports |
+| The duration of a first filtered search grows with all events, hidden ones too | A limit: see [refusals-of-a-mirror.md](../refusals-of-a-mirror.md) |
 | A 0.1 client's `invite` opens the circles above a nested one | Its requests equal deliberate additions; see [client-defaults.md](../client-defaults.md) |

@@ -1,4 +1,4 @@
-# A mirror without its station showed its head number to a non-member (partly open)
+# A mirror without its station showed its head number to a non-member
 
 **Found by** a model, while it fixed [errors-reveal-state.md](errors-reveal-state.md).
 
@@ -14,5 +14,4 @@
 
 **A left realm** gets the same answer while its station is silent, because that station confirms the copy when it returns (`transfer/left_realm_shows_last_commit`).
 
-**Open.** A stopped realm keeps the old answers, and so does a left one whose station has changed or is withdrawn. No retry could confirm its head, so `replica_behind` would make a removed member retry for ever,
-and `not_realm_member` would be wrong for a person whom a missing commit has added. `transfer/transferred_left_realm_shows_last_commit` is expected to fail.
+**A copy that no station can confirm** gives `not_realm_member` for every cursor. See [refusals-of-a-mirror.md](../refusals-of-a-mirror.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Text in another encoding must be converted, and a binary line needs a `post --file` of its own.
 
-**Limit.** Some UTF-16 text is also valid UTF-8: U+4F60 U+597D has the bytes of ``` `O}Y ```. No check can refuse that without refusing the UTF-8 text. `clients/lines_accept_utf16_that_is_valid_utf8` shows it.
+**Limit.** Some UTF-16 text is also valid UTF-8: U+4F60 U+597D has the bytes of ``` `O}Y ```. No check can refuse that without refusing the UTF-8 text, since the bytes are equal, and a guess from letter frequencies would corrupt some valid input. The remedy is `--encoding`, which `clients/lines_accept_utf16_that_is_valid_utf8` tests.
