@@ -5,7 +5,7 @@ Promise: cli.md, "Records". The control lists after the creation of the other pe
 
 from harness import IS_CONTROL, create_organization, run_case, run_cli
 
-EXPECTED = "only the puts that would replace a later record of another person fail"
+EXPECTED = "only the puts that may replace a later record of another job fail"
 
 
 def run_scenario():
@@ -32,7 +32,7 @@ def run_scenario():
     run_cli("record", "get", "project", "task-é", *named)
     statuses.append(put_record("task-é", named))
     statuses += [put_record(key, unnamed) for key in ("task-own", "task-own", "note", "task-é")]
-    return statuses == ([0] * 12 if IS_CONTROL else [5, 5] + [0] * 9 + [2]), f"exit statuses: {statuses}"
+    return statuses == ([0] * 12 if IS_CONTROL else [5, 5] + [0] * 7 + [2, 0, 2]), f"exit statuses: {statuses}"
 
 
 run_case(run_scenario, EXPECTED)
