@@ -58,6 +58,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Erasing bodies from append-only files](body-erasure.md)
 - [Erasing record values, closed realms and expired bodies](erasure-outside-the-log.md)
 - [Bodies that will never come](gone-bodies.md)
+- [One expiry time per message](message-expiry.md)
 
 ## Reads and clients
 

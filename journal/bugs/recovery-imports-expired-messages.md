@@ -15,3 +15,5 @@
 **Still open.** `recovery_bodies/recovery_restarts_retention`: a message that has not yet expired at the recovery gets a whole new period in the local files, as does one of the last 10 s before the backup.
 [Single erasures](transfer-restarts-retention.md) could remove them, but the age marks were lost with the disk. Commit time is no proof without an archive, since retention may have been turned on later,
 and a member's record of the station's setting is unsigned.
+
+**Fixed later** by [one expiry time per message](../message-expiry.md).

@@ -1,4 +1,4 @@
-# A transfer restarts the age of messages (open)
+# A transfer restarts the age of messages
 
 **Found by** a model that read the code.
 
@@ -13,3 +13,5 @@ Expiring by commit time alone would remove at once what a late member may hold f
 A fix must also let each node erase by its own setting, and keep a body until the former station has fetched it or has kept its own.
 
 **Tests.** `transfer/transfer_restarts_retention` and `transfer/transfer_restarts_retention_of_replicas` are expected to fail.
+
+**Fixed later** by [one expiry time per message](../message-expiry.md).

@@ -34,8 +34,6 @@ pub struct ArchiveOptions {
     pub interval: Duration,
     /// A round also starts when the ledger has grown by this much.
     pub round_bytes: u64,
-    /// Archived message bodies are deleted at this age.
-    pub message_retention: Option<Duration>,
 }
 
 /// One node's access to its station's archive.

@@ -27,13 +27,11 @@ impl Session {
     pub fn compute_expiry_time(&self) -> Result<Timestamp> {
         let write_time = self.read_last_volume()?.map_or(0, |last| last.write_time);
         let time = write_time.max(self.governed.read_retention_time().unwrap_or(0));
-        let retention = self.archive.options.message_retention;
-        Ok(retention.map_or(0, |age| u128::from(time).saturating_sub(age.as_millis()) as Timestamp))
+        Ok(self.governed.get_retention_policy().compute_cutoff(time))
     }
 
     pub fn is_past_retention(&self, volume: &Volume, time: Timestamp) -> bool {
-        let age_ms = u128::from(time.saturating_sub(volume.cutoff_time));
-        self.archive.options.message_retention.is_some_and(|limit| age_ms >= limit.as_millis())
+        volume.cutoff_time < self.governed.get_retention_policy().compute_cutoff(time)
     }
 
     pub async fn needs_tombstone(&self, volume: &Volume) -> Result<bool> {
@@ -95,7 +93,7 @@ impl Session {
 
     /// The catalog records only a prefix of expired volumes. Beyond it, readers find the tombstones.
     async fn expire_queued_volumes(&self, time: Timestamp, damage: &FirstDamage) -> Result<()> {
-        if self.archive.options.message_retention.is_none() {
+        if self.governed.get_message_retention().is_none() {
             return Ok(());
         }
         for key @ (_, number) in self.update_expiry_queue()? {

@@ -34,7 +34,10 @@ fn open_archive_with_retention(
     let ledger =
         Ledger::open(&path, LedgerKind::Governed, Arc::default(), Disk::new(), options).unwrap();
     let (min_local_history, interval) = (Duration::ZERO, Duration::ZERO);
-    let options = ArchiveOptions { min_local_history, interval, round_bytes, message_retention };
+    let options = ArchiveOptions { min_local_history, interval, round_bytes };
+    ledger.set_retention_policy(
+        message_retention.map(realmlog_ledger::RetentionPolicy::from_period).unwrap_or_default(),
+    );
     let location = ArchiveLocation::Directory(directory.path().to_owned());
     let archive =
         Archive::open(&location, TestOrganization::new(1, &Arc::default()).id, options, &ledger)

@@ -285,7 +285,7 @@ impl Session {
     /// of the retention period. Returns `None` if the next pass can be the round's last.
     fn select_pass_end_time(&self, round: &Round) -> Result<Option<Timestamp>> {
         let options = &self.archive.options;
-        let Some(retention) = options.message_retention else { return Ok(None) };
+        let Some(retention) = self.governed.get_message_retention() else { return Ok(None) };
         let mut oldest_time = Timestamp::MAX;
         for head in self.governed.list_heads() {
             let first_number = self.governed.count_remote_commits(&head.realm);

@@ -52,6 +52,10 @@ impl RealmReader<'_> {
         if matches!(event.action, Action::MessageEdit(_)) && self.is_redacted(event)? {
             return Ok(Some(BodyStatus::Redacted));
         }
+        if self.content.expiry_cutoffs.is_expired(event, entry.timestamp) {
+            let is_redacted = self.is_redacted(event)?;
+            return Ok(Some(if is_redacted { BodyStatus::Redacted } else { BodyStatus::Gone }));
+        }
         if let Some(location) = self.locate_body(entry)? {
             if self.view.has_redactions && self.content.state.lock().erasures.hides_body(&location)
             {
@@ -154,7 +158,9 @@ impl RealmReader<'_> {
             return Ok(false);
         }
         if let Some(location) = self.locate_body(entry)? {
-            return Ok((was_stored && self.is_erased_without_redaction(event, &location)?)
+            let may_be_expired = self.content.expiry_cutoffs.may_be_erased(event, entry.timestamp);
+            return Ok((was_stored
+                && (may_be_expired || self.is_erased_without_redaction(event, &location)?))
                 || self.content.store.is_body_expired(&location));
         }
         let (realm, circle) = (&self.view.head.realm, event.get_body_circle(event.compute_id()));
@@ -222,6 +228,10 @@ impl Content {
         let location = record.append(&mut writer);
         drop(writer);
         self.index_late_body(realm, position, &body, location);
+        // The scan for expired bodies may have passed its commit.
+        if self.expiry_cutoffs.is_expired(event, entry.timestamp) {
+            self.state.lock().erasures.queue_body(body);
+        }
         Ok(true)
     }
 

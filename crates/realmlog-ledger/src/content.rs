@@ -28,6 +28,7 @@ use crate::mirror_damage::MirrorDamage;
 use crate::missing_bodies::MissingBodies;
 use crate::realm::{Realm, ResidentState, SharedRealm};
 use crate::remote::{RemoteReads, forbid_remote_wait};
+use crate::retention::ExpiryCutoffs;
 
 /// The checkpointed state that belongs to no single realm.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -62,6 +63,7 @@ pub(crate) struct Content {
     /// Ids that are known to be in the store.
     pub stored_evidence: Mutex<RecentIdSet>,
     pub remote: Arc<RemoteReads>,
+    pub expiry_cutoffs: ExpiryCutoffs,
     /// Each write holds it shared, and the beginning of a checkpoint holds it exclusively.
     pub write_gate: RwLock<()>,
     /// Serializes the creation of realms and the numbering of control records.

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::{Cursor, RealmId};
@@ -58,11 +57,6 @@ impl ErasureQueue {
 }
 
 impl Ledger {
-    /// Returns [`crate::LedgerOptions::message_retention`].
-    pub fn get_message_retention(&self) -> Option<Duration> {
-        self.shared.options.message_retention
-    }
-
     /// Keeps the bodies of later redactions in the files until the result is dropped. Hold it from
     /// before a checkpoint begins until its export, which then lacks no body that it does not redact.
     #[must_use = "erasure resumes when the result is dropped"]

@@ -1,7 +1,7 @@
 //! The ledger handle: opening, options, listeners and error reporting.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RecursiveRwLock, RecursiveRwLockReadGuard, RwLock};
@@ -14,7 +14,7 @@ use crate::content::Content;
 use crate::error::{LedgerError, Result};
 use crate::failure::{DamageHandler, FailureHandler, LedgerFailure};
 use crate::maintenance::MaintenanceThread;
-use crate::retention::RetentionClock;
+use crate::retention::Retention;
 use crate::salvage::{DamagedMirror, prepare_damaged_directory};
 
 /// Which of a node's two ledgers this is.
@@ -42,7 +42,7 @@ pub struct LedgerOptions {
     pub mirror_checkpoint_interval: Duration,
     /// A realm's state leaves memory after being unused for between one and two such periods.
     pub idle_realm_timeout: Duration,
-    /// Removes message bodies this long after they were stored, which bounds their disk use. Off
+    /// The period of the first [`crate::RetentionPolicy`], which bounds the bodies' disk use. Off
     /// by default, because it destroys data: turn it on where a retention policy requires it. See
     /// `journal/body-erasure.md`.
     pub message_retention: Option<Duration>,
@@ -89,7 +89,7 @@ pub(crate) struct Shared {
     pub content: RecursiveRwLock<Content>,
     /// Held by each maintenance task and each repair of a body. Taken before `content`.
     pub maintenance_lock: Mutex<()>,
-    pub retention_clock: OnceLock<RetentionClock>,
+    pub retention: Retention,
     pub failure_handler: RwLock<Option<FailureHandler>>,
     pub damage_handler: RwLock<Option<DamageHandler>>,
     pub damaged_mirrors: Mutex<Vec<DamagedMirror>>,
@@ -132,6 +132,7 @@ impl Ledger {
         options: LedgerOptions,
     ) -> Self {
         let shared = Arc::new(Shared {
+            retention: Retention::new(options.message_retention),
             directory: directory.to_owned(),
             kind: content.kind,
             evidence_cache,
@@ -139,7 +140,6 @@ impl Ledger {
             options,
             content: RecursiveRwLock::new(content),
             maintenance_lock: Mutex::new(()),
-            retention_clock: OnceLock::new(),
             failure_handler: RwLock::new(None),
             damage_handler: RwLock::new(None),
             damaged_mirrors: Mutex::default(),

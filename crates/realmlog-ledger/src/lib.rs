@@ -86,7 +86,7 @@ pub use remote::{
     CommitRanges, DroppedBlock, PrefixMark, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
     allow_remote_wait, detect_pending_fetch,
 };
-pub use retention::RetentionClock;
+pub use retention::{RetentionClock, RetentionPolicy};
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;
 pub use salvage::{SalvagedRealm, get_damaged_mirrors_directory};

@@ -14,6 +14,7 @@ use crate::ledger::{LedgerKind, Shared};
 use crate::priority::{ThreadPriority, lower_thread_priority};
 use crate::realm::{ResidentState, list_member_fingerprints};
 use crate::remote::ReleaseProgress;
+use crate::retention::ExpiryProgress;
 
 /// How often the disk budget is compared with the ledger's spans.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(500);
@@ -100,8 +101,9 @@ impl Shared {
         let mut checkpoint = Schedule::new(self.options.mirror_checkpoint_interval);
         let mut unloading = Schedule::new(self.options.idle_realm_timeout);
         let mut release_progress = ReleaseProgress::default();
-        let mut clock_behind_since = None;
+        let mut expiry_progress = ExpiryProgress::default();
         while !is_stopping.load(Ordering::Acquire) {
+            self.update_expiry_cutoffs(&self.lock_content());
             let mut has_released = false;
             self.run_task("release", |content| {
                 has_released = self.release_history(content, &mut release_progress)?;
@@ -113,7 +115,7 @@ impl Shared {
                 self.run_task("legacy lookups", Content::look_up_legacy_redactions);
                 self.run_task("erasure", Content::erase_queued_bodies);
                 self.run_task("retention", |content| {
-                    self.expire_bodies(content, &mut clock_behind_since)
+                    self.expire_bodies(content, &mut expiry_progress)
                 });
             }
             if self.kind == LedgerKind::Mirror

@@ -78,6 +78,7 @@ impl Content {
             failure: OnceLock::new(),
             is_failure_reported: Default::default(),
             has_read_damage: Default::default(),
+            expiry_cutoffs: Default::default(),
             damage: Mutex::default(),
         })
     }

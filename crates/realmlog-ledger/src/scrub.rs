@@ -151,6 +151,9 @@ impl Content {
             return Ok(None);
         };
         let event = &entry.stored.entry.event;
+        if self.expiry_cutoffs.may_be_erased(event, entry.timestamp) {
+            return Ok(None);
+        }
         Ok(reader.is_erased_without_redaction(event, body)?.then(|| event.compute_id()))
     }
 }

@@ -52,7 +52,6 @@ impl ArchiveConfig {
             min_local_history: ledger.min_local_history,
             interval: self.interval.map_or(DEFAULT_INTERVAL, |period| period.0),
             round_bytes: ledger.span_bytes,
-            message_retention: storage.message_retention.map(|period| period.0),
         };
         let open = || {
             anyhow::Ok(Archive::open(

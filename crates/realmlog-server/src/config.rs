@@ -48,7 +48,7 @@ pub struct NodeConfig {
     pub hosted_realm_limits: BTreeMap<OrganizationId, u64>,
     /// The default of `storage.message_retention`. `node join` writes it outside `[storage]`, so
     /// that the operator can still append that table.
-    default_message_retention: Option<Period>,
+    pub(crate) default_message_retention: Option<Period>,
     /// Present or not, clients use TLS unless `client_listen_address` is a loopback address.
     pub tls: Option<TlsConfig>,
     #[serde(default)]
@@ -201,8 +201,6 @@ impl NodeConfig {
     pub(crate) fn parse(text: &str, base_directory: &Path) -> Result<Self> {
         let mut config: Self =
             toml::from_str(text).map_err(|error| anyhow!(describe_toml_error(text, &error)))?;
-        config.storage.message_retention =
-            config.storage.message_retention.or(config.default_message_retention);
         let mut paths = vec![&mut config.data_directory, &mut config.identity_directory];
         if let Some(tls) = &mut config.tls {
             paths.extend([&mut tls.certificate_file, &mut tls.private_key_file]);
@@ -254,17 +252,6 @@ mod tests {
                 "{message}"
             );
         }
-    }
-
-    #[test]
-    fn message_retention_overrides_its_default() {
-        let default = Period(Duration::from_secs(90 * 86_400 + 61));
-        let parse_retention = |table: &str| {
-            let text = format!("{REQUIRED_KEYS}default_message_retention = \"{default}\"\n{table}");
-            NodeConfig::parse(&text, Path::new("")).unwrap().storage.message_retention.unwrap().0
-        };
-        assert_eq!(parse_retention("[storage]"), default.0);
-        assert_eq!(parse_retention("[storage]\nmessage_retention = \"5s\"").as_secs(), 5);
     }
 
     #[test]

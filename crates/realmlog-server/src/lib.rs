@@ -20,6 +20,7 @@ pub mod operator;
 mod peer_contact;
 pub mod process;
 pub mod provisioning;
+mod retention;
 mod scrub;
 mod sibling_denials;
 mod stalls;

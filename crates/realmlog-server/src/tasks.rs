@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use crate::disk_budget::watch_disk_usage;
 use crate::node::Node;
+use crate::retention::follow_retention;
 use crate::stalls::watch_stalls;
 use crate::stored_directory::save_directory_changes;
 
@@ -17,6 +18,7 @@ pub(crate) fn spawn_tasks(node: &Arc<Node>) {
     tokio::spawn(follow_leader(node.clone()));
     tokio::spawn(save_directory_changes(node.clone()));
     tokio::spawn(unpublish_removed_nodes(node.clone()));
+    tokio::spawn(follow_retention(node.clone()));
     tokio::spawn(watch_stalls(node.clone()));
     if let Some(archive) = &node.archive {
         tokio::spawn(node.station.clone().run_archiving(archive.clone()));

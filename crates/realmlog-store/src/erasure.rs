@@ -12,7 +12,7 @@ use crate::segment_log::LogSlice;
 use crate::store::{BodyLog, LOG_EXTENSIONS, Store};
 
 /// The coarsest resolution of body ages.
-const MAX_AGE_RESOLUTION_MS: u64 = 3_600_000;
+const MAX_AGE_RESOLUTION_MS: u64 = 1_800_000;
 /// The unit that a disk writes atomically.
 const SECTOR_BYTES: usize = 512;
 
@@ -102,8 +102,8 @@ impl Store {
     }
 
     /// Notes that the checkpointed message bodies exist at the present time, which lies in `now`, and
-    /// removes those noted at least `retention_ms` earlier. Ages have a resolution of a tenth of
-    /// `retention_ms`, at most one hour, and are rounded so that no body is removed early.
+    /// removes those noted at least `retention_ms` earlier. Ages have a resolution of a twentieth of
+    /// `retention_ms`, at most 30 minutes, and are rounded so that no body is removed early.
     ///
     /// A note of a time after `now` is lowered, but not below `newest_commit_time`: it may be `now`
     /// that is wrong. `None` says that `now` may be far too low. No note is then written or lowered,
@@ -131,7 +131,7 @@ impl Store {
         }
         let has_new_bodies = newest_commit_time.is_some() && !unmarked_ends.is_empty();
         if has_new_bodies {
-            let resolution_ms = (retention_ms / 10).clamp(1, MAX_AGE_RESOLUTION_MS);
+            let resolution_ms = (retention_ms / 20).clamp(1, MAX_AGE_RESOLUTION_MS);
             for &(end, seen_at) in unmarked_ends.iter() {
                 let age = call_time.saturating_duration_since(seen_at);
                 let time = max_time.saturating_sub(age.as_millis() as u64);
@@ -162,6 +162,15 @@ impl Store {
         })?;
         let expired_prefix = std::iter::once(first_kept..start);
         self.modify_ranges(BodyLog::Messages, expired_prefix, DiskFile::zero_range)
+    }
+
+    /// Returns the time of the oldest note of [`Self::expire_message_bodies`], or 0 once a body has expired.
+    pub fn find_first_age_time(&self) -> Option<u64> {
+        let manifest = self.manifest.lock();
+        match manifest.logs[BodyLog::Messages as usize].start {
+            0 => manifest.age_marks.first().map(|mark| mark.time),
+            _ => Some(0),
+        }
     }
 
     /// Returns the bytes that the store's files occupy on disk. A span that is being compacted counts

@@ -237,10 +237,9 @@ impl Context {
         circles: &HashSet<CircleId>,
     ) -> Result<()> {
         let mirror = &self.ledgers.mirror;
-        let now = mirror.read_retention_time().map(Duration::from_millis);
-        let cutoff = now.and_then(|now| now.checked_sub(mirror.get_message_retention()?));
+        let cutoff = mirror.get_expiry_cutoff();
         for commit in &mut *commits {
-            if Some(Duration::from_millis(commit.summary.timestamp)) < cutoff {
+            if commit.summary.timestamp < cutoff {
                 let messages = commit.entries.iter_mut().filter(|(entry, _)| {
                     matches!(entry.event.action, Action::MessagePost | Action::MessageEdit(_))
                 });

@@ -138,8 +138,6 @@ pub(crate) struct RemoteReads {
     pub(super) prefixes: PrefixProgress,
     /// Whether a mirror is compacting a span, by a plan that no later body can change.
     pub is_compacting: AtomicBool,
-    /// The messages of remote commits before this time are past retention.
-    pub first_unexpired_time: AtomicU64,
     /// The first location of the realms that were dropped since the last sweep for them. It starts
     /// at zero, because the realms that were dropped before the ledger opened are unknown.
     pub min_dropped_location: AtomicU64,

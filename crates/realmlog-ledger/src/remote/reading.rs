@@ -1,18 +1,15 @@
 //! Presents remote commits as the chunks that a [`RealmReader`] would have read locally.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use realmlog_protocol::{Cursor, EventId, RealmId};
-use realmlog_store::{BodyLog, Result, StoreError};
+use realmlog_store::{Result, StoreError};
 
 use super::fetching::is_remote_wait_allowed;
 use super::{RemoteBlock, RemoteCommit, RemoteKey};
 use crate::bodies::BodyStatus;
-use crate::commit_record::{
-    Chunk, ChunkEntry, ChunkHeader, CommitLinks, MAX_CHUNK_ENTRIES, select_body_log,
-};
+use crate::commit_record::{Chunk, ChunkEntry, ChunkHeader, CommitLinks, MAX_CHUNK_ENTRIES};
 use crate::keys::Key;
 use crate::ledger::Ledger;
 use crate::realm_reader::{ChunkRecord, ChunkSource, LocatedEntry, REMOTE_LOCATION, RealmReader};
@@ -114,11 +111,12 @@ impl RealmReader<'_> {
     pub fn read_remote_body(&mut self, position: Cursor) -> Result<BodyStatus> {
         let block = self.fetch_block(position.commit_number)?;
         let commit = get_commit(&block, position.commit_number);
-        let is_expired = commit.summary.timestamp
-            < self.content.remote.first_unexpired_time.load(Ordering::Relaxed);
         Ok(match commit.entries.get(position.entry_index as usize) {
             Some((entry, BodyStatus::Present(_)))
-                if is_expired && select_body_log(&entry.event) == BodyLog::Messages =>
+                if self
+                    .content
+                    .expiry_cutoffs
+                    .is_expired(&entry.event, commit.summary.timestamp) =>
             {
                 BodyStatus::Gone
             }

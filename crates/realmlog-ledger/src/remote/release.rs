@@ -100,7 +100,6 @@ impl Shared {
     ) -> Result<bool> {
         let now = get_time_ms();
         content.remote.evict_answers();
-        self.expire_remote_bodies(content);
         content.store.seal_span(|| now, self.get_span_bytes())?;
         let has_source = content.remote.source.get().is_some();
         match self.kind {

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use realmlog_ledger::RetentionPolicy;
 use realmlog_ledger::{BodyStatus, HistoryRequest, StoredEntry};
 use realmlog_protocol::{Action, Body, CircleId, Cursor, MessageReference};
 
@@ -246,8 +247,8 @@ fn commit_with_a_future_timestamp_does_not_delay_retention() {
     let post = fixture.commit_action(Action::MessagePost, "old post");
     let mirror = fixture.create_mirror(|options| {
         options.maintenance_interval = SHORT_INTERVAL;
-        options.message_retention = Some(Duration::from_millis(RETENTION_MS));
     });
+    mirror.set_retention_policy(RetentionPolicy::from_period(Duration::from_millis(RETENTION_MS)));
     fixture.synchronize(&mirror, true);
     mirror.write_checkpoint("");
     CLOCK_MS.store(fixture.realm.time, Ordering::SeqCst);
@@ -263,23 +264,26 @@ fn commit_with_a_future_timestamp_does_not_delay_retention() {
     fixture.synchronize(&mirror, true);
     mirror.write_checkpoint("");
     CLOCK_MS.fetch_add(RETENTION_MS, Ordering::SeqCst);
-    wait_until("the old post is removed", || mirror.read_body(&post) == BodyStatus::Gone);
+    wait_until("the old post is removed", || !mirror.has_text_on_disk("old post"));
+    assert_eq!(mirror.read_body(&post), BodyStatus::Gone);
     assert_eq!(mirror.read_body(&new_post), new_post.body);
 }
 
 #[test]
 fn retention_frees_old_message_bodies_and_keeps_everything_else() {
     let mut fixture = Fixture::new();
+    let read_system_time = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    fixture.realm.time = read_system_time();
     let large_text = "x".repeat(200_000);
     let posts = [(); 10].map(|()| fixture.commit_action(Action::MessagePost, &large_text));
     let circle = fixture.commit_action(Action::CircleCreate, "descriptor");
     let mut mirror = fixture.create_mirror(|options| {
         options.maintenance_interval = SHORT_INTERVAL;
-        options.message_retention = Some(Duration::from_secs(3600));
     });
+    mirror.set_retention_policy(RetentionPolicy::from_period(Duration::from_secs(3600)));
     let set_system_clock = |ledger: &realmlog_ledger::Ledger| {
-        ledger.set_retention_clock(Box::new(|| {
-            let time_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        ledger.set_retention_clock(Box::new(move || {
+            let time_ms = read_system_time();
             Some(time_ms..=time_ms)
         }))
     };
@@ -290,8 +294,8 @@ fn retention_frees_old_message_bodies_and_keeps_everything_else() {
     fixture.assert_all_entries(&mirror);
     assert!(mirror.measure_disk_usage().unwrap() > 2_000_000);
 
-    mirror.options.message_retention = Some(SHORT_INTERVAL);
     mirror.reopen().unwrap();
+    mirror.set_retention_policy(RetentionPolicy::from_period(SHORT_INTERVAL));
     // The node's own clock removes nothing.
     std::thread::sleep(10 * SHORT_INTERVAL);
     fixture.assert_all_entries(&mirror);
@@ -299,7 +303,8 @@ fn retention_frees_old_message_bodies_and_keeps_everything_else() {
     wait_until("the bodies are removed", || !mirror.has_text_on_disk(&large_text[..64]));
 
     assert!(mirror.measure_disk_usage().unwrap() < 600_000);
-    let new_post = fixture.commit_action(Action::MessagePost, "not checkpointed, so not aging");
+    mirror.set_retention_policy(RetentionPolicy::from_period(Duration::from_secs(3600)));
+    let new_post = fixture.commit_action(Action::MessagePost, "within the longer period");
     fixture.synchronize(&mirror, true);
     mirror.reopen().unwrap();
     assert!(posts.iter().all(|post| mirror.read_body(post) == BodyStatus::Gone));
@@ -307,4 +312,38 @@ fn retention_frees_old_message_bodies_and_keeps_everything_else() {
     assert_eq!(mirror.read_body(&circle), circle.body);
     assert_eq!(mirror.read_body(&new_post), new_post.body);
     mirror.scrub_files(drop).unwrap();
+}
+
+#[test]
+fn message_that_is_stored_late_expires_by_its_commit_and_the_start_of_retention() {
+    const PERIOD_MS: u64 = 60_000;
+    static CLOCK_MS: AtomicU64 = AtomicU64::new(0);
+    let mut fixture = Fixture::new();
+    let old_posts = [(); 40].map(|()| fixture.commit_action(Action::MessagePost, "old post"));
+    let circle = fixture.commit_action(Action::CircleCreate, "descriptor");
+    fixture.realm.time += 2 * PERIOD_MS;
+    let new_post = fixture.commit_action(Action::MessagePost, "new post");
+    let mut mirror = fixture.create_mirror(|options| options.maintenance_interval = SHORT_INTERVAL);
+    CLOCK_MS.store(new_post.timestamp, Ordering::SeqCst);
+    mirror.set_retention_clock(Box::new(|| {
+        Some(CLOCK_MS.load(Ordering::SeqCst)).map(|time| time..=time)
+    }));
+    let policy = RetentionPolicy::from_period(Duration::from_millis(PERIOD_MS));
+    mirror.set_retention_policy(RetentionPolicy {
+        start_time: new_post.timestamp - PERIOD_MS / 2,
+        ..policy
+    });
+    fixture.synchronize(&mirror, true);
+    mirror.write_checkpoint("");
+    std::thread::sleep(10 * SHORT_INTERVAL);
+    fixture.assert_all_entries(&mirror);
+
+    CLOCK_MS.fetch_add(PERIOD_MS / 2, Ordering::SeqCst);
+    wait_until("the old posts are erased", || !mirror.has_text_on_disk("old post"));
+
+    assert_eq!(mirror.read_body(&new_post), new_post.body);
+    assert_eq!(mirror.read_body(&circle), circle.body);
+    assert_eq!(mirror.scrub_erasures(drop).unwrap(), None);
+    mirror.reopen().unwrap();
+    assert!(old_posts.iter().all(|post| mirror.read_body(post) == BodyStatus::Gone));
 }

@@ -347,7 +347,6 @@ fn mirror_drops_young_commits_that_the_governed_ledger_holds() {
 fn cached_message_is_gone_once_its_commit_is_past_retention() {
     const RETENTION_MS: u64 = 60_000;
     let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
-    fixture.governed.options.message_retention = Some(Duration::from_millis(RETENTION_MS));
     let expired_post = fixture.commit_action(Action::MessagePost, "expired");
     fixture.realm.time = expired_post.timestamp + 1;
     let unexpired_post = fixture.commit_action(Action::MessagePost, "unexpired");
@@ -357,6 +356,8 @@ fn cached_message_is_gone_once_its_commit_is_past_retention() {
     assert_eq!(read_body(&expired_post), expired_post.body);
 
     let time = expired_post.timestamp + RETENTION_MS;
+    let policy = realmlog_ledger::RetentionPolicy::from_period(Duration::from_millis(RETENTION_MS));
+    fixture.governed.set_retention_policy(policy);
     fixture.governed.set_retention_clock(Box::new(move || Some(time..=u64::MAX)));
 
     wait_until("the post is gone", || read_body(&expired_post) == BodyStatus::Gone);

@@ -328,10 +328,8 @@ fn check_realms(node: &Node) -> Vec<Finding> {
 }
 
 fn format_retention(node: &Node) -> String {
-    node.config
-        .storage
-        .message_retention
-        .map_or("unlimited".to_owned(), |period| period.to_string())
+    let period = node.ledgers.governed.get_message_retention().map(crate::config::Period);
+    period.map_or("unlimited".to_owned(), |period| period.to_string())
 }
 
 /// Reports each connected sibling with another `message_retention`.

@@ -1,7 +1,7 @@
 //! Keeps an import from bringing back messages that are past retention.
 
 use realmlog_ledger::HistoryPage;
-use realmlog_protocol::{Action, Body, CommitRun, Cursor, Event, RealmId, Rejection, Timestamp};
+use realmlog_protocol::{Action, Body, CommitRun, Cursor, Event, RealmId, Rejection};
 
 use super::importer::{list_entries, list_missing_bodies};
 use crate::errors::convert_ledger_error;
@@ -13,24 +13,10 @@ fn is_message(event: &Event) -> bool {
 }
 
 impl Node {
-    /// Returns the latest commit time of a message that is past retention. Returns `None` without an
-    /// archive, because a message's age then does not count from its commit.
-    fn compute_expiry_cutoff(&self) -> Option<Timestamp> {
-        self.maintenance.archive.get().and_then(|_| self.compute_retention_start())
-    }
-
-    /// Returns the time `message_retention` ago.
-    fn compute_retention_start(&self) -> Option<Timestamp> {
-        let retention = self.ledgers.governed.get_message_retention()?;
-        let time_ms = *self.consensus.compute_time_bounds()?.start();
-        time_ms.checked_sub(retention.as_millis().try_into().ok()?)
-    }
-
     /// Removes the messages past retention from `bodies`, which has one item per entry of `run`.
-    /// The ledger would count their age from the import.
     pub(super) fn remove_expired_bodies(&self, run: &CommitRun, bodies: &mut [Option<Body>]) {
-        let cutoff = self.compute_expiry_cutoff();
-        let commits = run.commits.iter().take_while(|commit| Some(commit.timestamp) <= cutoff);
+        let cutoff = self.ledgers.governed.get_expiry_cutoff();
+        let commits = run.commits.iter().take_while(|commit| commit.timestamp < cutoff);
         for (entry, body) in commits.flat_map(|commit| &commit.entries).zip(bodies) {
             body.take_if(|_| is_message(&entry.event));
         }
@@ -48,7 +34,7 @@ impl Node {
         }
         let cutoff = self.peers.get().map_or(0, |peers| peers.find_expiry_cutoff(&run.realm));
         // A transfer can precede the former station's first announcement of its retention.
-        let cutoff = cutoff.max(self.compute_retention_start().unwrap_or(0));
+        let cutoff = cutoff.max(self.ledgers.governed.get_expiry_cutoff());
         let expired_count = run.commits.partition_point(|commit| commit.timestamp < cutoff);
         let end_number = run.first_number + expired_count as u64;
         let missing = list_missing_bodies(&self.ledgers.mirror, page);
@@ -72,10 +58,10 @@ impl Node {
         bodies: Vec<(Cursor, Body)>,
     ) -> Result<Vec<(Cursor, Body)>, Rejection> {
         let ledger = &self.ledgers.governed;
-        let cutoff = self.compute_expiry_cutoff();
+        let cutoff = ledger.get_expiry_cutoff();
         let expired_count = match MarkKind::ExpiredBeforeTransfer.read_mark(ledger, &realm) {
             Some(RealmMark::ExpiredBeforeTransfer(commit_count)) => commit_count,
-            _ if cutoff.is_none() => return Ok(bodies),
+            _ if cutoff == 0 => return Ok(bodies),
             _ => 0,
         };
         let mut unexpired_bodies = Vec::new();
@@ -83,7 +69,7 @@ impl Node {
             let entry = ledger.read_entry(&realm, position).map_err(convert_ledger_error)?;
             let is_expired = entry.is_some_and(|stored| {
                 is_message(&stored.entry.event)
-                    && (Some(stored.timestamp) <= cutoff || position.commit_number < expired_count)
+                    && (stored.timestamp < cutoff || position.commit_number < expired_count)
             });
             unexpired_bodies.extend((!is_expired).then_some((position, body)));
         }

@@ -1,0 +1,37 @@
+# One expiry time per message
+
+**Problem.** A ledger counted a message's age from its own storage of the body. Every copy restarted it: a transfer, a recovery, a member's replay. The archive counted from the commit instead.
+Three fixes that patched single imports had [lost](bugs/inherited-ages-lose-messages.md) [messages](bugs/recovery-expires-messages-early.md), because the time at which retention was turned on existed only as age marks on the lost disk.
+
+**Rule.** A message expires one period after the later of its commit and the start of retention. The ledger, the archive, dropped history and imports all ask `RetentionPolicy::compute_cutoff`.
+
+## The start
+
+It is a log of annotations, so backups and the archive hold it, and nodes of 0.3.0 replicate it unchanged. Each record lists the nodes that set a period. The start resets only once none does, so a rolling change or one misconfigured node does not extend anything.
+The first record takes the oldest age mark, so the upgrade grants no new period. A full station cannot store a record, and uses it from memory meanwhile.
+
+The same record fixes joined nodes, which kept deleting by their copied `default_message_retention` after the setting was removed or lengthened where the operator had written it.
+
+## Erasure
+
+Reads hide a message at its time. The message log still drops a prefix by storage age, which is never early and costs one file deletion. Bodies that were stored late need single erasures.
+
+| How to find them | Result |
+|---|---|
+| Replicate erasure commands | Tried in 0.3.0: it erased on nodes without retention |
+| Scan the record log as it grows | Decodes every event once more, on the main path's cores, and again after each restart |
+| **Per realm, go back from the last expired commit until one has left with a prefix** | An ordinary realm costs a binary search and one commit per pass. It needs no stored state |
+
+That scan runs a twelfth of the period behind, and age marks now have a twentieth, so that ordinary bodies leave with a prefix first.
+A scrub must not take such an erasure for damage. A new marker byte would say so itself, but a sibling of 0.3.0 would refuse the snapshot. The record keeps the shortest period ever set instead, which explains the erasure on any sibling.
+
+## Transfers
+
+I first designed a grace period per realm after a transfer to a shorter retention, so that a full former station could fetch its messages again. That made three expiry times, one of which depended on an unsigned announcement, and the archive could not follow it.
+Now the accepting operator confirms, and the former station does not delete bodies that it cannot fetch again.
+
+A transfer to a longer retention lets the new station keep what it could already keep as a member. It gets no message that had expired.
+
+## What remains
+
+If retention was turned on after the backup and there is no archive, no trusted copy of its start exists. Members hold only an unsigned period. The recovery then starts it again, which is late and never early.
