@@ -48,6 +48,12 @@ pub(crate) enum AnnotationKey {
     RecoveryConfirmation(PersonId, KeyEpoch),
     /// The number of the person's label changes before their first one after that recovery.
     RestoredLabelCount(PersonId, KeyEpoch),
+    /// The roster's change with this index.
+    RosterChange(u32),
+    /// A person who has had the email address with this hash as their name.
+    AddressPerson(Hash),
+    /// `AddressPerson` covers the persons whom earlier versions enrolled.
+    EarlierAddressesRecorded,
 }
 
 impl AnnotationKey {
@@ -60,6 +66,7 @@ impl AnnotationKey {
     /// Returns the key before this one in its log.
     fn get_previous_key(mut self) -> Option<Self> {
         let (Self::LabelChange(_, index)
+        | Self::RosterChange(index)
         | Self::OrganizationNameChange(_, index)
         | Self::MemberNameChange(_, _, index)) = &mut self
         else {

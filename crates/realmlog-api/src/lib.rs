@@ -105,6 +105,8 @@ pub struct Api {
 }
 
 struct ApiState {
+    /// Held while this node searches the control log for the addresses of earlier persons.
+    address_search_lock: tokio::sync::Mutex<()>,
     organization: OrganizationId,
     station: Station,
     ledgers: Ledgers,
@@ -123,6 +125,7 @@ impl Api {
     /// Builds the routes, starts their threads and registers a listener on the ledgers.
     pub fn new(ApiConfig { station, ledgers, node, extra_routes }: ApiConfig) -> io::Result<Self> {
         let state = Arc::new(ApiState {
+            address_search_lock: Default::default(),
             organization: station.read_control_state(|control| control.get_organization()),
             hub: Hub::start(station.clone(), ledgers.clone(), node.clone()),
             station,

@@ -56,8 +56,13 @@ impl ArchivedGrant {
     pub fn compute_name_keys(grant: &Grant) -> [Hash; 2] {
         [
             Domain::Annotation.hash(&(0u8, grant.name_hash)),
-            Domain::Annotation.hash(&(1u8, grant.person)),
+            Self::compute_person_name_key(grant.person),
         ]
+    }
+
+    /// Returns the annotation key of the name of `person`.
+    pub fn compute_person_name_key(person: realmlog_protocol::PersonId) -> Hash {
+        Domain::Annotation.hash(&(1u8, person))
     }
 }
 

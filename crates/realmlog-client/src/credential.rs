@@ -8,35 +8,16 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use realmlog_protocol::{
-    Action, Basis, Body, CircleId, Event, EvidenceBundle, EvidenceId, EvidenceObject, Grant,
-    GrantId, Hash, Identity, OrganizationId, ReadToken, RealmId, Signable, Signed, SigningKey,
-    Submission, Timestamp, encode,
+    Action, Basis, Body, CircleId, Event, EvidenceBundle, EvidenceId, Grant, GrantId, Hash,
+    Identity, OrganizationId, ReadToken, RealmId, Signable, Signed, SigningKey, Submission,
+    Timestamp, encode,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::files::{KeyFile, read_json_file, write_json_file};
-use crate::signed_lifetime::decode_lifetime;
+use crate::signed_lifetime::require_signed_lifetime;
 use crate::types::encoding::base64_borsh;
 use crate::{ClientError, Result};
-
-/// The longest time from signature to commit that is assumed of a grant whose nonce has no lifetime.
-const MAX_COMMIT_DELAY: Duration = Duration::from_secs(60);
-
-/// Returns the longest lifetime that the last grant of `bundle` can have been issued with, or `None`
-/// if it has no expiry.
-pub fn find_max_lifetime(bundle: &EvidenceBundle) -> Option<Duration> {
-    let lifetime = find_signed_lifetime(bundle)?;
-    decode_lifetime(bundle.list_grants().next_back()?.nonce).or(Some(lifetime + MAX_COMMIT_DELAY))
-}
-
-/// Returns the lifetime of the last grant of `bundle`, or `None` if it has no expiry.
-fn find_signed_lifetime(bundle: &EvidenceBundle) -> Option<Duration> {
-    let Some(EvidenceObject::Grant(part)) = bundle.objects.last() else { return None };
-    let grant = bundle.list_grants().next_back()?;
-    let milliseconds = grant.expires_at?.saturating_sub(part.proof.summary.timestamp);
-    let seconds = (milliseconds.saturating_add(500) / 1000).max(1);
-    decode_lifetime(grant.nonce).or(Some(Duration::from_secs(seconds)))
-}
 
 /// Returns the local clock's time.
 pub fn get_current_time() -> Timestamp {
@@ -99,7 +80,7 @@ impl Credential {
         let credential = Self::new(file.key.into_key(path)?, file.bundle)
             .map_err(|error| ClientError::from_file(path, error))?;
         // No signature covers `lifetime_ms`, so a value that the grant rules out is ignored.
-        let max_lifetime = find_max_lifetime(credential.bundle());
+        let max_lifetime = credential.find_lifetime();
         let lifetime = file.lifetime_ms.map(Duration::from_millis);
         Ok(credential.with_lifetime(lifetime.filter(|_| lifetime <= max_lifetime)))
     }
@@ -161,10 +142,9 @@ impl Credential {
         self.find_expiry().is_some_and(|expiry| get_current_time() >= expiry)
     }
 
-    /// Returns the lifetime of the signer's own grant, or `None` if it has no expiry. If none was
-    /// recorded, this is the time from the grant's commit to its expiry, in whole seconds.
+    /// Returns the lifetime of the signer's own grant, or `None` if its issuer has signed none.
     pub fn find_lifetime(&self) -> Option<Duration> {
-        find_signed_lifetime(self.bundle()).map(|signed| self.0.lifetime.unwrap_or(signed))
+        require_signed_lifetime(self.grant()).ok()?.map(|signed| self.0.lifetime.unwrap_or(signed))
     }
 
     /// Signs an event with a random nonce and salt. The event has no body if `content` is empty

@@ -1,8 +1,8 @@
 //! Verifies offline that an organization has committed a grant.
 
 use realmlog_protocol::{
-    EvidenceBundle, EvidenceId, EvidenceObject, Grant, GrantId, StateKey, StateValue,
-    StationAuthority, StationIdentity,
+    EvidenceBundle, EvidenceId, EvidenceObject, Grant, GrantId, GrantKind, StateKey, StateValue,
+    StationIdentity, VerifyingKey,
 };
 
 use crate::{ClientError, Result};
@@ -18,7 +18,8 @@ pub fn verify_grant(bundle: &EvidenceBundle, id: GrantId) -> Result<&Grant> {
     });
     let part = part.filter(|part| {
         let (proof, certificate) = (&part.proof, &part.proof.certificate);
-        verify_station(bundle, certificate.station_certificate).is_some_and(|station| {
+        let identity = find_station_identity(bundle, certificate.station_certificate);
+        identity.and_then(|identity| identity.verify().ok()).is_some_and(|station| {
             station.organization == part.grant.organization
                 && station.has_signed(proof.compute_commit_hash(), certificate)
                 && proof.proves_value(&StateKey::LiveGrant(id), Some(&StateValue::LiveGrant))
@@ -31,8 +32,22 @@ pub fn verify_grant(bundle: &EvidenceBundle, id: GrantId) -> Result<&Grant> {
     })
 }
 
-/// Verifies the station certificate `id` of `bundle` from the bundle's genesis.
-fn verify_station(bundle: &EvidenceBundle, id: EvidenceId) -> Option<StationAuthority> {
+/// Returns the last grant of `bundle` if a root key of its organization has issued it to an
+/// administrator. Unlike [`verify_grant`], this does not trust the station's key.
+pub fn verify_administrator(bundle: &EvidenceBundle) -> Option<&Grant> {
+    let Some(EvidenceObject::Grant(part)) = bundle.objects.last() else { return None };
+    let identity = find_station_identity(bundle, part.proof.certificate.station_certificate)?;
+    let rotated_keys = identity.rotations.iter().map(|rotation| rotation.root_key);
+    let mut root_keys = rotated_keys.chain([identity.genesis.root_key]);
+    let is_valid = part.grant.kind == GrantKind::Administrator
+        && identity.verify().ok()?.organization == part.grant.organization
+        && root_keys
+            .any(|key| VerifyingKey::parse(&key).is_ok_and(|it| part.grant.is_signed_by(&it)));
+    is_valid.then_some(&part.grant.content)
+}
+
+/// Returns the station certificate `id` of `bundle` with the bundle's root keys up to its own.
+fn find_station_identity(bundle: &EvidenceBundle, id: EvidenceId) -> Option<StationIdentity> {
     let (mut genesis, mut rotations, mut certificate) = (None, Vec::new(), None);
     for object in &bundle.objects {
         match object.clone() {
@@ -46,5 +61,5 @@ fn verify_station(bundle: &EvidenceBundle, id: EvidenceId) -> Option<StationAuth
     }
     let (genesis, certificate) = genesis.zip(certificate)?;
     rotations.truncate(certificate.key_epoch.root_generation as usize);
-    StationIdentity { genesis, rotations, certificate }.verify().ok()
+    Some(StationIdentity { genesis, rotations, certificate })
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use realmlog_protocol::{Grant, GrantKind, GrantTerms, PublicKey, Scope};
 
-use crate::signed_lifetime::encode_lifetime;
+use crate::signed_lifetime::{decode_lifetime, encode_lifetime};
 use crate::{SaltedName, get_time_after};
 
 /// A grant to issue. The constructors give no expiry. They let an agent read and write content
@@ -47,7 +47,11 @@ impl GrantRequest {
 
     /// Requests a grant with the identity, name and terms of `grant`, for `subject_key`.
     pub fn renewal(grant: &Grant, subject_key: PublicKey) -> Self {
-        Self { terms: GrantTerms::from_grant(grant, subject_key), name: None }
+        let mut terms = GrantTerms::from_grant(grant, subject_key);
+        if let Some(lifetime) = decode_lifetime(grant.nonce) {
+            terms.nonce = encode_lifetime(terms.nonce, lifetime);
+        }
+        Self { terms, name: None }
     }
 
     /// Limits the grant to `scope`.

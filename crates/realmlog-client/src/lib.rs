@@ -47,11 +47,12 @@ pub use client::{
 };
 pub use connection::{Attempts, Connection, ConnectionOptions, needs_retry};
 pub use contexts::{Context, Contexts, get_home_directory};
-pub use credential::{Credential, find_max_lifetime, get_current_time, get_time_after};
+pub use credential::{Credential, get_current_time, get_time_after};
 pub use error::{ClientError, Result, collect_write_results};
-pub use grant_proof::verify_grant;
+pub use grant_proof::{verify_administrator, verify_grant};
 pub use grant_request::GrantRequest;
 pub use names::{is_id_prefix, is_valid_person_name, select_by_name};
 pub use realmlog_protocol as protocol;
+pub use signed_lifetime::require_signed_lifetime;
 pub use subscription::{Subscription, SubscriptionItem};
 pub use types::*;

@@ -23,7 +23,7 @@ mod verify;
 pub use commit_log::Head;
 pub use control::{
     AgentLineage, ControlCommit, ControlOutcome, ControlState, LiveGrant, RevocationHistory,
-    VerifiedControlEvent, verify_control_events,
+    RevocationStatus, VerifiedControlEvent, verify_control_events,
 };
 pub use error::{CheckError, CommitError, Pending};
 pub use evidence::{

@@ -9,6 +9,9 @@ use crate::{
     Timestamp, limits::MAX_CHAIN_LENGTH,
 };
 
+/// An offboarding key lasts an hour. The remainder allows for the clock of its issuer.
+const MAX_OFFBOARDING_KEY_MILLISECONDS: u64 = 24 * 60 * 60 * 1000;
+
 /// Returns the salted hash that a grant holds instead of its subject's name.
 pub fn hash_name(salt: &[u8; 16], name: &str) -> Hash {
     Domain::Name.hash(&(salt, name))
@@ -161,6 +164,13 @@ impl Grant {
         let own_grant = chain.next();
         let ancestors = chain.filter(|grant| grant.kind != GrantKind::Administrator);
         ancestors.chain(own_grant).filter_map(|grant| grant.expires_at).min()
+    }
+
+    /// Returns whether this grant has, at `time`, the terms of the temporary key with which an
+    /// offboarding acts in a person's name.
+    pub fn is_offboarding_key(&self, time: Timestamp) -> bool {
+        self.is_expired_at(time.saturating_add(MAX_OFFBOARDING_KEY_MILLISECONDS))
+            && self.scope == Scope::for_offboarding()
     }
 
     pub fn is_expired_at(&self, time: Timestamp) -> bool {

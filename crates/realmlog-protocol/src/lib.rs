@@ -32,7 +32,10 @@ pub use commit::{
     CertifiedRun, Commit, CommitCertificate, CommitHeader, CommitRun, Cursor, EntriesSummary,
     Entry, EntrySummary, hash_entry,
 };
-pub use control::{ControlAction, ControlEvent, SignedControlEvent};
+pub use control::{
+    ControlAction, ControlEvent, GrantReplacement, REVOCATION_PREFIX_BYTES, SignedControlEvent,
+    derive_revocation_id,
+};
 pub use encoding::{Domain, FORMAT_VERSION, decode, encode, encode_with_capacity};
 pub use error::{ErrorCode, Rejection};
 pub use event::{Basis, Event, SignedEvent, Submission};

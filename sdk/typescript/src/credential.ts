@@ -21,8 +21,6 @@ import { decodeLifetime } from "./signed-lifetime.js";
 import { getTimeAfter } from "./types.js";
 
 const FILE_VERSION = 1;
-/** The longest assumed time from signature to commit of a grant whose nonce has no lifetime. */
-const MAX_COMMIT_DELAY_MS = 60_000;
 
 /** The key of a person or agent, and the evidence that its organization authorized it. */
 export class Credential {
@@ -34,10 +32,7 @@ export class Credential {
   readonly identity: Identity;
   /** The earliest expiry from the person downward. */
   readonly expiresAt: number | null;
-  /**
-   * The lifetime of the signer's own grant. Unless given, the one that the issuer signed, or else
-   * the time from its commit to its expiry.
-   */
+  /** The lifetime of the signer's own grant. Unless given, the one that the issuer signed, if any. */
   readonly lifetimeMs: number | null;
 
   constructor(
@@ -61,10 +56,8 @@ export class Credential {
       .filter((grant) => grant.kind !== "administrator" || grant === this.grant)
       .flatMap((grant) => (grant.expires_at === null ? [] : Number(grant.expires_at)));
     this.expiresAt = expiries.length > 0 ? Math.min(...expiries) : null;
-    const durationMs = Number(this.grant.expires_at) - this.proof.summary.timestamp;
-    const derivedMs =
-      decodeLifetime(this.grant.nonce) ?? Math.max(1, Math.round(durationMs / 1000)) * 1000;
-    this.lifetimeMs = this.grant.expires_at === null ? null : (lifetimeMs ?? derivedMs);
+    const signedMs = decodeLifetime(this.grant.nonce) ?? null;
+    this.lifetimeMs = this.grant.expires_at === null ? null : (lifetimeMs ?? signedMs);
   }
 
   /** Reads a credential file, as `realmlog grant issue` writes it. */
@@ -74,8 +67,7 @@ export class Credential {
       if (version !== FILE_VERSION) throw new TypeError(`unsupported version ${version}`);
       const signed = new Credential(new SigningKey(secret_key), Buffer.from(bundle, "base64"));
       // No signature covers `lifetime_ms`, so a value that the grant rules out is ignored.
-      const maxDelayMs = decodeLifetime(signed.grant.nonce) == null ? MAX_COMMIT_DELAY_MS : 0;
-      const isValid = lifetime_ms && lifetime_ms <= (signed.lifetimeMs ?? 0) + maxDelayMs;
+      const isValid = lifetime_ms && lifetime_ms <= (signed.lifetimeMs ?? 0);
       return isValid ? new Credential(signed.key, signed.bundle, lifetime_ms) : signed;
     } catch (error) {
       const message = `cannot load credential file ${describeFileError(path, error)}`;

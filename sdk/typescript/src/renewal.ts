@@ -63,21 +63,26 @@ function verifyGrant({ bundle, proof, grantId, identity }: Credential): void {
   }
 }
 
+/** Throws if the grant has an expiry and its issuer has signed no lifetime. */
+function checkSignedLifetime({ grant, grantId, lifetimeMs }: Credential): void {
+  if (grant.expires_at !== null && lifetimeMs === null) {
+    const message = `grant ${grantId} does not record its lifetime; renew it once with lifetimeMs`;
+    throw new RealmlogError("invalid_request", message);
+  }
+}
+
 /** An agent can restore an earlier file, so its latest grant limits the file's `lifetimeMs`. */
 async function fetchDefaultLifetime(
   connection: Connection,
   issuer: Signer,
-  { grantId, lifetimeMs }: Credential,
+  credential: Credential,
 ): Promise<number | null> {
+  checkSignedLifetime(credential);
+  const { grantId, lifetimeMs } = credential;
   const request = { path: `/v1/grants/${grantId}/latest-lifetime` };
-  try {
-    const latest = await issuer.fetchJson<{ lifetime_ms: number | null }>(connection, request);
-    if (latest.lifetime_ms !== null) return Math.min(latest.lifetime_ms, lifetimeMs ?? Infinity);
-  } catch (error) {
-    // A node of release 0.2.0 lacks the route.
-    if (!(error instanceof RealmlogError && error.code === "not_found")) throw error;
-  }
-  return lifetimeMs;
+  const latest = await issuer.fetchJson<{ lifetime_ms: number | null }>(connection, request);
+  if (latest.lifetime_ms === null) return lifetimeMs;
+  return Math.min(latest.lifetime_ms, lifetimeMs ?? Infinity);
 }
 
 /** Gives the agent a new key. Without `requestedLifetimeMs`, it keeps its current lifetime. */
@@ -152,6 +157,7 @@ export async function runRenewal(
   issuer: Signer,
   { signal, ...options }: RenewalOptions,
 ): Promise<void> {
+  if (options.lifetimeMs === undefined) checkSignedLifetime(agent.getCredential());
   const getLifetime = () => options.lifetimeMs ?? agent.getCredential().lifetimeMs;
   let renewed: Credential | undefined;
   const renew = async () => {

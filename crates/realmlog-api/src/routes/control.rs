@@ -7,7 +7,8 @@ use axum::{Extension, Json};
 use foldhash::HashMap;
 use realmlog_client::{
     ControlCommit, ControlOutcome, ControlSubmission, EffectiveScope, GrantPage, GrantQuery,
-    GrantView, LatestLifetime, MAX_NAME_BYTES, RevocationDelivery, find_max_lifetime,
+    GrantView, LatestLifetime, MAX_NAME_BYTES, PersonStatus, RevocationDelivery,
+    require_signed_lifetime,
 };
 use realmlog_core::ControlState;
 use realmlog_protocol::{
@@ -20,6 +21,7 @@ use realmlog_station::ControlReceipt;
 use utoipa_axum::routes;
 
 use super::Routes;
+use super::roster::{build_address_annotation, find_enrolment_conflict};
 use crate::ApiState;
 use crate::annotations::AnnotationKey;
 use crate::error::Result;
@@ -35,6 +37,7 @@ pub(super) fn list_routes() -> Routes {
         .routes(routes!(submit_control_events))
         .routes(routes!(get_revocation_delivery))
         .routes(routes!(list_grants))
+        .routes(routes!(get_person_status))
         .routes(routes!(get_last_grant))
         .routes(routes!(get_latest_lifetime))
         .routes(routes!(get_chain))
@@ -62,8 +65,12 @@ async fn submit_control_events(
 ) -> Result<Json<Vec<ControlOutcome>>> {
     check_batch_length(submissions.len())?;
     submissions.iter().try_for_each(check_name)?;
-    let events = submissions.iter().map(|submission| submission.event.clone()).collect();
-    let mut results = state.station.submit_control(client, events).await;
+    let conflicts = list_enrolment_conflicts(&state, &submissions).await?;
+    let events = submissions.iter().zip(&conflicts).filter(|(_, conflict)| conflict.is_none());
+    let events = events.map(|(submission, _)| submission.event.clone()).collect();
+    let mut receipts = state.station.submit_control(client, events).await.into_iter();
+    let results = conflicts.into_iter().filter_map(|it| it.map(Err).or_else(|| receipts.next()));
+    let mut results = Vec::from_iter(results);
     // Only the first refusal is examined, which bounds the signature checks of one request.
     let mut refusals = submissions.iter().zip(&mut results).filter(|(_, result)| result.is_err());
     if let Some((ControlSubmission { event, .. }, Err(error))) = refusals.next()
@@ -85,6 +92,43 @@ async fn submit_control_events(
         Err(error) => ControlOutcome::Refused { error },
     };
     Ok(Json(results.into_iter().map(build_outcome).collect()))
+}
+
+/// Returns the refusal of each submission that approves the enrolment of an address that is taken
+/// or offboarded. An approval uses one nonce for the grant and the identity, and `grant issue` does not.
+async fn list_enrolment_conflicts(
+    state: &ApiState,
+    submissions: &[ControlSubmission],
+) -> Result<Vec<Option<Rejection>>> {
+    let (mut conflicts, mut authority) = (vec![None; submissions.len()], None);
+    for (ControlSubmission { event, name }, conflict) in submissions.iter().zip(&mut conflicts) {
+        let (ControlAction::Grant(grant), Some(name)) = (&event.action, name) else { continue };
+        if grant.kind != GrantKind::Person
+            || grant.nonce != grant.identity_nonce
+            || !name.text.contains('@')
+        {
+            continue;
+        }
+        let time = match &authority {
+            Some(view) => view,
+            None => authority.insert(state.station.read_authority().await?),
+        }
+        .get_time();
+        let (signer_key, is_committed) = state.station.read_control_state(|control| {
+            let signer = event.signer.and_then(|id| control.get_grant(&id));
+            let signer = signer.filter(|live| live.grant.kind == GrantKind::Administrator);
+            (
+                signer.map(|it| it.grant.subject_key),
+                control.get_grant(&grant.compute_id()).is_some(),
+            )
+        });
+        let Some(key) = signer_key.filter(|_| !is_committed) else { continue };
+        // Only an administrator may learn the status of an address.
+        let is_signed = || VerifyingKey::parse(&key).is_ok_and(|key| event.is_signed_by(&key));
+        *conflict =
+            find_enrolment_conflict(state, grant, &name.text, time)?.filter(|_| is_signed());
+    }
+    Ok(conflicts)
 }
 
 /// Says which key signed a root's `event`, unless it was the current root key.
@@ -124,7 +168,8 @@ fn check_name(ControlSubmission { event, name }: &ControlSubmission) -> Result<(
         "name {:?} has a control character",
         name.text
     );
-    let is_preimage = matches!(&event.action, ControlAction::Grant(grant) if grant.name_hash == name.compute_hash());
+    let is_preimage =
+        event.action.get_new_grant().is_some_and(|grant| grant.name_hash == name.compute_hash());
     require!(
         is_preimage,
         InvalidRequest,
@@ -135,13 +180,15 @@ fn check_name(ControlSubmission { event, name }: &ControlSubmission) -> Result<(
 }
 
 fn list_name_annotations(ControlSubmission { event, name }: &ControlSubmission) -> Vec<Annotation> {
-    let (ControlAction::Grant(grant), Some(name)) = (&event.action, name) else {
+    let (Some(grant), Some(name)) = (event.action.get_new_grant(), name) else {
         return Vec::new();
     };
-    let person_key =
-        (grant.kind == GrantKind::Person).then_some(AnnotationKey::PersonName(grant.person));
-    let keys = person_key.into_iter().chain([AnnotationKey::Name(grant.name_hash)]);
-    keys.map(|key| key.with_value(&name.text)).collect()
+    let mut annotations = vec![AnnotationKey::Name(grant.name_hash).with_value(&name.text)];
+    if grant.kind == GrantKind::Person {
+        annotations.push(AnnotationKey::PersonName(grant.person).with_value(&name.text));
+        annotations.extend(build_address_annotation(&name.text, grant.person));
+    }
+    annotations
 }
 
 fn build_commit(state: &ApiState, receipt: ControlReceipt) -> Result<ControlCommit, Rejection> {
@@ -194,6 +241,19 @@ async fn list_grants(
     }))
 }
 
+/// Returns whether a person is revoked, and how often they have been.
+#[utoipa::path(get, path = "/v1/persons/{person}/status", params(("person" = String, Path)),
+    responses((status = OK, body = PersonStatus)))]
+async fn get_person_status(
+    state: State,
+    _: LiveReader,
+    Path(person): Path<PersonId>,
+) -> Result<Json<PersonStatus>> {
+    state.station.require_person_revocations().await?;
+    let status = state.station.read_revocation_status(person.0)?;
+    Ok(Json(PersonStatus { revocation_count: status.count, is_revoked: status.is_revoked }))
+}
+
 /// Returns the last grant of a person, even if it has ended, or null. Needs an administrator.
 #[utoipa::path(get, path = "/v1/persons/{person}/last-grant", params(("person" = String, Path)),
     responses((status = OK, body = Option<GrantView>)))]
@@ -203,8 +263,7 @@ async fn get_last_grant(
     Path(person): Path<PersonId>,
 ) -> Result<Json<Option<GrantView>>> {
     require!(reader.is_administrator(), Forbidden, "only an administrator can read ended grants");
-    let commit_count = state.station.read_control_state(get_basis).commit_number + 1;
-    let grant = state.station.find_last_person_grant(person, commit_count).await?;
+    let grant = state.station.find_last_person_grant(person).await?;
     let Some(grant) = grant else { return Ok(Json(None)) };
     let scopes = list_chain_scopes(&state, grant.parent)?;
     let scope = EffectiveScope::from_chain([&grant.scope].into_iter().chain(&scopes));
@@ -221,20 +280,16 @@ async fn get_latest_lifetime(
     Path(id): Path<GrantId>,
 ) -> Result<Json<LatestLifetime>> {
     let station = &state.station;
-    let load_bundle =
-        |id| station.find_credential_id(&id)?.map(|id| station.load_credential(&id)).transpose();
-    let bundle = load_bundle(id)?.unwrap_or_default();
+    let bundle = station.find_credential_id(&id)?.map(|id| station.load_credential(&id));
+    let bundle = bundle.transpose()?.unwrap_or_default();
     let grant = bundle.list_grants().next_back().filter(|grant| {
         grant.kind == GrantKind::Agent && grant.person == reader.bundle.grant.person
     });
     let Some(actor) = grant.map(|grant| grant.get_actor()) else {
         return Ok(Json(LatestLifetime::default()));
     };
-    let commit_count = station.read_control_state(get_basis).commit_number + 1;
-    let latest =
-        station.find_last_grant(move |grant| grant.get_actor() == actor, commit_count).await?;
-    let bundle = load_bundle(latest.map_or(id, |grant| grant.compute_id()))?;
-    let lifetime = bundle.as_ref().and_then(find_max_lifetime);
+    let latest = station.find_last_grant(|grant| grant.get_actor() == actor).await?;
+    let lifetime = latest.as_ref().or(grant).map(require_signed_lifetime).transpose()?.flatten();
     Ok(Json(LatestLifetime {
         lifetime_ms: lifetime.and_then(|lifetime| lifetime.as_millis().try_into().ok()),
     }))

@@ -1,7 +1,9 @@
 //! Carries a person's public key to an administrator, and the resulting bundle back.
 
 use axum::Json;
-use realmlog_client::{EnrolmentApproval, EnrolmentOffer, EnrolmentView, Redemption};
+use realmlog_client::{
+    EnrolmentApproval, EnrolmentOffer, EnrolmentView, Redemption, derive_code_subject,
+};
 use realmlog_protocol::{PublicKey, Timestamp, reject, require};
 use utoipa_axum::routes;
 
@@ -55,6 +57,11 @@ async fn redeem_enrolment(
     );
     let time = state.station.read_authority().await?.get_time();
     let mut view = build_view(&state, id)?;
+    require!(
+        !view.is_revoked,
+        Forbidden,
+        "an administrator has removed the code; ask them for a new one"
+    );
     if view.redemption.is_none() {
         require!(
             find_later_recovery_time(&state, id)?.is_none(),
@@ -92,8 +99,9 @@ async fn approve_enrolments(
     check_batch_length(approvals.len())?;
     let annotate = |EnrolmentApproval { id, evidence_id }: &EnrolmentApproval| {
         let granted_key = state.station.resolve_bundle(evidence_id)?.grant.subject_key;
-        let redeemed_key =
-            build_view(&state, *id)?.redemption.map(|redemption| redemption.subject_key);
+        let view = build_view(&state, *id)?;
+        require!(!view.is_revoked, Forbidden, "the code of enrolment {id} has been removed");
+        let redeemed_key = view.redemption.map(|redemption| redemption.subject_key);
         require!(
             redeemed_key == Some(granted_key),
             InvalidRequest,
@@ -133,6 +141,7 @@ fn build_view(state: &ApiState, id: PublicKey) -> Result<EnrolmentView> {
     Ok(EnrolmentView {
         expires_at,
         redemption,
+        is_revoked: state.station.read_revocation_status(derive_code_subject(&id).0)?.is_revoked,
         bundle: evidence_id.map(|id| state.station.load_credential(&id)).transpose()?,
     })
 }

@@ -1,9 +1,9 @@
-//! The holds that outlast their holder's membership of a circle.
+//! The holds that outlast their holder's membership of a circle or a realm.
 
 use axum::Json;
-use realmlog_client::{ReadQuery, UnreadableHolds};
-use realmlog_core::RealmState;
-use realmlog_protocol::{GrantKind, Permission, RealmId, Record, require};
+use realmlog_client::{CircleReference, ReadQuery, UnreadableHolds};
+use realmlog_core::{RealmState, RecordMap};
+use realmlog_protocol::{CircleId, GrantKind, Identity, Permission, RealmId, Timestamp, require};
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -13,7 +13,7 @@ use crate::extract::{Path, Query, State};
 use crate::reader::{Reader, RealmSource};
 
 pub(super) fn list_routes() -> Routes {
-    Routes::new().routes(routes!(list_unreadable_holds))
+    Routes::new().routes(routes!(list_unreadable_holds)).routes(routes!(list_former_realm_holds))
 }
 
 /// Lists the circles that the caller's person has left and in which they still hold a record.
@@ -26,35 +26,80 @@ async fn list_unreadable_holds(
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<UnreadableHolds>> {
     let (bundle, identity) = (&reader.bundle, reader.bundle.get_identity());
-    // A copy of the records shares their memory, so that the scan runs without the realm's lock.
     let copy_records = |state: &RealmState| {
         access::check_realm(state, bundle)?;
         require!(bundle.grant.kind == GrantKind::Person, Forbidden, "only a person can list holds");
-        let (mut copies, mut pending) = (Vec::new(), vec![realm.get_root_circle()]);
-        while let Some(id) = pending.pop() {
-            let Some(circle) = state.get_circle(&id) else { continue };
-            pending.extend(&circle.children);
-            if !circle.records.is_empty()
-                && !circle.members.contains_key(&identity)
-                && state.check_scope(bundle, &id, Permission::Read).is_ok()
-            {
-                copies.push((id, circle.records.clone()));
-            }
-        }
+        let mut copies = copy_unreadable_records(state, realm, &identity);
+        copies.retain(|(id, _)| state.check_scope(bundle, id, Permission::Read).is_ok());
         Ok(copies)
     };
     let read = |source: &RealmSource<'_>| source.read_state(copy_records);
-    let mut copies = reader.read_realm(&state, realm, query.min_commit, read).await?;
+    let copies = reader.read_realm(&state, realm, query.min_commit, read).await?;
     let time = reader.authorize(&state).await?.get_time();
-    let is_held = move |record: &Record| {
-        record
-            .hold
-            .as_ref()
-            .is_some_and(|hold| hold.holder.identity == identity && hold.until > time)
-    };
-    let scan = state.read_pool.run_blocking(move || {
-        copies.retain(|(_, records)| records.iter().any(|(_, record)| is_held(record)));
-        copies.into_iter().map(|(id, _)| id).collect()
-    });
+    let scan = state.read_pool.run_blocking(move || list_held_circles(copies, &identity, time));
     Ok(Json(UnreadableHolds { circles: scan.await? }))
+}
+
+/// Lists the circles in which the caller's person holds a record, in the open realms that they have
+/// left. It reads every realm, so it needs an offboarding key.
+#[utoipa::path(get, path = "/v1/former-realm-holds", responses((status = OK, body = Vec<CircleReference>)))]
+async fn list_former_realm_holds(
+    state: State,
+    reader: Reader,
+) -> Result<Json<Vec<CircleReference>>> {
+    let time = reader.authorize(&state).await?.get_time();
+    let (grant, identity) = (&reader.bundle.grant, reader.bundle.get_identity());
+    require!(
+        grant.kind == GrantKind::Person && grant.is_offboarding_key(time),
+        Forbidden,
+        "grant {} is not the temporary key of an offboarding",
+        reader.bundle.grant_id
+    );
+    let ledgers = state.ledgers.clone();
+    let list_realm_holds = move |realm: RealmId| {
+        let copy_records = |state: &RealmState| {
+            let root = state.get_circle(&realm.get_root_circle());
+            let has_left = root.is_some_and(|root| !root.members.contains_key(&identity));
+            (has_left && !state.is_closed())
+                .then(|| copy_unreadable_records(state, realm, &identity))
+        };
+        let copies =
+            ledgers.select_ledger(&realm).and_then(|it| it.read_state(&realm, copy_records));
+        let circles = list_held_circles(copies.flatten().unwrap_or_default(), &identity, time);
+        circles.into_iter().map(move |circle| CircleReference { realm, circle })
+    };
+    let realms = state.ledgers.list_realms_of_organization(&identity.organization);
+    let scan =
+        state.read_pool.run_blocking(|| realms.into_iter().flat_map(list_realm_holds).collect());
+    Ok(Json(scan.await?))
+}
+
+/// Returns the records of each circle of which `person` is no member. A copy shares their memory,
+/// so that it is scanned without the realm's lock.
+fn copy_unreadable_records(
+    state: &RealmState,
+    realm: RealmId,
+    person: &Identity,
+) -> Vec<(CircleId, RecordMap)> {
+    let (mut copies, mut pending) = (Vec::new(), vec![realm.get_root_circle()]);
+    while let Some(id) = pending.pop() {
+        let Some(circle) = state.get_circle(&id) else { continue };
+        pending.extend(&circle.children);
+        if !circle.records.is_empty() && !circle.members.contains_key(person) {
+            copies.push((id, circle.records.clone()));
+        }
+    }
+    copies
+}
+
+fn list_held_circles(
+    mut circles: Vec<(CircleId, RecordMap)>,
+    person: &Identity,
+    time: Timestamp,
+) -> Vec<CircleId> {
+    circles.retain(|(_, records)| {
+        let mut holds = records.iter().filter_map(|(_, record)| record.hold.as_ref());
+        holds.any(|hold| hold.holder.identity == *person && hold.until > time)
+    });
+    circles.into_iter().map(|(id, _)| id).collect()
 }

@@ -14,6 +14,7 @@ mod query_guard;
 mod realms;
 mod records;
 mod restored_state;
+mod roster;
 mod station_heads;
 mod submissions;
 
@@ -65,6 +66,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
         .merge(node::list_routes())
         .merge(realms::list_routes())
         .merge(records::list_routes())
+        .merge(roster::list_routes())
         .merge(station_heads::list_routes())
         .merge(submissions::list_routes())
         .split_for_parts();

@@ -80,6 +80,12 @@ impl Client {
         self.get_from_upgraded_node(&path, &query).await.map(|UnreadableHolds { circles }| circles)
     }
 
+    /// Like [`Self::list_unreadable_holds`], for all realms that this person has left. It needs the
+    /// temporary key of an offboarding.
+    pub async fn list_former_realm_holds(&self) -> Result<Vec<crate::CircleReference>> {
+        self.get_from_upgraded_node("/v1/former-realm-holds", &()).await
+    }
+
     /// Tries the nodes in turn, for at most `retry_timeout`, until one omits no realm. Once each
     /// node was tried, a list with `has_all_known_realms` suffices.
     pub(crate) async fn list_all_realms(&self) -> Result<Vec<RealmView>> {
@@ -122,11 +128,11 @@ impl Client {
         }
     }
 
-    /// Reads a route that release 0.2.0 lacks. Tries each node once.
-    async fn get_from_upgraded_node<T: DeserializeOwned>(
+    /// Reads a route that an earlier release lacks. Tries each node once.
+    pub(super) async fn get_from_upgraded_node<T: DeserializeOwned>(
         &self,
         path: &str,
-        query: &ReadQuery,
+        query: &impl serde::Serialize,
     ) -> Result<T> {
         let transport = self.connection.transport();
         let mut remaining_count = transport.count_nodes();

@@ -2,21 +2,47 @@
 
 use std::time::Duration;
 
-use realmlog_protocol::{ControlAction, EvidenceBundle, GrantId, Scope, SigningKey};
+use realmlog_protocol::{ControlAction, EvidenceBundle, GrantId, PersonId, Scope, SigningKey};
 
 use crate::connection::Issuer;
 use crate::{
-    Client, ControlCommit, Credential, GrantPage, GrantQuery, GrantRequest, GrantView, Result,
-    RevocationDelivery,
+    Client, ControlCommit, Credential, GrantPage, GrantQuery, GrantRequest, GrantView,
+    PersonStatus, Result, RevocationDelivery,
 };
 
 impl Client {
     /// Returns the last grant of `person`, even if it has ended. Only an administrator can call it.
-    pub async fn find_last_person_grant(
-        &self,
-        person: realmlog_protocol::PersonId,
-    ) -> Result<Option<GrantView>> {
+    pub async fn find_last_person_grant(&self, person: PersonId) -> Result<Option<GrantView>> {
         self.get_json(&format!("/v1/persons/{person}/last-grant"), &()).await
+    }
+
+    /// Returns whether `person` is revoked, and how often they have been.
+    pub async fn get_person_status(&self, person: PersonId) -> Result<PersonStatus> {
+        self.get_from_upgraded_node(&format!("/v1/persons/{person}/status"), &()).await
+    }
+
+    /// As an administrator, revokes all grants of `person` and forbids new ones.
+    pub async fn revoke_person(&self, person: PersonId) -> Result<ControlCommit> {
+        let PersonStatus { revocation_count, .. } = self.get_person_status(person).await?;
+        self.commit_control_action(ControlAction::RevokePerson { person, revocation_count }).await
+    }
+
+    /// Issues a person's grant and revokes their others in one commit. This restores a revoked person.
+    ///
+    /// It fails with `grant_revoked` unless they have `revocation_count` revocations and
+    /// `required_grant` is live.
+    pub async fn replace_grants(
+        &self,
+        request: GrantRequest,
+        revocation_count: u32,
+        required_grant: Option<GrantId>,
+    ) -> Result<EvidenceBundle> {
+        let request = &request;
+        self.run_as_issuer(|issuer| async move {
+            let request = request.clone();
+            self.connection.replace_grants(&issuer, request, revocation_count, required_grant).await
+        })
+        .await
     }
 
     /// Issues grants below this client's own and returns their bundles in order.
@@ -29,8 +55,8 @@ impl Client {
     }
 
     /// Issues one grant if `check_subject` succeeds, which runs after the grant's basis is fixed. The
-    /// station therefore refuses the grant of a person whose last grant is revoked after that check.
-    pub async fn issue_checked_grant<F: Future<Output = Result<()>>>(
+    /// station therefore refuses the grant of a person whose grants are all revoked after that check.
+    pub(super) async fn issue_checked_grant<F: Future<Output = Result<()>>>(
         &self,
         request: GrantRequest,
         check_subject: impl Fn() -> F,

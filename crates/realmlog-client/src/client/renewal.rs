@@ -7,7 +7,7 @@ use realmlog_protocol::{ErrorCode, Grant, GrantKind, PublicKey, SigningKey};
 
 use crate::{
     Client, ClientError, Credential, GrantRequest, LatestLifetime, Result, get_current_time,
-    get_time_after, verify_grant,
+    get_time_after, require_signed_lifetime, verify_grant,
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -18,7 +18,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 impl Client {
     /// As the issuer of `credential`, binds a new key to the same identity, with the same scope and
     /// lifetime. The old grant stays valid until it expires, and the agent keeps its holds. Fails
-    /// with `grant_revoked` if the agent or person has been revoked.
+    /// with `grant_revoked` if the agent or person has been revoked, and with `invalid_request` if
+    /// the grant has an expiry and records no lifetime.
     pub async fn renew_credential(&self, credential: &Credential) -> Result<Credential> {
         let lifetime = self.fetch_default_lifetime(credential).await?;
         self.renew_credential_with_lifetime(credential, lifetime).await
@@ -26,12 +27,9 @@ impl Client {
 
     /// An agent can restore an earlier file, so its latest grant limits the lifetime of `credential`.
     async fn fetch_default_lifetime(&self, credential: &Credential) -> Result<Option<Duration>> {
+        require_signed_lifetime(credential.grant()).map_err(ClientError::Refused)?;
         let path = format!("/v1/grants/{}/latest-lifetime", credential.grant_id());
-        let LatestLifetime { lifetime_ms } = match self.get_json(&path, &()).await {
-            // A node of release 0.2.0 lacks the route.
-            Err(error) if error.code() == ErrorCode::NotFound => LatestLifetime::default(),
-            result => result?,
-        };
+        let LatestLifetime { lifetime_ms } = self.get_json(&path, &()).await?;
         Ok(lifetime_ms
             .map(Duration::from_millis)
             .into_iter()
@@ -45,19 +43,11 @@ impl Client {
         credential: &Credential,
         lifetime: Option<Duration>,
     ) -> Result<Credential> {
-        let renewed =
-            self.issue_renewal(credential, lifetime, || self.check_renewable(credential)).await?;
-        // A concurrent revocation may have listed the person's grants before this one committed.
-        let result = self.check_renewable(credential).await;
-        if result.as_ref().is_err_and(|error| error.code() == ErrorCode::GrantRevoked) {
-            // After a failure the grant stays listed, but nobody has its key.
-            let _ = self.revoke_grant(renewed.grant_id()).await;
-        }
-        result.map(|()| renewed)
+        self.issue_renewal(credential, lifetime, || self.check_renewable(credential)).await
     }
 
-    /// Fails if `credential` is a revoked person's, also if it has expired. The station refuses only
-    /// an agent's new grant, because a person's is also how `person rotate-key` restores them.
+    /// Fails if `credential` is a person's key that was revoked or replaced, also if it has expired.
+    /// The station accepts a new grant for as long as the person has another key.
     pub async fn check_renewable(&self, credential: &Credential) -> Result<()> {
         if credential.grant().kind == GrantKind::Agent {
             return Ok(());
@@ -68,7 +58,8 @@ impl Client {
         }
     }
 
-    /// Like [`Self::renew_credential_with_lifetime`], but it also restores a revoked person.
+    /// Like [`Self::renew_credential_with_lifetime`], but it also renews a revoked key of a person
+    /// who has another one.
     pub async fn renew_grant(
         &self,
         credential: &Credential,
@@ -120,6 +111,9 @@ impl Client {
     ) -> Result<Infallible> {
         let _renewer_handle = self.signer.lock().renewer_handle.clone();
         let lifetime = lifetime.into();
+        if lifetime.is_none() {
+            require_signed_lifetime(self.credential().grant()).map_err(ClientError::Refused)?;
+        }
         let get_lifetime = |credential: &Credential| lifetime.or(credential.find_lifetime());
         let mut renewed_id = None;
         loop {
@@ -165,7 +159,6 @@ impl Client {
         mut report_retry: impl FnMut(&ClientError),
     ) -> Result<Credential> {
         if credential.grant().kind != GrantKind::Agent {
-            // The station lets an administrator give a new key to a revoked person.
             let message = "only an agent's grant can be renewed automatically";
             return Err(ClientError::InvalidInput(message.into()));
         }

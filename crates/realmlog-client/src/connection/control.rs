@@ -1,8 +1,8 @@
 //! Signs and submits the events of the control realm.
 
 use realmlog_protocol::{
-    Basis, ControlAction, ControlEvent, ErrorCode, EvidenceBundle, Grant, GrantId, OrganizationId,
-    Outcome, Signable, SignedControlEvent, SigningKey,
+    Basis, ControlAction, ControlEvent, ErrorCode, EvidenceBundle, Grant, GrantId,
+    GrantReplacement, OrganizationId, Outcome, Signable, Signed, SignedControlEvent, SigningKey,
 };
 
 use super::attempts::convert_error;
@@ -31,9 +31,13 @@ impl Issuer {
             .sign(&self.key)
     }
 
-    fn sign_grant(&self, GrantRequest { terms, name }: GrantRequest) -> ControlSubmission {
+    fn sign_grant(
+        &self,
+        GrantRequest { terms, name }: GrantRequest,
+        create_action: impl FnOnce(Signed<Grant>) -> ControlAction,
+    ) -> ControlSubmission {
         let grant = Grant::new(self.organization, self.grant.as_ref(), terms).sign(&self.key);
-        ControlSubmission { event: self.sign_action(ControlAction::Grant(Box::new(grant))), name }
+        ControlSubmission { event: self.sign_action(create_action(grant)), name }
     }
 }
 
@@ -45,6 +49,11 @@ impl ControlOutcome {
             Self::Refused { error } => Err(ClientError::Refused(error)),
             Self::Unknown { error } => Err(ClientError::UnknownControl { reason: error }),
         }
+    }
+
+    fn into_bundle(self) -> Result<EvidenceBundle> {
+        let bundle = self.into_result()?.bundle;
+        bundle.ok_or_else(|| ClientError::from_response("a committed grant has no bundle"))
     }
 }
 
@@ -80,6 +89,18 @@ impl Connection {
         self.issue_grants(&self.create_root_issuer(root_key).await?, requests).await
     }
 
+    /// Like [`Client::replace_grants`](crate::Client::replace_grants), with the organization's root key.
+    pub async fn replace_grants_with_root(
+        &self,
+        root_key: &SigningKey,
+        request: GrantRequest,
+        revocation_count: u32,
+        required_grant: Option<GrantId>,
+    ) -> Result<EvidenceBundle> {
+        let issuer = self.create_root_issuer(root_key).await?;
+        self.replace_grants(&issuer, request, revocation_count, required_grant).await
+    }
+
     /// Like [`Client::revoke_grant`](crate::Client::revoke_grant), for any grant, with the
     /// organization's root key.
     pub async fn revoke_with_root(
@@ -104,15 +125,23 @@ impl Connection {
         issuer: &Issuer,
         requests: Vec<GrantRequest>,
     ) -> Result<Vec<EvidenceBundle>> {
-        let submissions: Vec<_> =
-            requests.into_iter().map(|request| issuer.sign_grant(request)).collect();
-        let take_bundle = |outcome: ControlOutcome| {
-            outcome
-                .into_result()?
-                .bundle
-                .ok_or_else(|| ClientError::from_response("a committed grant has no bundle"))
-        };
-        collect_write_results(self.submit_control(&submissions).await?.into_iter().map(take_bundle))
+        let sign = |request| issuer.sign_grant(request, |it| ControlAction::Grant(Box::new(it)));
+        let outcomes = self.submit_control(&Vec::from_iter(requests.into_iter().map(sign))).await?;
+        collect_write_results(outcomes.into_iter().map(ControlOutcome::into_bundle))
+    }
+
+    pub(crate) async fn replace_grants(
+        &self,
+        issuer: &Issuer,
+        request: GrantRequest,
+        revocation_count: u32,
+        required_grant: Option<GrantId>,
+    ) -> Result<EvidenceBundle> {
+        let submission = issuer.sign_grant(request, |grant| {
+            let replacement = GrantReplacement { grant, revocation_count, required_grant };
+            ControlAction::ReplaceGrants(Box::new(replacement))
+        });
+        self.submit_control_chunk(&[submission]).await.swap_remove(0).into_bundle()
     }
 
     pub(crate) async fn commit_action(

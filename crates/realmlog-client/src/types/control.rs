@@ -216,6 +216,15 @@ pub struct GrantPage {
     pub next: Option<GrantId>,
 }
 
+/// The revocations of a person as a whole.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PersonStatus {
+    /// How many there have been. `RevokePerson` and `ReplaceGrants` name this number.
+    pub revocation_count: u32,
+    /// Whether the last one is in force.
+    pub is_revoked: bool,
+}
+
 /// The lifetime of an agent's latest grant.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct LatestLifetime {

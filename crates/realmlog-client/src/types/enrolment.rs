@@ -7,8 +7,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use realmlog_protocol::{
-    Domain, EvidenceBundle, EvidenceId, Hash, PublicKey, Signature, SigningKey, Timestamp,
-    VerifyingKey,
+    Domain, EvidenceBundle, EvidenceId, Hash, PersonId, PublicKey, Signature, SigningKey,
+    Timestamp, VerifyingKey,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,6 +17,20 @@ use super::encoding::optional_bundle;
 
 const CODE_KEY_TAG: u8 = 0;
 const REDEMPTION_TAG: u8 = 1;
+pub(super) const ROSTER_CHANGE_TAG: u8 = 2;
+const CODE_ENCRYPTION_TAG: u8 = 3;
+const CODE_SUBJECT_TAG: u8 = 4;
+
+/// Returns the id that `RevokePerson` names to revoke the code `code_id`. It is the id of no person.
+pub fn derive_code_subject(code_id: &PublicKey) -> PersonId {
+    PersonId(Domain::Enrolment.hash(&(CODE_SUBJECT_TAG, code_id)))
+}
+
+/// XORs `bytes` with a key stream that is used for no other code.
+fn apply_key_stream(bytes: [u8; 16], code_id: &PublicKey, key: &SigningKey) -> [u8; 16] {
+    let stream = Domain::Enrolment.hash(&(CODE_ENCRYPTION_TAG, key.to_seed(), code_id));
+    std::array::from_fn(|index| bytes[index] ^ stream.0[index])
+}
 
 /// A one-time secret, written as eight groups of four hexadecimal digits.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +51,20 @@ impl EnrolmentCode {
     pub fn sign_redemption(&self, subject_key: PublicKey) -> Redemption {
         let signature = self.derive_key().sign(&hash_redemption(&subject_key));
         Redemption { id: self.derive_id(), subject_key, signature }
+    }
+
+    /// Returns the code in a form that only the holder of `key` can read.
+    pub fn encrypt_with_key(&self, key: &SigningKey) -> [u8; 16] {
+        apply_key_stream(self.0, &self.derive_id(), key)
+    }
+
+    /// Returns the code of `code_id`, if `key` has encrypted it to `bytes`.
+    pub fn decrypt_with_key(
+        bytes: [u8; 16],
+        code_id: &PublicKey,
+        key: &SigningKey,
+    ) -> Option<Self> {
+        Some(Self(apply_key_stream(bytes, code_id, key))).filter(|it| it.derive_id() == *code_id)
     }
 
     fn derive_key(&self) -> SigningKey {
@@ -120,6 +148,9 @@ pub struct EnrolmentView {
     pub expires_at: Timestamp,
     /// The first redemption.
     pub redemption: Option<Redemption>,
+    /// Whether an administrator has removed the code.
+    #[serde(default)]
+    pub is_revoked: bool,
     /// Once approved, the base64 of the person's Borsh `EvidenceBundle`.
     #[serde(with = "optional_bundle")]
     #[schema(value_type = Option<String>)]
@@ -139,5 +170,14 @@ mod tests {
         assert!(!redemption.is_valid_for(&EnrolmentCode::generate().derive_id()));
         let altered = Redemption { subject_key: SigningKey::generate().public_key(), ..redemption };
         assert!(!altered.is_valid_for(&code.derive_id()));
+    }
+
+    #[test]
+    fn only_the_encrypting_key_reads_a_code() {
+        let (code, key) = (EnrolmentCode::generate(), SigningKey::generate());
+        let (bytes, id) = (code.encrypt_with_key(&key), code.derive_id());
+        assert_ne!(bytes, code.0);
+        assert_eq!(EnrolmentCode::decrypt_with_key(bytes, &id, &key), Some(code));
+        assert_eq!(EnrolmentCode::decrypt_with_key(bytes, &id, &SigningKey::generate()), None);
     }
 }

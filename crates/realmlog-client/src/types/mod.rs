@@ -9,6 +9,7 @@ mod events;
 mod problem;
 mod realms;
 mod records;
+mod roster;
 mod submissions;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ pub use events::*;
 pub use problem::*;
 pub use realms::*;
 pub use records::*;
+pub use roster::*;
 pub use submissions::*;
 
 /// The response header in which a follower gives the client URL of its leader.

@@ -17,6 +17,15 @@ pub struct UnreadableHolds {
     pub circles: Vec<CircleId>,
 }
 
+/// A circle and its realm.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CircleReference {
+    #[schema(value_type = String)]
+    pub realm: realmlog_protocol::RealmId,
+    #[schema(value_type = String)]
+    pub circle: CircleId,
+}
+
 /// The current version of a record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordView {

@@ -2,7 +2,7 @@
 
 use realmlog_protocol::{
     Basis, CommitHeader, ControlAction, Domain, EntriesSummary, ErrorCode, EventId, EvidenceObject,
-    Grant, GrantId, GrantKind, Hash, PublicKey, Rejection, RevocationEntry, Signed,
+    Grant, GrantId, GrantKind, Hash, PersonId, PublicKey, Rejection, RevocationEntry, Signed,
     StationIdentity, Timestamp, VerifyingKey, hash_entry, limits::BASIS_WINDOW_MILLISECONDS,
     reject, require,
 };
@@ -28,15 +28,21 @@ pub struct ControlCommit {
     pub new_grants: Vec<GrantId>,
     /// Grants that were revoked or have expired, and their agents.
     pub removed_grants: Vec<GrantId>,
+    /// Persons whose earlier grants have all ended, by their revocation or by a replacement.
+    pub revoked_persons: Vec<PersonId>,
+    /// The revocation ids that restorations have named. Add them to the [`crate::RevocationHistory`].
+    pub restorations: Vec<GrantId>,
     /// Revocation entries or keys to store, dependencies first.
     pub evidence: Vec<EvidenceObject>,
 }
 
 #[derive(Default)]
-struct Changes {
+pub(super) struct Changes {
     entry_hashes: Vec<Hash>,
     new_grants: Vec<GrantId>,
-    removed_grants: Vec<GrantId>,
+    pub removed_grants: Vec<GrantId>,
+    pub revoked_persons: Vec<PersonId>,
+    pub restorations: Vec<GrantId>,
     evidence: Vec<EvidenceObject>,
 }
 
@@ -122,12 +128,13 @@ impl ControlState {
     }
 
     /// Appends the `entries` that extend the revocation log, as a restored station does with
-    /// entries that peers return. The caller must have authenticated the last one.
+    /// entries that peers return. The caller must have authenticated the last one. Fails if the
+    /// [`crate::RevocationHistory`] cannot be read.
     pub fn commit_recovered_revocations(
         &mut self,
         timestamp: Timestamp,
         entries: &[RevocationEntry],
-    ) -> Option<ControlCommit> {
+    ) -> Result<Option<ControlCommit>, Rejection> {
         let mut changes = Changes::default();
         for entry in entries {
             if *entry == self.build_revocation_entry(entry.grant) {
@@ -136,30 +143,38 @@ impl ControlState {
                 for grant in self.live_grants.list_agent_grants(entry.grant) {
                     self.live_grants.remove_grant(grant, &mut changes.removed_grants);
                 }
+                self.remove_grants_of_revoked_person(entry.grant, &mut changes)?;
                 changes.add_entry(self.checkpoint.revocation_hash.0, Hash::ZERO);
             }
         }
-        self.finish_commit(timestamp, changes)
+        Ok(self.finish_commit(timestamp, changes))
     }
 
-    /// Makes `grants` live again, as a restored station does with those in its archive. It leaves out
-    /// each one that its issuer could not grant now. Fails if the [`crate::RevocationHistory`] cannot be read.
+    /// Makes `grants` live again, as a restored station does with those in its archive, unless they
+    /// have ended. Fails if the [`crate::RevocationHistory`] cannot be read.
+    ///
+    /// A person outlives their administrator. So a grant whose bundle proves that it was committed
+    /// comes with its issuer from that bundle, and any other needs a live issuer.
     pub fn commit_recovered_grants<'a>(
         &mut self,
         timestamp: Timestamp,
-        grants: impl IntoIterator<Item = &'a Signed<Grant>>,
+        grants: impl IntoIterator<Item = (&'a Signed<Grant>, Option<&'a Grant>)>,
     ) -> Result<Option<ControlCommit>, Rejection> {
         let (timestamp, mut changes) =
             (timestamp.max(self.log.get_head_timestamp()), Changes::default());
-        for grant in grants {
-            if self.get_grant(&grant.compute_id()).is_some() || !self.has_issuer_signature(grant) {
+        for (grant, proven_issuer) in grants {
+            let id = grant.compute_id();
+            let proven_issuer = proven_issuer.filter(|_| grant.kind == GrantKind::Person);
+            let issuer = self.find_issuer(grant.parent);
+            let issuer = issuer.or_else(|| proven_issuer.map(|it| (it.compute_id(), it.clone())));
+            if self.get_grant(&id).is_some() || !self.has_issuer_signature(issuer.as_ref(), grant) {
                 continue;
             }
-            match self.add_grant(grant.parent, grant, timestamp) {
-                Ok(id) => {
-                    changes.new_grants.push(id);
-                    changes.add_entry(id.0, Hash::ZERO);
-                }
+            let result = self.check_person_not_revoked(grant, timestamp);
+            match result
+                .and_then(|()| self.add_grant(issuer.as_ref(), grant, timestamp, &mut changes))
+            {
+                Ok(()) => changes.add_entry(id.0, Hash::ZERO),
                 Err(rejection) if rejection.code == ErrorCode::StorageUnavailable => {
                     return Err(rejection);
                 }
@@ -169,12 +184,21 @@ impl ControlState {
         Ok(self.finish_commit(timestamp, changes))
     }
 
-    /// Returns whether the live parent of `grant` has signed it, or without a parent one of the root keys.
-    fn has_issuer_signature(&self, grant: &Signed<Grant>) -> bool {
+    /// Returns the live grant `id`, in the form that [`Self::add_grant`] takes.
+    pub(super) fn find_issuer(&self, id: Option<GrantId>) -> Option<(GrantId, Grant)> {
+        id.and_then(|id| Some((id, self.get_grant(&id)?.grant.content.clone())))
+    }
+
+    /// Returns whether `issuer` has signed `grant`, or without an issuer one of the root keys.
+    fn has_issuer_signature(
+        &self,
+        issuer: Option<&(GrantId, Grant)>,
+        grant: &Signed<Grant>,
+    ) -> bool {
         let is_signer =
             |key: &PublicKey| VerifyingKey::parse(key).is_ok_and(|key| grant.is_signed_by(&key));
-        match &grant.parent {
-            Some(id) => self.get_grant(id).is_some_and(|live| is_signer(&live.grant.subject_key)),
+        match issuer {
+            Some((_, issuer)) => is_signer(&issuer.subject_key),
             None => self.identity.as_ref().is_some_and(|identity| {
                 is_signer(&identity.genesis.root_key)
                     || identity.rotations.iter().any(|rotation| is_signer(&rotation.root_key))
@@ -220,14 +244,25 @@ impl ControlState {
         }
         match (&event.action, target_agent) {
             (ControlAction::Grant(grant), _) => {
-                changes.new_grants.push(self.add_grant(event.signer, grant, timestamp)?)
+                self.check_person_not_revoked(grant, timestamp)?;
+                self.add_grant(self.find_issuer(event.signer).as_ref(), grant, timestamp, changes)?
+            }
+            (ControlAction::ReplaceGrants(replacement), _) => {
+                self.replace_grants(event.signer, replacement, timestamp, changes)?
+            }
+            (ControlAction::RevokePerson { person, revocation_count }, _) => {
+                self.revoke_person(verified, *person, *revocation_count, changes)?
             }
             (ControlAction::Revoke(grant) | ControlAction::RevokeOnly(grant), Some(lineage)) => {
                 self.revoke_agent(event.signer, grant, &lineage, changes)?
             }
             (ControlAction::Revoke(grant) | ControlAction::RevokeOnly(grant), None) => {
                 self.check_revoker(event.signer, grant)?;
+                let person = self.find_target_person(&event.action);
                 self.append_revocation(*grant, changes);
+                if let Some(person) = person {
+                    self.revoke_person_without_key(verified, person, timestamp, changes)?;
+                }
             }
         }
         changes.add_entry(verified.id.0, Domain::ControlAttestation.hash(&event.signature));
@@ -251,24 +286,22 @@ impl ControlState {
         })
     }
 
-    fn add_grant(
+    /// `issuer` is `None` for the root.
+    pub(super) fn add_grant(
         &mut self,
-        issuer: Option<GrantId>,
+        issuer: Option<&(GrantId, Grant)>,
         grant: &Signed<Grant>,
         timestamp: Timestamp,
-    ) -> Result<GrantId, Rejection> {
+        changes: &mut Changes,
+    ) -> Result<(), Rejection> {
         let id = grant.compute_id();
         require!(
             self.find_revocation_commit(&id)?.is_none(),
             GrantRevoked,
             "grant {id} is revoked"
         );
-        let parent = issuer.and_then(|issuer| self.get_grant(&issuer));
-        check_grant_link(
-            &self.get_organization(),
-            issuer.zip(parent.map(|parent| &parent.grant.content)),
-            grant,
-        )?;
+        let parent = issuer.and_then(|(id, _)| self.get_grant(id));
+        check_grant_link(&self.get_organization(), issuer.map(|(id, it)| (*id, it)), grant)?;
         require!(
             !self.is_agent_revoked(grant)?,
             GrantRevoked,
@@ -294,7 +327,8 @@ impl ControlState {
             "grant {id} has already expired at time {timestamp}"
         );
         self.live_grants.insert_grant(id, live);
-        Ok(id)
+        changes.new_grants.push(id);
+        Ok(())
     }
 
     /// Checks that the live grant `revoker` (`None`: the root) may revoke `target_id`.
@@ -355,7 +389,7 @@ impl ControlState {
         }
     }
 
-    fn append_revocation(&mut self, grant: GrantId, changes: &mut Changes) {
+    pub(super) fn append_revocation(&mut self, grant: GrantId, changes: &mut Changes) {
         let object = EvidenceObject::Revocation(self.build_revocation_entry(grant));
         self.checkpoint.revocation_count += 1;
         self.checkpoint.revocation_hash = object.compute_id();
@@ -365,7 +399,14 @@ impl ControlState {
     }
 
     fn finish_commit(&mut self, timestamp: Timestamp, changes: Changes) -> Option<ControlCommit> {
-        let Changes { entry_hashes, mut new_grants, mut removed_grants, evidence } = changes;
+        let Changes {
+            entry_hashes,
+            mut new_grants,
+            mut removed_grants,
+            revoked_persons,
+            restorations,
+            evidence,
+        } = changes;
         if entry_hashes.is_empty() {
             return None;
         }
@@ -391,6 +432,8 @@ impl ControlState {
             hash: head.hash,
             new_grants,
             removed_grants,
+            revoked_persons,
+            restorations,
             evidence,
         })
     }

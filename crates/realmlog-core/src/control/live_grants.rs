@@ -1,4 +1,4 @@
-//! The control realm's Merkle map of live grants, with indexes by parent, agent and expiry.
+//! The control realm's Merkle map of live grants, with indexes by parent, person, agent and expiry.
 
 use std::{collections::BTreeSet, io};
 
@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use realmlog_crypto::{Hash, MapProof, MerkleMap};
 use realmlog_protocol::{
-    EvidenceId, Grant, GrantId, GrantKind, Signed, StateKey, StateValue, Timestamp,
+    EvidenceId, Grant, GrantId, GrantKind, PersonId, REVOCATION_PREFIX_BYTES, Signed, StateKey,
+    StateValue, Timestamp,
 };
 
 /// A committed grant that neither it nor an ancestor's revocation has ended.
@@ -30,6 +31,10 @@ impl LiveGrant {
         self.grant.parent.filter(|_| self.grant.kind == GrantKind::Agent)
     }
 
+    fn get_subject_person(&self) -> Option<PersonId> {
+        (self.grant.kind == GrantKind::Person).then_some(self.grant.person)
+    }
+
     fn get_agent_revocation_id(&self) -> Option<GrantId> {
         (self.grant.kind == GrantKind::Agent).then(|| self.grant.agent.to_revocation_id())
     }
@@ -43,6 +48,8 @@ pub(super) struct LiveGrants {
     agents_by_parent: BTreeSet<(GrantId, GrantId)>,
     /// (the agent's revocation id, grant) pairs.
     grants_by_agent: BTreeSet<(GrantId, GrantId)>,
+    /// (person, grant of their own key) pairs.
+    grants_by_person: BTreeSet<(PersonId, GrantId)>,
     grants_by_expiry: BTreeSet<(Timestamp, GrantId)>,
 }
 
@@ -61,6 +68,19 @@ impl LiveGrants {
         pairs.take_while(|(agent, _)| *agent == revocation_id).map(|(_, id)| *id).collect()
     }
 
+    /// Returns the grants of the own keys of `person`, in order of id.
+    pub fn list_person_grants(&self, person: PersonId) -> Vec<GrantId> {
+        let pairs = self.grants_by_person.range((person, GrantId::ZERO)..);
+        pairs.take_while(|(other, _)| *other == person).map(|(_, id)| *id).collect()
+    }
+
+    /// Returns the person who has `id` among their revocation ids, if they have a grant.
+    pub fn find_person_by_revocation_id(&self, GrantId(mut id): GrantId) -> Option<PersonId> {
+        id.0[REVOCATION_PREFIX_BYTES..].fill(0);
+        let (person, _) = self.grants_by_person.range((PersonId(id), GrantId::ZERO)..).next()?;
+        person.0.0.starts_with(&id.0[..REVOCATION_PREFIX_BYTES]).then_some(*person)
+    }
+
     pub fn compute_root(&mut self) -> Hash {
         self.merkle_map.compute_root()
     }
@@ -74,6 +94,7 @@ impl LiveGrants {
             .insert(StateKey::LiveGrant(id).compute_hash(), StateValue::LiveGrant.compute_hash());
         self.agents_by_parent.extend(live.get_revocable_parent().map(|parent| (parent, id)));
         self.grants_by_agent.extend(live.get_agent_revocation_id().map(|agent| (agent, id)));
+        self.grants_by_person.extend(live.get_subject_person().map(|person| (person, id)));
         self.grants_by_expiry.extend(live.effective_expires_at.map(|expires_at| (expires_at, id)));
         self.grants.insert(id, Box::new(live));
     }
@@ -88,6 +109,9 @@ impl LiveGrants {
         }
         if let Some(agent) = live.get_agent_revocation_id() {
             self.grants_by_agent.remove(&(agent, id));
+        }
+        if let Some(person) = live.get_subject_person() {
+            self.grants_by_person.remove(&(person, id));
         }
         if let Some(expires_at) = live.effective_expires_at {
             self.grants_by_expiry.remove(&(expires_at, id));

@@ -3,6 +3,7 @@
 mod agents;
 mod commits;
 mod live_grants;
+mod persons;
 mod revoked_grants;
 mod signatures;
 
@@ -14,6 +15,7 @@ pub use commits::{ControlCommit, ControlOutcome};
 use foldhash::HashMap;
 pub use live_grants::LiveGrant;
 use live_grants::LiveGrants;
+pub use persons::RevocationStatus;
 use realmlog_protocol::{
     AuthorityCheckpoint, CommitCertificate, ControlAction, EvidenceId, EvidenceObject,
     GrantEvidence, GrantId, OrganizationId, PublicKey, Rejection, SignedControlEvent,
@@ -90,8 +92,12 @@ impl ControlState {
         target_agent: Option<&AgentLineage>,
     ) -> Result<Option<u64>, Rejection> {
         match action {
-            ControlAction::Grant(grant) => {
-                Ok(self.get_grant(&grant.compute_id()).map(|live| live.commit_number))
+            ControlAction::Grant(_) | ControlAction::ReplaceGrants(_) => {
+                let live = action.get_new_grant().and_then(|it| self.get_grant(&it.compute_id()));
+                Ok(live.map(|live| live.commit_number))
+            }
+            ControlAction::RevokePerson { person, revocation_count } => {
+                self.find_person_revocation(*person, *revocation_count)
             }
             ControlAction::Revoke(grant) | ControlAction::RevokeOnly(grant) => {
                 let agent_id = target_agent.map(|lineage| lineage.get_agent().to_revocation_id());
@@ -125,7 +131,7 @@ impl ControlState {
         let mut new_keys = HashMap::<GrantId, PublicKey>::default();
         let resolve = |event: &SignedControlEvent| {
             let new_key = event.signer.and_then(|signer| new_keys.get(&signer).copied());
-            if let ControlAction::Grant(grant) = &event.action {
+            if let Some(grant) = event.action.get_new_grant() {
                 new_keys.insert(grant.compute_id(), grant.subject_key);
             }
             new_key.map_or_else(|| self.find_signer_key(event.signer, 0), Ok)

@@ -2,8 +2,8 @@
 
 use foldhash::HashMap;
 use realmlog_protocol::{
-    ControlAction, EventId, PublicKey, Rejection, Signable, SignedControlEvent, VerifyingKey,
-    reject, require,
+    EventId, Hash, PublicKey, Rejection, Signable, SignedControlEvent, VerifyingKey, reject,
+    require,
 };
 
 use super::AgentLineage;
@@ -21,6 +21,9 @@ pub struct VerifiedControlEvent {
     /// Both are set by [`Self::include_agent`].
     pub(super) includes_agent: bool,
     pub(super) lineage: Option<AgentLineage>,
+    /// Both are set by [`Self::include_person`].
+    pub(super) includes_person: bool,
+    pub(super) address: Option<Hash>,
 }
 
 impl VerifiedControlEvent {
@@ -52,6 +55,8 @@ pub fn verify_control_events(
             signer_key,
             includes_agent: false,
             lineage: None,
+            includes_person: false,
+            address: None,
         })
         .collect();
     if policy == SignaturePolicy::Trusted {
@@ -65,13 +70,9 @@ pub fn verify_control_events(
     let mut slots = Vec::with_capacity(events.len());
     for VerifiedControlEvent { event, id, signer_key, .. } in &events {
         slots.push(keys[signer_key].as_ref().map_or([SignatureSlot::Decided(false); 2], |key| {
-            let grant_slot = match &event.action {
-                ControlAction::Grant(grant) => {
-                    batch.add_signature(key, grant.compute_hash(), &grant.signature)
-                }
-                ControlAction::Revoke(_) | ControlAction::RevokeOnly(_) => {
-                    SignatureSlot::Decided(true)
-                }
+            let grant_slot = match event.action.get_new_grant() {
+                Some(grant) => batch.add_signature(key, grant.compute_hash(), &grant.signature),
+                None => SignatureSlot::Decided(true),
             };
             [batch.add_signature(key, id.0, &event.signature), grant_slot]
         }));
@@ -85,7 +86,7 @@ pub fn verify_control_events(
             verified.id,
             verified.signer_key
         );
-        if let ControlAction::Grant(grant) = &verified.event.action {
+        if let Some(grant) = verified.event.action.get_new_grant() {
             VerifyingKey::parse(&grant.subject_key).map_err(|error| {
                 reject!(InvalidGrant, "subject_key {}: {error}", grant.subject_key)
             })?;

@@ -177,7 +177,7 @@ impl TestOrganization {
         self.commit_control_event(self.verify_control_event(event)?)
     }
 
-    fn verify_control_event(
+    pub fn verify_control_event(
         &self,
         event: SignedControlEvent,
     ) -> Result<VerifiedControlEvent, Rejection> {
@@ -185,7 +185,10 @@ impl TestOrganization {
         verify_control_events(vec![(event, signer_key)], SignaturePolicy::Verify).remove(0)
     }
 
-    fn commit_control_event(&mut self, verified: VerifiedControlEvent) -> Result<u64, Rejection> {
+    pub fn commit_control_event(
+        &mut self,
+        verified: VerifiedControlEvent,
+    ) -> Result<u64, Rejection> {
         let mut outcome = self.control.build_commit(self.time, &[verified])?;
         self.publish_evidence(outcome.commit.map(|commit| commit.evidence).unwrap_or_default());
         outcome.verdicts.remove(0)

@@ -10,6 +10,7 @@ mod control;
 mod deltas;
 mod evidence;
 mod fixture;
+mod persons;
 mod preconditions;
 mod structure;
 mod successions;

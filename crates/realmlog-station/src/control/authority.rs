@@ -81,6 +81,7 @@ impl AuthorityView {
         let result = control.check_bundle(bundle, self.get_time());
         // Clients renew an expired grant, unless it is also revoked.
         if result.as_ref().is_err_and(|rejection| rejection.code == ErrorCode::GrantExpired) {
+            control.check_person_not_revoked(&bundle.grant, self.get_time())?;
             require!(
                 !is_person_revoked(&self.governed, bundle).map_err(convert_ledger_error)?,
                 GrantRevoked,

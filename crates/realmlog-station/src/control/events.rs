@@ -1,15 +1,17 @@
 //! Commits grants, revocations and annotations on the leader. They bypass the queue of content.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_archive::Annotation;
 use realmlog_consensus::Priority;
-use realmlog_core::{AgentLineage, SignaturePolicy, verify_control_events};
+use realmlog_core::{SignaturePolicy, verify_control_events};
 use realmlog_protocol::{
-    AgentId, ControlAction, EventId, EvidenceId, GrantId, PublicKey, Rejection, SignedControlEvent,
-    reject, require,
+    AgentId, ControlAction, EventId, EvidenceId, GrantId, Rejection, SignedControlEvent, reject,
+    require,
 };
+use tokio::time::{Instant, sleep};
 
 use crate::ClientId;
 use crate::errors::make_retryable;
@@ -26,6 +28,9 @@ const MAX_EVENTS_PER_COMMIT: usize = 256;
 /// More events than this take over 2 ms to verify, and leave the async threads.
 const MAX_INLINE_EVENTS: usize = 64;
 const CONTROL_BUDGET_BYTES: usize = 16 << 20;
+/// How long a station that has just started may take to enable its machine version.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(2);
+const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The confirmation of a control event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -68,36 +73,40 @@ impl Node {
         events: Vec<SignedControlEvent>,
     ) -> Result<Vec<Result<ControlReceipt, Rejection>>, Rejection> {
         measure_control_request(&events)?;
+        let is_person_action = |event: &SignedControlEvent| {
+            matches!(
+                event.action,
+                ControlAction::RevokePerson { .. } | ControlAction::ReplaceGrants(_)
+            )
+        };
+        if events.iter().any(is_person_action) {
+            self.wait_for_authority().await?;
+            self.require_person_revocations().await?;
+        }
         let request = LeaderRequest::SubmitControl(client, events.clone());
         let results: Vec<Result<ControlReceipt, Rejection>> =
             self.call_leader_and_apply(request).await.map_err(make_retryable)?;
         let confirm =
             |(event, result): (&SignedControlEvent, Result<ControlReceipt, Rejection>)| {
                 let receipt = result?;
-                Ok(ControlReceipt {
-                    revoked_agent: self.confirm_agent_revocation(event).map_err(make_retryable)?,
-                    ..receipt
-                })
+                let lineage = self.find_target_agent(&event.action).map_err(make_retryable)?;
+                Ok(ControlReceipt { revoked_agent: lineage.map(|it| it.get_agent()), ..receipt })
             };
         Ok(events.iter().zip(results).map(confirm).collect())
     }
 
-    /// Returns the agent that the committed `event` revoked. During a rolling upgrade it ends only
-    /// one grant, which must not pass for success.
-    fn confirm_agent_revocation(
-        &self,
-        event: &SignedControlEvent,
-    ) -> Result<Option<AgentId>, Rejection> {
-        let Some(lineage) = self.find_target_agent(&event.action)? else { return Ok(None) };
-        let ControlAction::Revoke(grant) = event.action else { return Ok(None) };
-        let agent = lineage.get_agent();
-        require!(
-            self.read_state().control.find_revocation_commit(&agent.to_revocation_id())?.is_some(),
-            AuthorityUnavailable,
-            "grant {grant} is revoked, but its agent can still be renewed; revoke that id again \
-             once every node of the station runs version 0.2.0"
-        );
-        Ok(Some(agent))
+    /// Fails unless every replica can revoke and restore a person as a whole.
+    pub async fn require_person_revocations(&self) -> Result<(), Rejection> {
+        let deadline = Instant::now() + VERSION_TIMEOUT;
+        while !self.has_machine_version(StationState::SUCCESSION_VERSION)? {
+            require!(
+                Instant::now() < deadline,
+                UpgradeRequired,
+                "this needs every node of the station to run a version after 0.3.0"
+            );
+            sleep(VERSION_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Returns one result per event. After an error, the same call can be repeated.
@@ -188,12 +197,10 @@ impl Node {
         let applied = match priority {
             _ if verified_events.is_empty() => Applied::default(),
             Priority::High | Priority::Removal | Priority::Erasure => {
-                self.replicate_command(self.build_control_command(verified_events)?, priority)
-                    .await?
+                self.replicate_command(Command::Control(verified_events), priority).await?
             }
             Priority::Normal => {
-                self.replicate_with_next_cycle(self.build_control_command(verified_events)?.into())
-                    .await?
+                self.replicate_with_next_cycle(Command::Control(verified_events).into()).await?
             }
         };
         let mut applied_verdicts = applied.control_verdicts.into_iter();
@@ -203,32 +210,14 @@ impl Node {
             .collect())
     }
 
-    /// Returns a command that every replica can apply, also during a rolling upgrade.
-    fn build_control_command(
-        &self,
-        events: Vec<(SignedControlEvent, PublicKey, Option<AgentLineage>)>,
-    ) -> Result<Command, Rejection> {
-        if self.has_machine_version(StationState::LINEAGE_VERSION)? {
-            return Ok(Command::Control(events));
-        }
-        require!(
-            events.iter().all(|(event, ..)| !matches!(event.action, ControlAction::RevokeOnly(_))),
-            AuthorityUnavailable,
-            "revoking a single grant needs every node of the station to run version 0.2.0"
-        );
-        Ok(Command::LegacyControl(events.into_iter().map(|(event, key, _)| (event, key)).collect()))
-    }
-
     async fn build_control_receipts(
         &self,
         events: &[SignedControlEvent],
         verdicts: Vec<Result<u64, Rejection>>,
     ) -> Result<Vec<Result<ControlReceipt, Rejection>>, Rejection> {
-        let find_grant_id =
-            |(event, verdict): (&SignedControlEvent, &Result<_, _>)| match &event.action {
-                ControlAction::Grant(grant) if verdict.is_ok() => Some(grant.compute_id()),
-                _ => None,
-            };
+        let find_grant_id = |(event, verdict): (&SignedControlEvent, &Result<_, _>)| {
+            event.action.get_new_grant().filter(|_| verdict.is_ok()).map(|it| it.compute_id())
+        };
         let grant_ids: Vec<_> = events.iter().zip(&verdicts).map(find_grant_id).collect();
         self.store_credentials(grant_ids.iter().flatten().copied().collect()).await?;
         let revocation_count = self.read_state().control.get_checkpoint().revocation_count;

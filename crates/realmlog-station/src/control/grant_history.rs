@@ -1,52 +1,43 @@
 //! Searches the control log for grants that the control state no longer holds.
 
-use borsh::BorshDeserialize;
-use realmlog_protocol::{
-    CommitHeader, ControlAction, Grant, GrantKind, PersonId, Rejection, SignedControlEvent, decode,
-    reject,
-};
+use std::ops::Range;
+
+use realmlog_protocol::{Grant, GrantId, GrantKind, PersonId, Rejection, reject};
 
 use crate::Station;
 use crate::errors::convert_ledger_error;
-use crate::machine::RecordKey;
+use crate::machine::{ControlContent, read_control_commit};
 use crate::node::Node;
 
 /// A cancelled search reads at most this many further commits.
 const COMMITS_PER_TASK: u64 = 256;
-/// The Borsh tag of `ControlContent::Events`.
-const EVENTS_TAG: u8 = 0;
 
 impl Station {
-    /// Returns the last grant of `person` in the first `commit_count` control commits, even if it has ended.
+    /// Returns the last grant of `person`, even if it has ended.
     pub async fn find_last_person_grant(
         &self,
         person: PersonId,
-        commit_count: u64,
     ) -> Result<Option<Grant>, Rejection> {
-        let is_match =
-            move |grant: &Grant| grant.kind == GrantKind::Person && grant.person == person;
-        self.find_last_grant(is_match, commit_count).await
+        self.find_last_grant(|grant| grant.kind == GrantKind::Person && grant.person == person)
+            .await
     }
 
-    /// Like [`Self::find_last_person_grant`], for the last grant that satisfies `is_match`.
+    /// Returns the last grant that satisfies `is_match`, even if it has ended. `is_match` sees the
+    /// grants from the latest to the earliest.
     pub async fn find_last_grant(
         &self,
-        is_match: impl Fn(&Grant) -> bool + Copy + Send + 'static,
-        mut commit_count: u64,
+        mut is_match: impl FnMut(&Grant) -> bool,
     ) -> Result<Option<Grant>, Rejection> {
-        while commit_count > 0 {
-            let (node, numbers) =
-                (self.node.clone(), commit_count.saturating_sub(COMMITS_PER_TASK)..commit_count);
-            commit_count = numbers.start;
-            let search = tokio::task::spawn_blocking(move || {
-                numbers
-                    .rev()
-                    .find_map(|number| node.find_grant_in_commit(is_match, number).transpose())
-            });
-            if let Some(result) =
-                search.await.map_err(|error| reject!(Internal, "the search failed: {error}"))?
-            {
-                return result.map(Some);
+        let mut end = self
+            .read_control_state(|control| control.get_head().map_or(0, |it| it.header.number + 1));
+        while end > 0 {
+            let (node, numbers) = (self.node.clone(), end.saturating_sub(COMMITS_PER_TASK)..end);
+            end = numbers.start;
+            let grants = tokio::task::spawn_blocking(move || node.list_committed_grants(numbers));
+            let grants =
+                grants.await.map_err(|error| reject!(Internal, "the search failed: {error}"))??;
+            if let Some(grant) = grants.into_iter().rfind(&mut is_match) {
+                return Ok(Some(grant));
             }
         }
         Ok(None)
@@ -54,23 +45,28 @@ impl Station {
 }
 
 impl Node {
-    fn find_grant_in_commit(
-        &self,
-        is_match: impl Fn(&Grant) -> bool,
-        number: u64,
-    ) -> Result<Option<Grant>, Rejection> {
-        let record = RecordKey::ControlCommit(number).read_value(&self.ledgers.governed);
-        let Some(record) = record.map_err(convert_ledger_error)? else { return Ok(None) };
-        let mut content = &record[..];
-        let (_, tag) = <(CommitHeader, u8)>::deserialize(&mut content)
-            .map_err(|error| reject!(Internal, "cannot decode control commit {number}: {error}"))?;
-        if tag != EVENTS_TAG {
-            return Ok(None);
+    fn list_committed_grants(&self, commit_numbers: Range<u64>) -> Result<Vec<Grant>, Rejection> {
+        let mut grants = Vec::new();
+        for number in commit_numbers {
+            let content = read_control_commit(&self.ledgers.governed, number);
+            match content.map_err(convert_ledger_error)? {
+                Some(ControlContent::Events(events)) => {
+                    let new_grants = events.iter().filter_map(|event| event.action.get_new_grant());
+                    grants.extend(new_grants.map(|grant| grant.content.clone()));
+                }
+                Some(ControlContent::RecoveredGrants(ids)) => {
+                    for id in &ids {
+                        grants.extend(self.load_grant(id)?);
+                    }
+                }
+                _ => {}
+            }
         }
-        let events: Vec<SignedControlEvent> = decode(content)?;
-        Ok(events.into_iter().rev().find_map(|event| match event.content.action {
-            ControlAction::Grant(grant) if is_match(&grant) => Some(grant.content),
-            _ => None,
-        }))
+        Ok(grants)
+    }
+
+    fn load_grant(&self, id: &GrantId) -> Result<Option<Grant>, Rejection> {
+        let Some(evidence_id) = self.find_credential_id(id)? else { return Ok(None) };
+        Ok(self.load_credential(&evidence_id)?.list_grants().next_back().cloned())
     }
 }

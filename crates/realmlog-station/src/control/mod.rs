@@ -1,6 +1,8 @@
 //! The control realm as clients and peers use it: reads, grants, revocations and their push.
 
+mod addresses;
 mod authority;
+mod contacted_stations;
 mod credentials;
 mod events;
 mod grant_history;

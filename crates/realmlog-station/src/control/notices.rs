@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::errors::convert_check_error;
-use crate::machine::{Proposal, Recovery, SignedCheckpoint, StationState, compute_rank};
+use crate::machine::{Proposal, Recovery, SignedCheckpoint, compute_rank};
 use crate::node::Node;
 use crate::replication::EvidenceCollector;
 use crate::scheduling::Budget;
@@ -307,7 +307,6 @@ impl Node {
         let conflicts_with_kept = || {
             let organization = notice.get_checkpoint().organization;
             let (_, kept) = self.read_state().get_checkpoint(&organization)?;
-            self.has_machine_version(StationState::LINEAGE_VERSION).ok()?.then_some(())?;
             self.load_evidence(&kept.station_certificate).ok()?;
             let kept_key = self.evidence.find_station(&kept.station_certificate)?;
             Some(notice.get_station().conflicts_with(&kept_key))
@@ -347,7 +346,7 @@ impl Node {
     ) -> Result<RevocationReport, Rejection> {
         self.wait_for_authority().await?;
         let (deadline, notice) = (Instant::now() + max_duration, self.sign_checkpoint()?);
-        let partners = self.list_possible_partners();
+        let partners = self.list_possible_partners()?;
         let pushes = partners
             .iter()
             .map(|partner| timeout_at(deadline, self.push_until_stored(*partner, notice.clone())));
@@ -376,22 +375,26 @@ impl Node {
         })
     }
 
-    /// Returns the partners, or every other organization while this node may have lost a realm.
-    fn list_possible_partners(&self) -> BTreeSet<OrganizationId> {
+    /// Returns the partners and the contacted stations, or every other organization while this node
+    /// may have lost a realm.
+    fn list_possible_partners(&self) -> Result<BTreeSet<OrganizationId>, Rejection> {
         let has_all_realms = self.has_all_realms();
         let partners = self.peers.get().map(|peers| peers.list_partner_organizations());
         let mut partners = BTreeSet::from_iter(partners.into_iter().flatten());
+        let records = self.transport.directory().list_organizations();
+        for record in &records {
+            partners.extend(self.is_station_contacted(record.id)?.then_some(record.id));
+        }
         // The list keeps former partners, and one that is withdrawn can never answer.
         partners.retain(|partner| {
             !self.transport.directory().is_peer_withdrawn(partner)
                 || self.shares_realm_with(partner)
         });
         if !has_all_realms {
-            let records = self.transport.directory().list_organizations();
             partners.extend(records.iter().map(|record| record.id));
             partners.remove(&self.organization);
         }
-        partners
+        Ok(partners)
     }
 
     /// Writes a round to the archive, if there is one. Without partners it holds the only other copy.

@@ -1,6 +1,5 @@
 //! Applies changes of the control realm: grants, revocations and key epochs.
 
-use borsh::BorshSerialize;
 use realmlog_archive::ArchivedGrant;
 use realmlog_consensus::StateMachineError;
 use realmlog_core::{
@@ -8,25 +7,17 @@ use realmlog_core::{
 };
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    AuthorityCheckpoint, ControlAction, EvidenceObject, GrantId, KeyEpoch, PublicKey, Rejection,
-    RevocationEntry, SignedControlEvent, StationIdentity, Timestamp, encode,
+    AuthorityCheckpoint, ControlAction, EvidenceId, EvidenceObject, Grant, GrantId, KeyEpoch,
+    PublicKey, Rejection, RevocationEntry, SignedControlEvent, StationIdentity, Timestamp, encode,
 };
 
+use super::control_log::ControlContent;
 use super::records::write_revocation_history;
 use super::revoked_persons::find_person;
 use super::{Failure, Machine, RecordKey, Recovery, StationState};
 
 /// The control state moves its revoked grants to the ledger when it holds this many.
 const MAX_REVOCATIONS_IN_STATE: usize = 1_024;
-
-/// What a control commit holds, as the control log keeps it after the commit's header.
-#[derive(BorshSerialize)]
-enum ControlContent<'a> {
-    Events(Vec<&'a SignedControlEvent>),
-    Identity(&'a StationIdentity),
-    RecoveredRevocations(&'a [RevocationEntry]),
-    RecoveredGrants(&'a [GrantId]),
-}
 
 impl Machine {
     pub(super) fn apply_control_events(
@@ -39,7 +30,7 @@ impl Machine {
             events.into_iter().map(|(event, key, lineage)| ((event, key), lineage)).unzip();
         let events = trust_events(events)?.into_iter().zip(lineages);
         let events = Vec::from_iter(events.map(|(event, lineage)| event.include_agent(lineage)));
-        self.build_control_commit(batch, time, &events)
+        self.build_control_commit(batch, time, events)
     }
 
     pub(super) fn apply_legacy_control_events(
@@ -48,21 +39,30 @@ impl Machine {
         time: Timestamp,
         events: Vec<(SignedControlEvent, PublicKey)>,
     ) -> Result<Vec<Result<u64, Rejection>>, Failure> {
-        self.build_control_commit(batch, time, &trust_events(events)?)
+        self.build_control_commit(batch, time, trust_events(events)?)
     }
 
     fn build_control_commit(
         &self,
         batch: &mut LedgerBatch<'_>,
         time: Timestamp,
-        events: &[VerifiedControlEvent],
+        events: Vec<VerifiedControlEvent>,
     ) -> Result<Vec<Result<u64, Rejection>>, Failure> {
         let mut state = self.shared.state.write();
         state.check_operational()?;
         let refusals = events.iter().map(|event| self.refuse_outdated_grant(&state.control, event));
         let refusals = refusals.collect::<Result<Vec<_>, _>>()?;
-        let events = events.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_none());
-        let events = &Vec::from_iter(events.map(|(event, _)| event.clone()));
+        let includes_person =
+            state.has_machine_version(&self.ledger, StationState::SUCCESSION_VERSION)?;
+        let include_person = |(event, _): (VerifiedControlEvent, _)| {
+            if !includes_person {
+                return Ok(event);
+            }
+            let address = self.find_revoked_address(&state.control, &event.get_event().action);
+            address.map(|address| event.include_person(address))
+        };
+        let events = events.into_iter().zip(&refusals).filter(|(_, refusal)| refusal.is_none());
+        let events = &events.map(include_person).collect::<Result<Vec<_>, _>>()?;
         let find_target = |event: &VerifiedControlEvent| match &event.get_event().action {
             ControlAction::Revoke(grant) => find_person(&state.control, grant),
             _ => None,
@@ -77,13 +77,14 @@ impl Machine {
                 .iter()
                 .zip(&outcome.verdicts)
                 .filter(|(_, verdict)| **verdict == Ok(commit.header.number));
-            let content =
-                ControlContent::Events(committed.map(|(event, _)| event.get_event()).collect());
+            let content = ControlContent::Events(
+                committed.map(|(event, _)| event.get_event().clone()).collect(),
+            );
             self.store_control_commit(batch, &mut state, commit, content)?;
         }
         let targets = targets.into_iter().zip(&outcome.verdicts);
         let persons = targets.filter_map(|(person, verdict)| person.filter(|_| verdict.is_ok()));
-        self.record_revoked_persons(batch, &state, persons.collect())?;
+        self.record_persons_without_grant(batch, &state, persons.collect())?;
         let mut verdicts = outcome.verdicts.into_iter();
         Ok(refusals
             .into_iter()
@@ -112,7 +113,7 @@ impl Machine {
             batch,
             &mut state,
             &commit,
-            ControlContent::Identity(identity),
+            ControlContent::Identity(Box::new(identity.clone())),
         )?)
     }
 
@@ -160,11 +161,13 @@ impl Machine {
         }
         let persons = entries.iter().filter_map(|entry| find_person(&state.control, &entry.grant));
         let persons = persons.collect();
-        if let Some(commit) = state.control.commit_recovered_revocations(time, &entries) {
-            let content = ControlContent::RecoveredRevocations(&entries);
+        let commit = state.control.commit_recovered_revocations(time, &entries);
+        let commit = commit.map_err(|rejection| convert_history_error(&self.ledger, rejection))?;
+        if let Some(commit) = commit {
+            let content = ControlContent::RecoveredRevocations(entries);
             self.store_control_commit(batch, &mut state, &commit, content)?;
         }
-        Ok(self.record_revoked_persons(batch, &state, persons)?)
+        Ok(self.record_persons_without_grant(batch, &state, persons)?)
     }
 
     pub(super) fn recover_grants(
@@ -174,8 +177,16 @@ impl Machine {
         grants: &[ArchivedGrant],
     ) -> Result<(), Failure> {
         let mut state = self.shared.state.write();
-        let commit =
-            state.control.commit_recovered_grants(time, grants.iter().map(|item| &item.grant));
+        let issuers =
+            match state.has_machine_version(&self.ledger, StationState::SUCCESSION_VERSION)? {
+                true => {
+                    grants.iter().map(|it| self.load_proven_issuer(it)).collect::<Result<_, _>>()?
+                }
+                false => vec![None; grants.len()],
+            };
+        let items = grants.iter().zip(&issuers);
+        let items = items.map(|(item, issuer)| (&item.grant, issuer.as_ref().map(|(_, it)| it)));
+        let commit = state.control.commit_recovered_grants(time, items);
         let commit = commit.map_err(|rejection| convert_history_error(&self.ledger, rejection))?;
         let Some(commit) = commit else { return Ok(()) };
         let credentials =
@@ -184,9 +195,28 @@ impl Machine {
                     Some(grant.compute_id()).filter(|id| state.control.get_grant(id).is_some())?;
                 Some((RecordKey::Credential(id), encode(&(*credential)?).into()))
             });
-        self.put_records(batch, &Vec::from_iter(credentials))?;
-        let content = ControlContent::RecoveredGrants(&commit.new_grants);
+        // The scope of an administrator who has ended still applies to their persons.
+        let issuer_credentials = issuers.iter().flatten().map(|(evidence_id, issuer)| {
+            (RecordKey::Credential(issuer.compute_id()), encode(evidence_id).into())
+        });
+        self.put_records(batch, &Vec::from_iter(credentials.chain(issuer_credentials)))?;
+        let content = ControlContent::RecoveredGrants(commit.new_grants.clone());
         Ok(self.store_control_commit(batch, &mut state, &commit, content)?)
+    }
+
+    /// Returns the issuer's bundle id and grant from the stored bundle of `item`, whose certified
+    /// state proof shows that the grant was committed.
+    fn load_proven_issuer(
+        &self,
+        item: &ArchivedGrant,
+    ) -> Result<Option<(EvidenceId, Grant)>, LedgerError> {
+        let load_part = |id: &EvidenceId| match self.ledger.get_evidence(id) {
+            Ok(Some(EvidenceObject::Grant(part))) => Ok(Some(part)),
+            result => result.map(|_| None),
+        };
+        let part = item.credential.as_ref().map(load_part).transpose()?.flatten();
+        let Some(part) = part.filter(|part| part.grant == item.grant) else { return Ok(None) };
+        Ok(load_part(&part.issuer)?.map(|issuer| (part.issuer, issuer.grant.content)))
     }
 
     /// The caller still holds the state's lock, so no reader sees a checkpoint before its evidence.
@@ -195,11 +225,12 @@ impl Machine {
         batch: &mut LedgerBatch<'_>,
         state: &mut StationState,
         commit: &ControlCommit,
-        content: ControlContent<'_>,
+        content: ControlContent,
     ) -> Result<(), LedgerError> {
         RecordKey::ControlCommit(commit.header.number)
             .write_value(batch, &encode(&(commit.header, content)))?;
         batch.put_evidence(&commit.evidence)?;
+        self.store_person_changes(batch, commit)?;
         let revocations = state.control.take_recent_revocations(MAX_REVOCATIONS_IN_STATE);
         write_revocation_history(batch, &revocations)?;
         self.load_checkpoint_evidence(&state.control.get_checkpoint())

@@ -5,6 +5,7 @@ mod annotations;
 mod body_items;
 mod commits;
 mod control;
+mod control_log;
 mod entries;
 mod entry_list;
 mod generations;
@@ -29,6 +30,7 @@ use std::time::Instant;
 
 pub(crate) use annotations::read_annotation_batch;
 use bytes::Bytes;
+pub(crate) use control_log::{ControlContent, read_control_commit};
 pub(crate) use entry_list::{ProposalFormat, decode_parts};
 pub(crate) use generations::{read_assumed_generation, read_generation};
 pub(crate) use grouping::GroupedEntries;
@@ -51,7 +53,7 @@ use realmlog_protocol::{
 pub(crate) use records::{
     ArchiveStep, MAX_REPLACED_CHECKPOINTS, RecordKey, read_last_recovery, read_replaced_checkpoints,
 };
-pub(crate) use revoked_persons::is_person_revoked;
+pub(crate) use revoked_persons::{AddressKey, build_restoration, is_person_revoked};
 pub(crate) use signed_checkpoint::SignedCheckpoint;
 pub(crate) use state::{Recovery, RecoveryProgress, SharedState, StationState, compute_rank};
 

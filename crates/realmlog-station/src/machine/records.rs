@@ -11,7 +11,7 @@ use realmlog_protocol::{
     Rejection, Timestamp, decode, encode, reject,
 };
 
-use super::{Machine, SignedCheckpoint};
+use super::{Machine, SignedCheckpoint, build_restoration};
 
 /// The most checkpoints in one [`RecordKey::ReplacedCheckpoints`].
 pub(crate) const MAX_REPLACED_CHECKPOINTS: usize = 8;
@@ -37,7 +37,7 @@ pub(crate) enum RecordKey {
     ArchiveSecret,
     /// The recovery under this key epoch has taken this step. Empty, unless it skipped the whole store.
     ArchiveRecovery(KeyEpoch, ArchiveStep),
-    /// The time and commit number of the latest revocation that left this person without a grant.
+    /// The time and commit number of the latest revocation of all grants of this person.
     PersonRevocation(PersonId),
     /// The checkpoints of this organization that ones of other key epochs have replaced, oldest first.
     ReplacedCheckpoints(OrganizationId),
@@ -119,15 +119,30 @@ pub(crate) fn read_last_recovery(
 #[derive(Debug)]
 pub(super) struct StoredRevocations(pub Weak<Ledger>);
 
-impl RevocationHistory for StoredRevocations {
-    fn find_revocation_commit(&self, grant: &GrantId) -> Result<Option<u64>, Rejection> {
+impl StoredRevocations {
+    /// Reads and decodes the record `key`, which is about the revocation of `grant`.
+    fn read_record<T: BorshDeserialize>(
+        &self,
+        key: RecordKey,
+        grant: &GrantId,
+    ) -> Result<Option<T>, Rejection> {
         let reject_read = |reason: &dyn std::fmt::Display| {
             reject!(StorageUnavailable, "cannot read the revocation of grant {grant}: {reason}")
         };
         let ledger = self.0.upgrade().ok_or_else(|| reject_read(&"the ledger is closed"))?;
-        let value = RecordKey::Revocation(*grant).read_value(&ledger);
-        let value = value.map_err(|error| reject_read(&error))?;
+        let value = key.read_value(&ledger).map_err(|error| reject_read(&error))?;
         value.map(|value| decode(&value).map_err(|error| reject_read(&error))).transpose()
+    }
+}
+
+impl RevocationHistory for StoredRevocations {
+    fn find_revocation_commit(&self, grant: &GrantId) -> Result<Option<u64>, Rejection> {
+        self.read_record(RecordKey::Revocation(*grant), grant)
+    }
+
+    fn is_restored(&self, revocation_id: &GrantId) -> Result<bool, Rejection> {
+        let key = RecordKey::Annotation(build_restoration(revocation_id).key);
+        Ok(self.read_record::<()>(key, revocation_id)?.is_some())
     }
 }
 

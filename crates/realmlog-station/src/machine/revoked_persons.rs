@@ -1,25 +1,56 @@
-//! Records when a revocation has left a person without a grant.
-//!
-//! Only live grants are revoked, so the person's expired ones would otherwise pass for renewable, and
-//! a grant in flight would restore the person.
+//! What the station adds to the control realm's revocation of a person: it revokes their enrolment
+//! address too, stores restorations, and records when their earlier grants ended.
 
-use foldhash::HashSet;
-use realmlog_core::{ControlState, VerifiedBundle, VerifiedControlEvent};
+use realmlog_archive::{Annotation, ArchivedGrant};
+use realmlog_core::{ControlCommit, ControlState, VerifiedBundle, VerifiedControlEvent};
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    ControlAction, EvidenceObject, GrantId, GrantKind, PersonId, Rejection, Timestamp, decode,
-    encode, reject,
+    ControlAction, Domain, EvidenceObject, GrantId, GrantKind, Hash, PersonId, Rejection,
+    Timestamp, decode, encode, reject,
 };
 
+use super::control_log::{ControlContent, read_control_commit};
 use super::{Machine, RecordKey, StationState};
+
+/// The key under which addresses are hashed, so that partners cannot test the revocation log for one.
+///
+/// It derives from the signature of the organization's first control event, which never leaves the
+/// organization and is in every backup that holds a grant.
+pub(crate) struct AddressKey(Hash);
+
+impl AddressKey {
+    /// Returns `None` before the first control event.
+    pub fn read(governed: &Ledger) -> Result<Option<Self>, LedgerError> {
+        let mut contents =
+            (0..).map_while(|number| read_control_commit(governed, number).transpose());
+        let find_key = |content| match content {
+            Ok(ControlContent::Events(events)) => {
+                Some(Ok(Self(Domain::Enrolment.hash(&("address key", &events.first()?.signature)))))
+            }
+            content => content.err().map(Err),
+        };
+        contents.find_map(find_key).transpose()
+    }
+
+    /// Returns the revocation subject of `address`. Only ASCII letters are folded, since the other
+    /// case mappings depend on the build.
+    pub fn derive_subject(&self, address: &str) -> Hash {
+        Domain::Enrolment.hash(&(self.0, address.to_ascii_lowercase()))
+    }
+}
+
+/// Returns the annotation that lifts the revocation `revocation_id`.
+pub(crate) fn build_restoration(revocation_id: &GrantId) -> Annotation {
+    let key = Domain::Annotation.hash(&("restoration", revocation_id));
+    Annotation { key, previous_key: None, value: Default::default() }
+}
 
 /// Returns the subject of `grant`, if that is a person's live grant.
 pub(super) fn find_person(control: &ControlState, grant: &GrantId) -> Option<PersonId> {
-    let grant = &control.get_grant(grant)?.grant;
-    (grant.kind == GrantKind::Person).then_some(grant.person)
+    control.find_target_person(&ControlAction::Revoke(*grant))
 }
 
-/// Returns the time and the number of the last control commit that left `person` without a grant.
+/// Returns the time and the number of the last control commit that ended all grants of `person`.
 fn read_person_revocation(
     governed: &Ledger,
     person: PersonId,
@@ -28,7 +59,8 @@ fn read_person_revocation(
     Ok(value.and_then(|value| decode(&value).ok()))
 }
 
-/// Returns whether `bundle` is a person's, whose last grant was revoked after it had been issued.
+/// Returns whether `bundle` is a person's, all of whose grants were revoked after it had been issued.
+/// Only live grants are revoked, so an expired one would otherwise pass for renewable.
 pub(crate) fn is_person_revoked(
     governed: &Ledger,
     bundle: &VerifiedBundle,
@@ -47,7 +79,26 @@ pub(crate) fn is_person_revoked(
 }
 
 impl Machine {
-    /// Returns the refusal of `event` if it is a new grant of a person who was revoked after its basis.
+    /// Returns the subject of the address that `action` revokes together with a person: their name,
+    /// if that is an email address.
+    pub(super) fn find_revoked_address(
+        &self,
+        control: &ControlState,
+        action: &ControlAction,
+    ) -> Result<Option<Hash>, LedgerError> {
+        let person = control.find_target_person(action);
+        let Some(person) = person.filter(|_| action.get_new_grant().is_none()) else {
+            return Ok(None);
+        };
+        let key = RecordKey::Annotation(ArchivedGrant::compute_person_name_key(person));
+        let name = key.read_value(&self.ledger)?;
+        let name = name.and_then(|json| serde_json::from_slice::<String>(&json).ok());
+        let Some(address) = name.filter(|name| name.contains('@')) else { return Ok(None) };
+        Ok(AddressKey::read(&self.ledger)?.map(|key| key.derive_subject(&address)))
+    }
+
+    /// Returns the refusal of `event` if it is a new grant of a person whose grants all ended after
+    /// its basis. A renewal therefore does not outlive a replacement of the key that it renews.
     pub(super) fn refuse_outdated_grant(
         &self,
         control: &ControlState,
@@ -67,13 +118,30 @@ impl Machine {
         Ok(revocation.filter(|(_, number)| *number > basis).map(|(_, number)| {
             reject!(
                 GrantRevoked,
-                "person {person} was revoked in control commit {number}, after the grant's basis {basis}"
+                "the grants of person {person} were revoked in control commit {number}, after the new grant's basis {basis}"
             )
         }))
     }
 
-    /// Call it after the control commit that has revoked a grant of each of `persons`.
-    pub(super) fn record_revoked_persons(
+    /// Stores what `commit` has changed about persons outside the control state.
+    pub(super) fn store_person_changes(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        commit: &ControlCommit,
+    ) -> Result<(), LedgerError> {
+        // The grant of a replacement has the commit's own time.
+        let value = (commit.header.timestamp.saturating_sub(1), commit.header.number);
+        for person in &commit.revoked_persons {
+            RecordKey::PersonRevocation(*person).write_value(batch, &encode(&value))?;
+        }
+        self.put_annotations(
+            batch,
+            &Vec::from_iter(commit.restorations.iter().map(build_restoration)),
+        )
+    }
+
+    /// Call it after the control commit that has revoked a single grant of each of `persons`.
+    pub(super) fn record_persons_without_grant(
         &self,
         batch: &mut LedgerBatch<'_>,
         state: &StationState,
@@ -85,13 +153,8 @@ impl Machine {
         if !state.has_machine_version(&self.ledger, StationState::INTEGRITY_VERSION)? {
             return Ok(());
         }
-        let mut without_grant = HashSet::from_iter(persons.iter().copied());
-        for (_, live) in state.control.list_grants() {
-            if live.grant.kind == GrantKind::Person {
-                without_grant.remove(&live.grant.person);
-            }
-        }
-        persons.retain(|person| without_grant.remove(person));
+        let mut seen_persons = foldhash::HashSet::default();
+        persons.retain(|id| seen_persons.insert(*id) && !state.control.has_person_grant(*id));
         let value = encode(&(head.header.timestamp, head.header.number));
         persons
             .into_iter()

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use realmlog_archive::{Archive, ArchivedGrant};
 use realmlog_consensus::Priority;
 use realmlog_core::LiveGrant;
-use realmlog_protocol::{Grant, GrantId, Rejection, Signed, encode, require};
+use realmlog_protocol::{Grant, GrantId, GrantKind, Rejection, Signed, encode, require};
 
 use super::archive_adoption::split_by_size;
 use crate::errors::convert_ledger_error;
@@ -37,10 +37,6 @@ impl Node {
         &self,
         first_number: u64,
     ) -> Result<(Vec<ArchivedGrant>, GrantListing), Rejection> {
-        // Earlier versions cannot read a manifest with grants.
-        if !self.has_machine_version(StationState::INTEGRITY_VERSION)? {
-            return Ok(Default::default());
-        }
         let incomplete_grants = {
             let (mut grants, state) =
                 (self.maintenance.incomplete_grants.lock(), self.read_state());
@@ -142,13 +138,32 @@ impl Node {
         }
         grants
             .retain(|item| self.read_state().control.get_grant(&item.grant.compute_id()).is_none());
+        let candidates = Vec::from_iter(grants.iter().map(|item| item.grant.content.clone()));
         for grants in split_by_size(grants) {
             require!(
-                self.has_machine_version(StationState::INTEGRITY_VERSION)?,
+                self.has_machine_version(StationState::SUCCESSION_VERSION)?,
                 UpgradeRequired,
                 "the archived grants return once every node of the station has reported this version"
             );
             self.replicate_command(Command::RecoverGrants(grants), Priority::Normal).await?;
+        }
+        candidates.iter().try_for_each(|grant| self.report_omitted_grant(grant))
+    }
+
+    /// Logs a person's archived `grant` that a recovery has not made live, unless it has ended.
+    fn report_omitted_grant(&self, grant: &Grant) -> Result<(), Rejection> {
+        let (control, id) = (&self.read_state().control, grant.compute_id());
+        let time = control.get_head().map_or(0, |head| head.header.timestamp);
+        if grant.kind == GrantKind::Person
+            && control.get_grant(&id).is_none()
+            && !grant.is_expired_at(time)
+            && control.find_revocation_commit(&id)?.is_none()
+        {
+            tracing::warn!(
+                grant = %id,
+                person = %grant.person,
+                "the recovery omits an archived grant: its person is revoked, or its bundle is lost and its issuer has ended"
+            );
         }
         Ok(())
     }

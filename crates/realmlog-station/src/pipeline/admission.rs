@@ -52,9 +52,13 @@ pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp)
 
     let mut messages = Vec::new();
     let mut live_jobs = Vec::with_capacity(routed_jobs.len());
+    let mut unrecorded_jobs = BTreeMap::<_, Vec<_>>::new();
     for ((route, job), verdict) in routed_jobs.into_iter().zip(verdicts) {
         match verdict {
             None => add_to_message(&mut messages, route, job.map_item(Outbound::Bare)),
+            Some(Ok(())) if node.needs_station_record(route.organization, &job.item) => {
+                unrecorded_jobs.entry(route.organization).or_default().push(job)
+            }
             Some(Ok(())) => live_jobs.push((route, job)),
             Some(Err(rejection)) => {
                 let lookup = Lookup::new(job.item.get_event(), job.item.get_event_id(), rejection);
@@ -69,6 +73,7 @@ pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp)
             }
         }
     }
+    unrecorded_jobs.into_iter().for_each(|(station, jobs)| node.record_station(station, jobs));
     push_evidence(node, &live_jobs, &checkpoint);
     cycle.verified_entries.reserve(live_jobs.len());
     sign_admissions(node, live_jobs, (&key, &checkpoint, time), |route, job| {

@@ -54,7 +54,8 @@ async fn every_node_refuses_a_reader_as_soon_as_the_revocation_is_confirmed() {
         .unwrap();
     for node in &cluster.nodes {
         assert_eq!(check_reader(node).await, Err(ErrorCode::GrantRevoked));
-        assert_eq!(*node.station.watch_revocation_count().borrow(), 1);
+        // The entries of the grant and of its person.
+        assert_eq!(*node.station.watch_revocation_count().borrow(), 2);
     }
 }
 
@@ -165,27 +166,4 @@ async fn revocations_that_have_left_the_control_state_stay_in_force_after_a_rest
     for result in station.submit_control(ClientId::generate(), grants).await {
         assert_eq!(result.unwrap_err().code, ErrorCode::GrantRevoked);
     }
-}
-
-#[tokio::test]
-async fn an_agent_revocation_is_confirmed_only_once_every_replica_is_upgraded() {
-    let old_config = StationConfig { max_machine_version: 1, ..StationConfig::default() };
-    let mut cluster = Cluster::start_with_config(3, old_config).await;
-    let person = cluster.add_signer(None).await;
-    let agent = cluster.add_signer(Some(&person)).await;
-    let revocation = cluster.build_revocation(&agent);
-    let station = &cluster.find_follower().station;
-    wait_for("the report of a partial revocation", async || {
-        let results = station.submit_control(ClientId::generate(), vec![revocation.clone()]).await;
-        results[0].as_ref().unwrap_err().message.contains("can still be renewed").then_some(())
-    })
-    .await;
-    // This is the entry that an older build would append.
-    assert_eq!(station.read_authority().await.unwrap().get_revocation_count(), 1);
-
-    for index in 0..3 {
-        cluster.restart_node(index, StationConfig::default(), false).await;
-    }
-    let receipt = cluster.nodes[1].submit_control_event(revocation).await.unwrap();
-    assert_eq!((receipt.revoked_agent, receipt.revocation_count), (Some(agent.grant.agent), 2));
 }

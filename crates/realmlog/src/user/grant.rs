@@ -12,15 +12,14 @@ use realmlog_client::{
     collect_write_results, select_by_name,
 };
 use realmlog_protocol::{
-    CircleScope, ControlAction, EvidenceBundle, Grant, GrantId, GrantKind, Permission, PublicKey,
-    Rejection, Scope, Selection, SigningKey, require,
+    CircleScope, ControlAction, ErrorCode, EvidenceBundle, GrantId, GrantKind, Permission,
+    PersonId, PublicKey, Rejection, Scope, Selection, SigningKey, require,
 };
 use serde_json::json;
 
 use super::Session;
 use super::input::{check_new_file, create_new_file, parse_duration};
 use super::realm::format_organization;
-use super::renewed_keys::revoke_remaining_keys;
 use crate::offline_key::load_offline_key;
 use crate::output::{format_expiry, format_table, shorten_id};
 
@@ -139,7 +138,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             renew_file(&file, lifetime, repeat, session).await
         }
         Command::Revoke(arguments) => {
-            let (grant_ids, subject) = resolve_grants(&arguments, session).await?;
+            let (grant_ids, person) = resolve_grants(&arguments, session).await?;
             let create_action = match arguments.single_grant {
                 true => ControlAction::RevokeOnly,
                 false => ControlAction::Revoke,
@@ -147,7 +146,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let root_key = load_root_key(arguments.root_key.as_deref())?;
             let report = revoke_grants(
                 &grant_ids,
-                subject.as_ref(),
+                person,
                 create_action,
                 root_key.as_ref(),
                 arguments.wait,
@@ -221,7 +220,7 @@ pub async fn submit_grant(
     Ok((get_grant_id(&bundle)?, bundle))
 }
 
-pub fn get_grant_id(bundle: &EvidenceBundle) -> Result<GrantId> {
+fn get_grant_id(bundle: &EvidenceBundle) -> Result<GrantId> {
     let grant_id = bundle.list_grants().next_back().map(|grant| grant.compute_id());
     grant_id.context("the server returned a bundle without a grant")
 }
@@ -310,12 +309,12 @@ pub fn print_issued(bundle: &EvidenceBundle, path: &Path, session: &Session) -> 
     session.output.print(&json!({ "grant_id": grant_id, "expires_at": expires_at }), text)
 }
 
-/// A name selects every live grant of one subject, because a person can have several keys. Unless
-/// the subject is an agent, which the station revokes as a whole, one of them is returned too.
+/// A name selects every live grant of one subject, because a person can have several keys. If the
+/// subject is a person, their id is returned too.
 async fn resolve_grants(
     arguments: &RevokeArguments,
     session: &Session,
-) -> Result<(Vec<GrantId>, Option<Grant>)> {
+) -> Result<(Vec<GrantId>, Option<PersonId>)> {
     let reference = arguments.grant.as_str();
     if let Ok(id) = reference.parse() {
         return Ok((vec![id], None));
@@ -330,8 +329,8 @@ async fn resolve_grants(
         && !arguments.single_grant
         && named.iter().all(|view| get_subject(view) == get_subject(named[0]))
     {
-        let subject = Some(&named[0].grant).filter(|grant| grant.kind != GrantKind::Agent);
-        return Ok((named.iter().map(|view| view.id).collect(), subject.cloned()));
+        let subject = Some(&named[0].grant).filter(|grant| grant.kind == GrantKind::Person);
+        return Ok((named.iter().map(|view| view.id).collect(), subject.map(|grant| grant.person)));
     }
     match select_by_name("grant", reference, &grants, |view| (view.id, view.name.as_deref())) {
         Err(error @ ClientError::NotFound(_)) => Err(error).context(
@@ -341,21 +340,53 @@ async fn resolve_grants(
     }
 }
 
+/// Commits `action` with `root_key`, or else with the session's credential. The outer error is local.
+async fn submit_action(
+    action: ControlAction,
+    root_key: Option<&SigningKey>,
+    session: &Session,
+) -> Result<realmlog_client::Result<ControlCommit>> {
+    Ok(match root_key {
+        Some(root_key) => session.create_connection()?.commit_root_action(root_key, action).await,
+        None => session.create_client()?.commit_control_action(action).await,
+    })
+}
+
+/// Revokes `person` as a whole. `grant_ids` are their live grants.
+async fn submit_person_revocation(
+    person: PersonId,
+    grant_ids: &[GrantId],
+    root_key: Option<&SigningKey>,
+    session: &Session,
+) -> Result<Option<ControlCommit>> {
+    let client = session.create_client()?;
+    let revoke_listed_grants =
+        || submit_revocations(grant_ids, ControlAction::Revoke, root_key, session);
+    if root_key.is_none() && client.credential().grant().kind != GrantKind::Administrator {
+        return revoke_listed_grants().await;
+    }
+    let revocation_count = match client.get_person_status(person).await {
+        // A rolling upgrade must not delay the revocation, but that is not final yet.
+        Err(error) if error.code() == ErrorCode::UpgradeRequired => {
+            revoke_listed_grants().await?;
+            return Err(error).context(format!(
+                "the listed keys of person {person} are revoked, but they can get new ones; run `realmlog person offboard {person}` after the upgrade"
+            ));
+        }
+        result => result?.revocation_count,
+    };
+    let action = ControlAction::RevokePerson { person, revocation_count };
+    Ok(Some(submit_action(action, root_key, session).await??))
+}
+
 /// Revokes each grant, even if another fails, and returns the last commit.
-pub async fn submit_revocations(
+async fn submit_revocations(
     grant_ids: &[GrantId],
     create_action: fn(GrantId) -> ControlAction,
     root_key: Option<&SigningKey>,
     session: &Session,
 ) -> Result<Option<ControlCommit>> {
-    let submit = async |action| {
-        anyhow::Ok(match root_key {
-            Some(root_key) => {
-                session.create_connection()?.commit_root_action(root_key, action).await
-            }
-            None => session.create_client()?.commit_control_action(action).await,
-        })
-    };
+    let submit = |action| submit_action(action, root_key, session);
     let actions = stream::iter(grant_ids.iter().copied().map(create_action));
     let results: Vec<_> = actions.map(submit).buffered(MAX_CONCURRENT_REVOCATIONS).collect().await;
     let commits = collect_write_results(results.into_iter().collect::<Result<Vec<_>>>()?)?;
@@ -384,27 +415,24 @@ impl RevocationReport {
     }
 }
 
-/// Revokes each grant, and then all other keys of the holder of `subject`. With `wait`, also waits
-/// until the other stations have stored that.
+/// Revokes each grant, or the whole `person` whose grants they are. With `wait`, also waits until the
+/// other stations have stored that.
 pub async fn revoke_grants(
     grant_ids: &[GrantId],
-    subject: Option<&Grant>,
+    person: Option<PersonId>,
     create_action: fn(GrantId) -> ControlAction,
     root_key: Option<&SigningKey>,
     wait: bool,
     session: &Session,
 ) -> Result<RevocationReport> {
-    let mut commit = submit_revocations(grant_ids, create_action, root_key, session)
-        .await?
-        .context("there is no grant to revoke")?;
-    let mut grant_ids = grant_ids.to_vec();
-    if let Some(grant) = subject {
-        let (ids, last_commit) = revoke_remaining_keys(grant, None, root_key, session).await?;
-        grant_ids.extend(ids);
-        commit = last_commit.unwrap_or(commit);
-    }
+    let commit = match person {
+        Some(person) => submit_person_revocation(person, grant_ids, root_key, session).await?,
+        None => submit_revocations(grant_ids, create_action, root_key, session).await?,
+    };
+    let commit = commit.context("there is no grant to revoke")?;
     let mut value = json!({ "revoked": grant_ids, "revoked_agent": commit.revoked_agent, "commit_number": commit.commit_number });
     let mut lines = Vec::from_iter(grant_ids.iter().map(|id| format!("revoked grant {id}")));
+    lines.extend(person.map(|id| format!("revoked person {id}")));
     lines.extend(commit.revoked_agent.map(|agent| {
         format!(
             "revoked agent {}: all of its grants have ended, and it cannot be renewed",

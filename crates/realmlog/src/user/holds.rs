@@ -82,11 +82,7 @@ impl<'a> HoldReleaser<'a> {
             let result = self.release_circle_holds(realm, circle, report).await;
             report.add_failure(circle, None, result)?;
         }
-        let unreadable_circles = match self.person.list_unreadable_holds(realm).await {
-            // The command reports such a node, and stays unfinished.
-            Err(error) if error.code() == ErrorCode::UpgradeRequired => Vec::new(),
-            result => result?,
-        };
+        let unreadable_circles = self.person.list_unreadable_holds(realm).await?;
         report.remaining_holds.extend(unreadable_circles.into_iter().map(|circle| {
             let error =
                 Rejection::new(ErrorCode::NotCircleMember, "the person has left the circle");

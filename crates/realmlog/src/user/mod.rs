@@ -23,7 +23,6 @@ mod realm;
 mod record;
 mod record_access;
 mod redaction;
-mod renewed_keys;
 mod restored_state;
 mod seen_version;
 mod seen_versions;

@@ -3,44 +3,33 @@
 //! Only a person or a realm's admin can end a membership. The command therefore binds a temporary
 //! key to the person, which exists only in memory, and releases their holds and leaves each realm with it.
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, stream};
-use realmlog_client::files::{read_json_file, write_json_file};
+use realmlog_client::files::read_json_file;
 use realmlog_client::{
-    Client, ClientError, Credential, GrantRequest, GrantView, RealmList, get_home_directory,
-    get_time_after,
+    CircleReference, Client, Credential, GrantRequest, GrantView, RealmList, get_current_time,
+    get_home_directory,
 };
 use realmlog_protocol::{
-    Action, ControlAction, ErrorCode, Grant, GrantId, Identity, OrganizationId, Permission,
-    PersonId, RealmId, Rejection, Scope, Selection, SigningKey, reject, require,
+    Action, ControlAction, ErrorCode, Grant, GrantId, Identity, OrganizationId, PersonId, RealmId,
+    Rejection, Scope, SigningKey, require,
 };
 use serde::Serialize;
 use serde_json::json;
 
 use super::Session;
 use super::circle_succession::hand_over_circles;
-use super::enrolment::record_offboarding;
-use super::grant::{RevocationReport, load_root_key, revoke_grants, submit_grant};
+use super::grant::{load_root_key, revoke_grants, submit_grant};
 use super::holds::{HoldReleaser, HoldReport};
 use super::person::{create_renewal, list_person_grants};
 use super::realm::format_organization;
-use super::renewed_keys::revoke_remaining_keys;
 use crate::output::create_progress_bar;
 
 const TEMPORARY_KEY_LIFETIME: Duration = Duration::from_secs(60 * 60);
-/// The actions of the temporary keys of version 0.2.0.
-const LEGACY_KEY_ACTIONS: [Permission; 5] = [
-    Permission::Read,
-    Permission::RecordPut,
-    Permission::MemberAdd,
-    Permission::MemberSetRole,
-    Permission::MemberLeave,
-];
 const MAX_CONCURRENT_REALMS: usize = 64;
 
 #[derive(Args)]
@@ -77,6 +66,14 @@ struct RealmOutcome {
     holds: HoldReport,
 }
 
+/// What the temporary key has done and found.
+struct Departure {
+    outcomes: Vec<RealmOutcome>,
+    list: RealmList,
+    /// Where the person holds records in realms that they had left before.
+    former_holds: Vec<CircleReference>,
+}
+
 /// Succeeds once the keys are revoked. The output names the memberships that remain.
 pub async fn offboard_person(
     arguments: Arguments,
@@ -84,37 +81,34 @@ pub async fn offboard_person(
     session: &Session,
 ) -> Result<()> {
     let root_key = load_root_key(arguments.root_key.as_deref())?;
-    let grants = find_grants(client, &arguments.person).await?;
+    let (grant, live_ids) = find_grant(client, &arguments.person).await?;
+    let (grant, root_key) = (&grant, root_key.as_ref());
     let new_owner = match &arguments.new_owner {
-        Some(reference) => Some(resolve_new_owner(client, reference, &grants[0].grant).await?),
+        Some(reference) => Some(resolve_new_owner(client, reference, grant).await?),
         None => None,
     };
-    let grant = &grants[0].grant;
-    // Servers do not list revoked grants, and a repetition of this command needs them.
-    let pending_path = get_pending_path(grant.person)?;
-    let write_result = write_json_file(&pending_path, &grants);
-    let result = revoke_person(client, &grants, root_key.as_ref(), arguments.wait, session).await;
-    // The roster's lock must not delay the revocation, which may have committed despite an error.
-    if let Err(error) = record_offboarding(&grants) {
-        eprintln!("warning: cannot record the offboarding in the enrolment roster: {error:#}");
-    }
-    let mut report = result?;
-    write_result.context("the keys are revoked, but no realm was left")?;
+    let (person, wait) = (Some(grant.person), arguments.wait);
+    let mut report =
+        revoke_grants(&live_ids, person, ControlAction::Revoke, root_key, wait, session).await?;
 
     let (key, mut is_complete) = (SigningKey::generate(), false);
-    match create_renewal(client, grant, key.public_key(), root_key.as_ref()) {
+    match create_renewal(client, grant, key.public_key(), root_key) {
         Err(_) => report.lines.push(
             "memberships and holds remain: ending them needs --root-key, or the administrator who enrolled the person".to_owned(),
         ),
         Ok(request) => {
             let plan = RealmPlan { new_owner, keep_memberships: arguments.keep_memberships };
-            let outcomes = offboard_realms(request, key, plan, root_key.as_ref(), session).await;
-            let (outcomes, list) = outcomes.with_context(|| {
+            let departure = offboard_realms(request, key, plan, root_key, session).await;
+            let Departure { outcomes, list, former_holds } = departure.with_context(|| {
                 format!("the keys are revoked; {}", format_repetition_hint(grant.person))
             })?;
             is_complete = !plan.keep_memberships && !list.is_incomplete && outcomes.iter().all(|outcome| outcome.error.is_none());
             report.lines.extend(outcomes.iter().flat_map(|outcome| format_outcome(outcome, plan)));
             report.value["realms"] = json!(outcomes);
+            report.lines.extend(former_holds.iter().map(|CircleReference { realm, circle }| {
+                format!("may still hold records of circle {circle} in realm {realm}, which they have left; an admin there can pass --override-hold")
+            }));
+            report.value["former_realm_holds"] = json!(former_holds);
             let stations = [list.unreachable_stations, list.lagging_stations].concat();
             if list.is_incomplete {
                 report.lines.push(format_incomplete_list(client, &stations).await);
@@ -123,79 +117,37 @@ pub async fn offboard_person(
             report.value["unconfirmed_stations"] = json!(stations);
         }
     }
-    // A renewal by version 0.2.0 can commit after the first revocation, and does not check again.
-    let (renewed_ids, _) = revoke_remaining_keys(grant, None, root_key.as_ref(), session).await?;
-    if let Some(id) = renewed_ids.first() {
-        let hint = format_repetition_hint(grant.person);
-        Err(reject!(
-            VersionConflict,
-            "grant {id} was issued during the offboarding and is revoked too; {hint}"
-        ))?;
-    }
-    if is_complete {
-        fs::remove_file(pending_path)?;
-    } else {
+    if !is_complete {
         report.lines.push(format_repetition_hint(grant.person));
     }
     report.value["has_left_all_realms"] = json!(is_complete);
     report.print_report(session)
 }
 
-/// Revokes `grants`. The station cannot revoke an expired grant that it has dropped, so a temporary
-/// one is then issued and revoked instead. That also prevents the renewal of all earlier grants.
-async fn revoke_person(
-    client: &Client,
-    grants: &[GrantView],
-    root_key: Option<&SigningKey>,
-    wait: bool,
-    session: &Session,
-) -> Result<RevocationReport> {
-    let revoke_ids = async |ids: Vec<GrantId>| {
-        revoke_grants(&ids, Some(&grants[0].grant), ControlAction::Revoke, root_key, wait, session)
-            .await
+/// Returns a grant of the person, which may have ended, and the ids of their live ones.
+async fn find_grant(client: &Client, reference: &str) -> Result<(Grant, Vec<GrantId>)> {
+    let error = match list_person_grants(client, reference).await {
+        Ok(views) => return Ok((views[0].grant.clone(), views.iter().map(|it| it.id).collect())),
+        Err(error) => error,
     };
-    match revoke_ids(grants.iter().map(|view| view.id).collect()).await {
-        Err(error)
-            if error.downcast_ref().map(ClientError::code) == Some(ErrorCode::UnknownGrant) => {}
-        result => return result,
-    }
-    let grant = &grants[0].grant;
-    let request = create_renewal(client, grant, SigningKey::generate().public_key(), root_key).context(
-        "a person whose grant has expired is offboarded with --root-key, or by the administrator who enrolled them",
-    )?;
-    let (temporary_id, _) = submit_grant(restrict_request(request), root_key, session).await?;
-    let live_grants = client.list_person_grants(Some(grant.person)).await?;
-    let other_ids = live_grants.iter().map(|view| view.id).filter(|id| *id != temporary_id);
-    revoke_ids(other_ids.chain([temporary_id]).collect()).await
+    let has_no_live_grant =
+        error.downcast_ref::<Rejection>().is_some_and(|it| it.code == ErrorCode::NotFound);
+    let Some(person) = reference.parse().ok().filter(|_| has_no_live_grant) else {
+        return Err(error);
+    };
+    let view = match read_offboarding_file(person)? {
+        Some(view) => view,
+        None => client.find_last_person_grant(person).await?.ok_or(error)?,
+    };
+    Ok((view.grant, Vec::new()))
 }
 
-/// Returns the person's live grants, or else their last one. The grants of an unfinished offboarding
-/// replace that one unless the person has returned since.
-async fn find_grants(client: &Client, reference: &str) -> Result<Vec<GrantView>> {
-    let result = list_person_grants(client, reference).await;
-    // After any other failure the person may have a live grant that the file lacks.
-    let has_no_live_grant = result.as_ref().is_err_and(|error| {
-        error.downcast_ref::<Rejection>().is_some_and(|reason| reason.code == ErrorCode::NotFound)
-    });
-    let Some(person) = reference.parse().ok().filter(|_| has_no_live_grant) else { return result };
-    let path = get_pending_path(person)?;
-    let grants: Vec<GrantView> = if path.exists() { read_json_file(&path)? } else { Vec::new() };
-    let last_grant = match client.find_last_person_grant(person).await {
-        // An earlier release lacks the route.
-        Err(error) if error.code() == ErrorCode::NotFound => None,
-        // With --root-key, the credential need not be an administrator's.
-        Err(error) if error.code() == ErrorCode::Forbidden && !grants.is_empty() => None,
-        result => result?,
-    };
-    let is_return = |last: &GrantView| {
-        !is_temporary_grant(&last.grant) && grants.iter().all(|view| view.id != last.id)
-    };
-    match last_grant {
-        // It may be an earlier offboarding's temporary grant: anyone can invite the person again.
-        Some(view) if grants.is_empty() || is_return(&view) => Ok(vec![view]),
-        None if grants.is_empty() => result,
-        _ => Ok(grants),
-    }
+/// Returns a grant of `person` from the file in which versions up to 0.3.0 kept an unfinished
+/// offboarding. A recovery may have lost the station's copy. All grants of a person name them alike.
+fn read_offboarding_file(person: PersonId) -> Result<Option<GrantView>> {
+    let path = get_home_directory()?.join(format!("offboarding/{person}.json"));
+    let views: Vec<GrantView> = if path.exists() { read_json_file(&path)? } else { Vec::new() };
+    Ok(views.into_iter().find(|view| view.grant.person == person))
 }
 
 /// Nobody can replace a sole owner who has no key. Only the own organization's keys can be checked.
@@ -220,11 +172,7 @@ async fn resolve_new_owner(client: &Client, reference: &str, leaver: &Grant) -> 
 
 /// Returns whether `grant` has the terms of a temporary key, which outlives an interrupted command.
 pub fn is_temporary_grant(grant: &Grant) -> bool {
-    // The factor allows for the clock of another administrator's machine.
-    let max_expiry = get_time_after(2 * TEMPORARY_KEY_LIFETIME);
-    let legacy_scope = Scope { actions: Selection::Only(LEGACY_KEY_ACTIONS.into()), ..Scope::ANY };
-    [Scope::for_offboarding(), legacy_scope].contains(&grant.scope)
-        && grant.is_expired_at(max_expiry)
+    grant.is_offboarding_key(get_current_time())
 }
 
 /// Gives `request` the terms of a temporary key.
@@ -233,27 +181,18 @@ fn restrict_request(mut request: GrantRequest) -> GrantRequest {
     request.with_scope(Scope::for_offboarding()).with_lifetime(TEMPORARY_KEY_LIFETIME)
 }
 
-fn get_pending_path(person: PersonId) -> Result<PathBuf> {
-    Ok(get_home_directory()?.join(format!("offboarding/{person}.json")))
-}
-
 /// Grants `key` as `request`, carries out `plan` in every open realm with it and revokes it.
-/// Also returns the list of realms that it used.
 async fn offboard_realms(
     request: GrantRequest,
     key: SigningKey,
     plan: RealmPlan,
     root_key: Option<&SigningKey>,
     session: &Session,
-) -> Result<(Vec<RealmOutcome>, RealmList)> {
+) -> Result<Departure> {
     let (grant_id, bundle) = submit_grant(restrict_request(request), root_key, session).await?;
     let person = &Client::new(session.create_connection()?, Credential::new(key, bundle)?);
-    let list = match list_final_realms(person).await {
-        Err(error) if error.code() == ErrorCode::UpgradeRequired => {
-            RealmList { is_incomplete: true, ..person.get_realm_list().await? }
-        }
-        result => result?,
-    };
+    let list = list_final_realms(person).await?;
+    let former_holds = person.list_former_realm_holds().await?;
     let open_views = list.realms.iter().filter(|view| !view.settings.closed);
     let realms = Vec::from_iter(open_views.map(|view| view.id));
     let progress = create_progress_bar(realms.len());
@@ -270,7 +209,7 @@ async fn offboard_realms(
     let outcomes =
         outcomes.buffered(MAX_CONCURRENT_REALMS).inspect(|_| progress.inc(1)).collect().await;
     person.revoke_grant(grant_id).await?;
-    Ok((outcomes, list))
+    Ok(Departure { outcomes, list, former_holds })
 }
 
 /// Lists the realms of `person` once the partners' stations have stored the revocation. Until then,
@@ -362,7 +301,5 @@ async fn format_incomplete_list(client: &Client, stations: &[OrganizationId]) ->
 }
 
 fn format_repetition_hint(person: PersonId) -> String {
-    format!(
-        "to end the remaining memberships, run on this machine: realmlog person offboard {person}"
-    )
+    format!("to end the remaining memberships, run: realmlog person offboard {person}")
 }

@@ -10,12 +10,14 @@ use realmlog_client::files::{load_bundle, save_bundle};
 use realmlog_client::{
     Author, Client, ClientError, GrantQuery, GrantRequest, GrantView, verify_grant,
 };
-use realmlog_protocol::{ControlAction, Grant, GrantKind, PublicKey, SigningKey, reject, require};
+use realmlog_protocol::{
+    ErrorCode, EvidenceBundle, Grant, GrantId, GrantKind, PersonId, PublicKey, SigningKey, reject,
+    require,
+};
 use serde_json::json;
 
-use super::grant::{get_grant_id, load_root_key, print_issued, submit_grant, submit_revocations};
+use super::grant::{load_root_key, print_issued, submit_grant};
 use super::input::{check_new_file, create_new_file, parse_duration};
-use super::renewed_keys::revoke_remaining_keys;
 use super::restored_state::review_restored_state;
 use super::{Session, offboarding};
 use crate::output::{format_author, format_table};
@@ -205,58 +207,56 @@ pub fn create_renewal(
 async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Session) -> Result<()> {
     check_new_file(&arguments.output)?;
     let root_key = load_root_key(arguments.root_key.as_deref())?;
-    let (current, old_grant_ids) = match &arguments.previous_bundle {
-        Some(path) => (load_person_grant(client, path, &arguments.person)?, Vec::new()),
-        None => {
-            let grants = list_person_grants(client, &arguments.person).await?;
-            (select_current_grant(&grants)?, Vec::from_iter(grants.iter().map(|view| view.id)))
-        }
+    let current = match &arguments.previous_bundle {
+        Some(path) => load_person_grant(client, path, &arguments.person)?,
+        None => select_current_grant(&list_person_grants(client, &arguments.person).await?)?,
     };
-    if arguments.previous_bundle.is_some() && !arguments.keep_old_keys {
-        // The root key can issue a grant with a credential that has ended, but cannot list any.
-        client.list_person_grants(Some(current.person)).await.context(
-            "cannot list the keys to revoke; use a live credential, or pass --keep-old-keys",
-        )?;
-    }
     let mut request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;
     if let Some(lifetime) = arguments.lifetime {
         request = request.with_lifetime(lifetime);
     }
-    let old_id = current.compute_id();
-    let has_old_grant_ended = async || -> realmlog_client::Result<bool> {
-        // With --previous-bundle, the command restores a person who has no live grant.
-        Ok(!old_grant_ids.is_empty()
-            && client
-                .list_person_grants(Some(current.person))
-                .await?
-                .iter()
-                .all(|view| view.id != old_id))
+    // Only --previous-bundle may restore a person who has no live grant.
+    let required_grant = arguments.previous_bundle.is_none().then(|| current.compute_id());
+    let (root_key, person) = (root_key.as_ref(), current.person);
+    let replace = |request| replace_grants(request, person, required_grant, root_key, session);
+    let bundle = match arguments.keep_old_keys {
+        false => replace(request).await?,
+        true => match submit_grant(request.clone(), root_key, session).await {
+            Err(error)
+                if error.downcast_ref().map(ClientError::code) == Some(ErrorCode::GrantRevoked)
+                    && required_grant.is_none()
+                    && client.get_person_status(person).await?.is_revoked =>
+            {
+                replace(request).await?
+            }
+            result => result?.1,
+        },
     };
-    let check_old_grant = || async {
-        let reason = reject!(GrantRevoked, "grant {old_id} ended during the rotation");
-        if has_old_grant_ended().await? { Err(ClientError::Refused(reason)) } else { Ok(()) }
-    };
-    let (new_id, bundle) = match &root_key {
-        // The root's events have no basis.
-        Some(root_key) => submit_grant(request, Some(root_key), session).await?,
-        None => {
-            let bundle = client.issue_checked_grant(request, check_old_grant).await?;
-            (get_grant_id(&bundle)?, bundle)
-        }
-    };
-    // A concurrent offboarding may have listed the person's grants before this one committed.
-    if has_old_grant_ended().await? {
-        submit_revocations(&[new_id], ControlAction::Revoke, root_key.as_ref(), session).await?;
-        Err(reject!(
-            GrantRevoked,
-            "grant {old_id} ended during the rotation, so the new key is revoked too"
-        ))?;
-    }
-    create_new_file(&arguments.output, |path| save_bundle(path, &bundle))?;
-    if !arguments.keep_old_keys {
-        submit_revocations(&old_grant_ids, ControlAction::Revoke, root_key.as_ref(), session)
-            .await?;
-        revoke_remaining_keys(&current, Some(new_id), root_key.as_ref(), session).await?;
-    }
+    create_new_file(&arguments.output, |path| save_bundle(path, &bundle))
+        .context("the new key is in force; repeat the command to get a bundle for it")?;
     print_issued(&bundle, &arguments.output, session)
+}
+
+/// Issues `request` and revokes the other grants of `person`, with `root_key` or else the session's credential.
+async fn replace_grants(
+    request: GrantRequest,
+    person: PersonId,
+    required_grant: Option<GrantId>,
+    root_key: Option<&SigningKey>,
+    session: &Session,
+) -> Result<EvidenceBundle> {
+    let client = session.create_client()?;
+    let status = client.get_person_status(person).await;
+    let count = status
+        .context("cannot revoke the old keys; --keep-old-keys only adds a key")?
+        .revocation_count;
+    Ok(match root_key {
+        Some(key) => {
+            client
+                .connection()
+                .replace_grants_with_root(key, request, count, required_grant)
+                .await?
+        }
+        None => client.replace_grants(request, count, required_grant).await?,
+    })
 }

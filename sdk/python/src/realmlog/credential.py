@@ -15,8 +15,6 @@ from .signed_lifetime import decode_lifetime
 from .types import Identity, get_time_after
 
 FILE_VERSION = 1
-# The most seconds from signature to commit that are assumed of a grant whose nonce has no lifetime.
-MAX_COMMIT_DELAY = 60
 
 
 def sign_object(key: SigningKey, domain: Domain, encoded: bytes) -> tuple[str, bytes]:
@@ -29,8 +27,7 @@ class Credential:
     """The key of a person or agent, and the evidence that its organization authorized it.
 
     `expires_at` is the earliest expiry from the person downward. `lifetime` is that of the signer's
-    own grant in seconds. By default it is the one that the issuer signed, or else the time from the
-    grant's commit to its expiry.
+    own grant in seconds. By default it is the one that the issuer signed, if any.
     """
 
     def __init__(self, key: SigningKey, bundle: bytes, lifetime: float | None = None) -> None:
@@ -54,8 +51,7 @@ class Credential:
             default=None,
         )
         if lifetime is None and self.grant["expires_at"] is not None:
-            duration = (self.grant["expires_at"] - self.proof["summary"]["timestamp"]) / 1000
-            lifetime = decode_lifetime(self.grant["nonce"]) or max(1, round(duration))
+            lifetime = decode_lifetime(self.grant["nonce"])
         self.lifetime = lifetime
 
     @classmethod
@@ -69,11 +65,7 @@ class Credential:
             credential = cls(key, base64.b64decode(document["bundle"]))
             # No signature covers `lifetime_ms`, so a value that the grant rules out is ignored.
             if credential.lifetime and (lifetime_ms := document.get("lifetime_ms")):
-                max_delay = (
-                    MAX_COMMIT_DELAY if decode_lifetime(credential.grant["nonce"]) is None else 0
-                )
-                if lifetime_ms / 1000 <= credential.lifetime + max_delay:
-                    credential.lifetime = lifetime_ms / 1000
+                credential.lifetime = min(credential.lifetime, lifetime_ms / 1000)
             return credential
         except (OSError, ValueError, LookupError, TypeError) as error:
             message = f"cannot load credential file {describe_file_error(path, error)}"

@@ -50,18 +50,20 @@ def verify_grant(credential: Credential) -> None:
         raise RealmlogError("invalid_request", f"{message}; it was edited or is damaged") from error
 
 
+def check_signed_lifetime(credential: Credential) -> None:
+    """Raise if the grant has an expiry and its issuer has signed no lifetime."""
+    if credential.grant["expires_at"] is not None and credential.lifetime is None:
+        message = f"grant {credential.grant_id} does not record its lifetime"
+        raise RealmlogError("invalid_request", f"{message}; renew it once with `lifetime`")
+
+
 async def fetch_default_lifetime(
     connection: Connection, issuer: Signer, credential: Credential
 ) -> float | None:
     """An agent can restore an earlier file, so its latest grant limits `credential.lifetime`."""
+    check_signed_lifetime(credential)
     request = Request(f"/v1/grants/{credential.grant_id}/latest-lifetime")
-    try:
-        latest_ms: int | None = (await issuer.fetch_json(connection, request))["lifetime_ms"]
-    except RealmlogError as error:
-        # A node of release 0.2.0 lacks the route.
-        if error.code != "not_found":
-            raise
-        latest_ms = None
+    latest_ms: int | None = (await issuer.fetch_json(connection, request))["lifetime_ms"]
     if latest_ms is None:
         return credential.lifetime
     return min(latest_ms / 1000, credential.lifetime or float("inf"))
@@ -124,6 +126,8 @@ async def renew_with_retries(
 async def run_renewal(
     connection: Connection, agent: Signer, issuer: Signer, lifetime: float | None
 ) -> NoReturn:
+    if lifetime is None:
+        check_signed_lifetime(agent.get_credential())
     agent.renewer_count += 1
     renewed = None
     try:

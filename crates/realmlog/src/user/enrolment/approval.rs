@@ -1,105 +1,93 @@
-//! `realmlog enrolment approve`, which issues grants and then publishes them.
+//! `realmlog enrolment approve`, which reserves addresses, issues grants and then publishes them.
 //!
-//! An earlier run may have ended between those steps. Its persons must not be enrolled again.
+//! The roster reserves an address for one person id, so concurrent and repeated approvals enrol one
+//! person. The station refuses that person's grant once they are offboarded.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use realmlog_client::{Client, EnrolmentApproval, GrantRequest};
-use realmlog_protocol::{ErrorCode, EvidenceBundle, Grant, PersonId, Rejection, reject, require};
+use realmlog_client::{Client, EnrolmentApproval, GrantRequest, RosterAction, RosterChange};
+use realmlog_protocol::{ErrorCode, EvidenceBundle, Grant, PublicKey, Rejection, reject, require};
 use serde_json::json;
 
-use super::roster::{
-    ApprovalAttempt, Roster, RosterEntry, Status, fetch_person_grants, fetch_persons_by_name,
-};
+use super::progress::{Progress, Status, fetch_progress};
+use super::roster::Roster;
 use crate::user::Session;
 
 const MAX_CONCURRENT_GRANTS: usize = 16;
+const REMEDY: &str = "to enrol them again, run `realmlog enrolment remove` and import them";
+
+/// The grant that approves a redeemed code.
+struct Candidate {
+    email: String,
+    code_id: PublicKey,
+    request: GrantRequest,
+    grant: Grant,
+}
 
 pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<()> {
     let client = session.create_client()?;
-    let mut roster = Roster::load_for_update(&client)?;
-    let mut statuses = roster.fetch_statuses(&client).await?;
-    let emails = Vec::from_iter(emails.iter().map(|email| email.to_lowercase()));
-    for email in &emails {
+    let (mut roster, issuer) = (Roster::load(&client).await?, client.credential());
+    let selected_emails = match emails {
+        [] => roster.entries.keys().cloned().collect(),
+        _ => emails.iter().map(|email| email.to_lowercase()).collect(),
+    };
+    let (mut candidates, mut skipped) = (Vec::new(), BTreeMap::new());
+    for (email, progress) in fetch_progress(&client, &roster, selected_emails).await? {
         require!(
-            statuses.get(email).is_some_and(|status| status.get_public_key().is_some()),
+            emails.is_empty() || progress.get_status().and_then(Status::get_public_key).is_some(),
             NotFound,
             "{email:?} has not redeemed a code"
         );
-    }
-    statuses.retain(|email, _| emails.is_empty() || emails.contains(email));
-
-    let (issuer, live_grants) = (client.credential(), fetch_person_grants(&client).await?);
-    let enrolled_persons = fetch_persons_by_name(&client).await?;
-    roster.record_persons(&enrolled_persons)?;
-    let (mut requests, mut skipped) = (BTreeMap::new(), BTreeMap::new());
-    for (email, entry) in &mut roster.entries {
-        let Some(Status::Redeemed(key)) = statuses.get(email) else { continue };
-        let request = entry.create_grant_request(*key);
-        let grant =
-            Grant::new(issuer.organization_id(), Some(issuer.grant()), request.terms.clone());
-        let other_person = entry.enrolled_person.filter(|person| *person != grant.person);
-        let name_conflict = other_person.map(|person| match enrolled_persons.contains_key(email) {
-            true => reject!(InvalidRequest, "{email:?} is already enrolled as person {person}"),
-            false => describe_revocation(email),
-        });
-        let live_grant = live_grants.get(&grant.name_hash);
-        if let Some(attempt) = entry.approval_attempt
-            && entry.enrolled_person.is_some_and(|person| person != attempt.person)
-            && live_grant.is_some()
-            && !entry.is_grant_confirmed
-        {
-            revoke_duplicate_grants(&client, attempt.person, &grant).await?;
-            skipped.insert(email.clone(), describe_duplicate(email));
-            continue;
-        }
-        let conflict = find_conflict(&client, entry, &grant, live_grant).await?;
-        match conflict.or(name_conflict) {
-            Some(reason) => _ = skipped.insert(email.clone(), reason),
-            None => {
-                // Release 0.2.0 records no attempt, and may have published its grant.
-                entry.is_grant_confirmed |=
-                    live_grant.is_some() && entry.approval_attempt.is_none();
-                entry.approval_attempt =
-                    Some(ApprovalAttempt { grant_id: grant.compute_id(), person: grant.person });
-                requests.insert(email.clone(), request);
-            }
-        }
-    }
-    if !requests.is_empty() {
-        roster.save()?;
-    }
-
-    let bundles = issue_unrevoked_grants(&client, requests.values().cloned().collect()).await?;
-    let duplicates = find_duplicate_persons(&client).await?;
-    let (mut approved, mut approvals) = (Vec::new(), Vec::new());
-    for (email, bundle) in requests.into_keys().zip(bundles) {
-        let Some(bundle) = bundle else {
-            skipped.insert(email.clone(), describe_revocation(&email));
+        let (Some(index), Some(Status::Redeemed(key))) =
+            (progress.current_index, progress.get_status())
+        else {
             continue;
         };
-        // Of two concurrent approvals, at least the later one sees the other's grant here.
-        let grant = bundle.list_grants().next_back();
-        if let Some(grant) = grant.filter(|grant| duplicates.contains(&grant.person)) {
-            // An earlier run may have published a confirmed grant, which is then in use.
-            if !(live_grants.contains_key(&grant.name_hash)
-                && roster.entries[&email].is_grant_confirmed)
-            {
-                revoke_duplicate_grants(&client, grant.person, grant).await?;
-            }
-            skipped.insert(email.clone(), describe_duplicate(&email));
-            continue;
+        let signed = &roster.entries[&email].invitations[index];
+        let (code_id, request) = (signed.invitation.code_id, signed.create_grant_request(key));
+        let grant =
+            Grant::new(issuer.organization_id(), Some(issuer.grant()), request.terms.clone());
+        let forgery = (!roster.is_authentic(signed)).then(|| {
+            reject!(
+                InvalidSignature,
+                "no known administrator has signed the code of {email:?}; {REMEDY}"
+            )
+        });
+        match forgery.or_else(|| find_conflict(&email, &progress, &grant)) {
+            Some(reason) => _ = skipped.insert(email, reason),
+            None => candidates.push(Candidate { email, code_id, request, grant }),
         }
-        let (id, evidence_id) =
-            (roster.entries[&email].code.derive_id(), bundle.compute_id().unwrap_or_default());
-        approvals.push(EnrolmentApproval { id, evidence_id });
-        roster.entries.entry(email.clone()).and_modify(|entry| entry.is_grant_confirmed = true);
-        approved.push(email);
     }
-    if !approved.is_empty() {
-        roster.save()?;
+
+    let unreserved = candidates.iter().filter(|it| roster.entries[&it.email].approval.is_none());
+    let reservations = unreserved.map(|Candidate { email, code_id, grant, .. }| {
+        let action = RosterAction::Approve { code_id: *code_id, person: grant.person };
+        RosterChange::new(email.clone(), action, &issuer)
+    });
+    roster.append_changes(&client, reservations.collect()).await?;
+    candidates.retain(|Candidate { email, code_id, grant, .. }| {
+        let is_reserved = roster.entries[email].approval == Some((*code_id, grant.person));
+        skipped.extend((!is_reserved).then(|| (email.clone(), describe_reservation(email))));
+        is_reserved
+    });
+
+    let requests = candidates.iter().map(|candidate| candidate.request.clone()).collect();
+    let bundles = issue_unrevoked_grants(&client, requests).await?;
+    let (mut approved, mut approvals) = (Vec::new(), Vec::new());
+    for (Candidate { email, code_id, .. }, bundle) in candidates.into_iter().zip(bundles) {
+        match bundle {
+            Ok(bundle) => {
+                let evidence_id = bundle.compute_id().unwrap_or_default();
+                approvals.push(EnrolmentApproval { id: code_id, evidence_id });
+                approved.push(email);
+            }
+            Err(reason) => {
+                let reason = reject!(GrantRevoked, "{email:?} gets no grant: {}", reason.message);
+                skipped.insert(email, reason);
+            }
+        }
     }
     client.approve_enrolments(&approvals).await?;
 
@@ -116,79 +104,40 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
     }
 }
 
-/// Returns the persons with a live grant whose name another such person has, ignoring case.
-async fn find_duplicate_persons(client: &Client) -> Result<BTreeSet<PersonId>> {
-    let mut persons_by_name = BTreeMap::<_, BTreeSet<_>>::new();
-    for view in client.list_person_grants(None).await? {
-        let Some(name) = view.name else { continue };
-        persons_by_name.entry(name.to_lowercase()).or_default().insert(view.grant.person);
-    }
-    Ok(persons_by_name.into_values().filter(|persons| persons.len() > 1).flatten().collect())
-}
-
-/// Revokes the grants that approvals of one roster entry have issued to `person`. They have the nonce
-/// and key of `grant`, and one id for each administrator's grant under which an approval ran.
-async fn revoke_duplicate_grants(client: &Client, person: PersonId, grant: &Grant) -> Result<()> {
-    for view in client.list_person_grants(Some(person)).await? {
-        if (view.grant.nonce, view.grant.subject_key) == (grant.nonce, grant.subject_key) {
-            client.revoke_grant(view.id).await?;
-        }
-    }
-    Ok(())
-}
-
-/// Returns why `grant` must not be issued for `entry`, whose name `live_grant` has.
-async fn find_conflict(
-    client: &Client,
-    entry: &RosterEntry,
-    grant: &Grant,
-    live_grant: Option<&Grant>,
-) -> Result<Option<Rejection>> {
-    let email = &entry.person.email;
-    if let Some(&Grant { person, subject_key, .. }) = live_grant {
-        return Ok(((person, subject_key) != (grant.person, grant.subject_key)).then(|| {
-            reject!(
-                InvalidRequest,
-                "an interrupted approval has enrolled {email:?} as person {person}; unless their key was replaced, its administrator can repeat it"
-            )
-        }));
-    }
-    let Some(attempt) = entry.approval_attempt else { return Ok(None) };
-    // A recovery can return the revocation of a grant that it has lost, which refuses only that id.
-    let has_lost_grant = entry.is_grant_confirmed && attempt.grant_id != grant.compute_id();
-    match client.find_last_person_grant(attempt.person).await {
-        // An earlier release lacks the route.
-        Err(error) if error.code() == ErrorCode::NotFound => Ok(None),
-        Ok(None) if has_lost_grant => Ok(Some(reject!(
+/// Returns why `grant` must not be issued for `email`. An interrupted approval may have issued it.
+fn find_conflict(email: &str, progress: &Progress, grant: &Grant) -> Option<Rejection> {
+    let is_other =
+        |live: &&Grant| (live.person, live.subject_key) != (grant.person, grant.subject_key);
+    if let Some(Grant { person, .. }) = progress.live_grants.iter().find(is_other) {
+        return Some(reject!(
             InvalidRequest,
-            "a recovery has lost the approval of {email:?}; its administrator can repeat it, or else run `realmlog enrolment remove` and import them"
-        ))),
-        result => Ok(result?.map(|_| describe_revocation(email))),
+            "{email:?} is already enrolled as person {person}; if an approval was interrupted, its administrator can repeat it"
+        ));
     }
+    (progress.live_grants.is_empty() && progress.was_enrolled)
+        .then(|| reject!(GrantRevoked, "the grant of {email:?} has been revoked; {REMEDY}"))
 }
 
-/// Returns the bundle of each request, or `None` if that grant has been issued and revoked before.
+fn describe_reservation(email: &str) -> Rejection {
+    reject!(
+        InvalidRequest,
+        "another approval or a removal of {email:?} has begun; its administrator can repeat it, or else, {REMEDY}"
+    )
+}
+
+/// Returns the bundle of each request, or its refusal with `grant_revoked`.
 async fn issue_unrevoked_grants(
     client: &Client,
     requests: Vec<GrantRequest>,
-) -> Result<Vec<Option<EvidenceBundle>>> {
+) -> Result<Vec<Result<EvidenceBundle, Rejection>>> {
     match client.issue_grants(requests.clone()).await {
         // The administrator's own revocation has that code too.
         Err(error) if error.code() == ErrorCode::GrantRevoked => client.get_own_chain().await?,
-        result => return Ok(result?.into_iter().map(Some).collect()),
+        result => return Ok(result?.into_iter().map(Ok).collect()),
     };
     let issue_grant = async |request| match client.issue_grants(vec![request]).await {
-        Err(error) if error.code() == ErrorCode::GrantRevoked => Ok(None),
-        result => anyhow::Ok(result?.pop()),
+        Err(error) if error.code() == ErrorCode::GrantRevoked => Ok(Err(error.to_rejection())),
+        result => anyhow::Ok(Ok(result?.swap_remove(0))),
     };
     stream::iter(requests).map(issue_grant).buffered(MAX_CONCURRENT_GRANTS).try_collect().await
-}
-
-fn describe_duplicate(email: &str) -> Rejection {
-    reject!(InvalidRequest, "{email:?} is already enrolled as another person")
-}
-
-fn describe_revocation(email: &str) -> Rejection {
-    let remedy = "to enrol them again, run `realmlog enrolment remove` and import them";
-    reject!(GrantRevoked, "the grant of {email:?} has been revoked; {remedy}")
 }

@@ -1,7 +1,10 @@
 //! `realmlog enrolment`: import people, redeem a code, approve the batch.
 
 mod approval;
+mod progress;
+mod removal;
 mod roster;
+mod roster_file;
 mod spreadsheet;
 
 use std::io::Read;
@@ -14,15 +17,16 @@ use clap::{Args, Subcommand};
 use encoding_rs::Encoding;
 use realmlog_client::files::{load_bundle, load_key, lock_file, save_key, write_private_file};
 use realmlog_client::{
-    Client, Context, Credential, EnrolmentCode, EnrolmentOffer, GrantQuery, get_home_directory,
-    get_time_after,
+    Client, Context, Credential, EnrolmentCode, EnrolmentOffer, RosterAction, RosterChange,
+    get_home_directory, get_time_after,
 };
-use realmlog_protocol::{ErrorCode, EvidenceBundle, GrantKind, SigningKey, reject, require};
+use realmlog_protocol::{EvidenceBundle, SigningKey, Timestamp, require};
 use serde_json::json;
 
 use self::approval::approve_enrolments;
-pub use self::roster::record_offboarding;
-use self::roster::{Roster, RosterEntry, Status, fetch_person_grants, fetch_persons_by_name};
+use self::progress::{Status, fetch_progress};
+use self::removal::remove_address;
+use self::roster::{Roster, create_invitation};
 use self::spreadsheet::{Person, format_csv, parse_people};
 use super::Session;
 use super::context::add_context;
@@ -46,7 +50,7 @@ pub enum Command {
         /// Approve only these people [default: all who have redeemed]
         emails: Vec<String>,
     },
-    /// As an administrator, forget a person's code, so that the next import gives them a new one
+    /// As an administrator, revoke a person's code or forget their enrolment, so that the next import gives them a new code
     Remove {
         /// The person's email address
         email: String,
@@ -72,6 +76,9 @@ pub struct ImportArguments {
     /// The header of the column that holds the address [default: `email` or a similar one]
     #[arg(long, value_name = "HEADER", value_parser = NonEmptyStringValueParser::new())]
     email_column: Option<String>,
+    /// Also enrol the accounts that a status column marks as suspended, disabled or inactive
+    #[arg(long)]
+    include_inactive: bool,
 }
 
 #[derive(Args)]
@@ -92,61 +99,26 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::Redeem(arguments) => redeem_code(arguments, session).await,
         Command::List => list_enrolments(session).await,
         Command::Approve { emails } => approve_enrolments(&emails, session).await,
-        Command::Remove { email } => {
-            let client = session.create_client()?;
-            let mut roster = Roster::load_for_update(&client)?;
-            let entry = roster.entries.remove(&email.to_lowercase());
-            let entry = entry.ok_or_else(|| reject!(NotFound, "{email:?} was not imported"))?;
-            check_no_live_grant(&client, &entry).await?;
-            roster.save()?;
-            let text = match entry.is_imported() {
-                true => format!("removed the code of {email}"),
-                false => format!("removed the record of the enrolment of {email}, who had no code"),
-            };
-            session.output.print(&json!({ "removed": email }), text)
-        }
+        Command::Remove { email } => remove_address(&email, session).await,
     }
-}
-
-/// Fails if the approval of `entry` has enrolled a person who still has a key.
-async fn check_no_live_grant(client: &Client, entry: &RosterEntry) -> Result<()> {
-    let bundle = match client.connection().get_enrolment(entry.code.derive_id()).await {
-        Err(error) if error.code() == ErrorCode::NotFound => None,
-        result => result?.bundle,
-    };
-    // A recovery can return the grant without the record of its approval.
-    let unrecorded_grant = match bundle {
-        Some(_) => None,
-        None => fetch_person_grants(client).await?.remove(&entry.compute_name_hash()),
-    };
-    let grants = bundle.iter().flat_map(|bundle| bundle.list_grants());
-    for person in grants
-        .filter(|grant| grant.kind == GrantKind::Person)
-        .map(|grant| grant.person)
-        .chain(unrecorded_grant.map(|grant| grant.person))
-        .collect::<Vec<_>>()
-    {
-        let query = GrantQuery { person: Some(person), ..GrantQuery::default() };
-        require!(
-            client.list_grants(query).await?.is_empty(),
-            InvalidRequest,
-            "the code of {:?} is approved, and removing it would not end that person's access; first run `realmlog person offboard {person}`",
-            entry.person.email
-        );
-    }
-    Ok(())
 }
 
 async fn import_people(arguments: ImportArguments, session: &Session) -> Result<()> {
     let (path, mut bytes) = (&arguments.file, Vec::new());
     open_file(path)?.read_to_end(&mut bytes)?;
-    let people = parse_people(&bytes, arguments.encoding, arguments.email_column.as_deref())
+    let mut people = parse_people(&bytes, arguments.encoding, arguments.email_column.as_deref())
         .with_context(|| path.display().to_string())?;
+    let inactive_people = people.extract_if(.., |it| it.is_inactive && !arguments.include_inactive);
+    let inactive_emails = Vec::from_iter(inactive_people.map(|person| person.email));
+    for email in &inactive_emails {
+        eprintln!("skipped {email:?}: the account is inactive; --include-inactive enrols it");
+    }
     let Some(output_path) = arguments.output else {
         let rows = people.iter().map(|person| [person.email.clone(), person.name.clone()]);
-        return session
-            .output
-            .print(&json!({ "people": people }), format_table(["EMAIL", "NAME"], rows));
+        return session.output.print(
+            &json!({ "people": people, "inactive": inactive_emails }),
+            format_table(["EMAIL", "NAME"], rows),
+        );
     };
     require!(
         output_path.canonicalize().ok() != Some(path.canonicalize()?),
@@ -157,13 +129,8 @@ async fn import_people(arguments: ImportArguments, session: &Session) -> Result<
     let header = format_csv(columns, std::iter::empty())?;
     check_output_is_replaceable(&output_path, |content| content.starts_with(&header))?;
     let pending = offer_codes(&session.create_client()?, &people, arguments.lifetime).await?;
-    let rows = pending.iter().map(|entry| {
-        [
-            entry.person.email.clone(),
-            entry.person.name.clone(),
-            entry.code.to_string(),
-            format_time(entry.expires_at),
-        ]
+    let rows = pending.iter().map(|(person, code, expires_at)| {
+        [person.email.clone(), person.name.clone(), code.to_string(), format_time(*expires_at)]
     });
     write_private_file(&output_path, &format_csv(columns, rows)?)?;
     let text = format!(
@@ -174,63 +141,70 @@ async fn import_people(arguments: ImportArguments, session: &Session) -> Result<
     );
     session
         .output
-        .print(&json!({ "person_count": people.len(), "code_count": pending.len() }), text)
+        .print(&json!({ "person_count": people.len(), "code_count": pending.len(), "inactive": inactive_emails }), text)
 }
 
-/// Creates a code for each person who has none that works, and returns the unredeemed entries.
-async fn offer_codes(
+/// Creates a code for each person who has none that works and that `client` can read. Returns the
+/// unredeemed codes with their expiry.
+async fn offer_codes<'a>(
     client: &Client,
-    people: &[Person],
+    people: &'a [Person],
     lifetime: Duration,
-) -> Result<Vec<RosterEntry>> {
-    let mut roster = Roster::load_for_update(client)?;
-    let statuses = roster.fetch_statuses(client).await?;
-    let (mut pending, mut offers) = (Vec::new(), Vec::new());
-    let enrolled_persons = fetch_persons_by_name(client).await?;
-    roster.record_persons(&enrolled_persons)?;
-    for person in people.iter().filter(|person| !enrolled_persons.contains_key(&person.email)) {
-        let entry = roster.entries.get(&person.email);
-        match statuses.get(&person.email) {
+) -> Result<Vec<(&'a Person, EnrolmentCode, Timestamp)>> {
+    let (roster, administrator) = (Roster::load(client).await?, client.credential());
+    let emails = people.iter().map(|person| person.email.clone()).collect();
+    let progress_by_email = fetch_progress(client, &roster, emails).await?;
+    let (mut pending, mut changes, mut offers) = (Vec::new(), Vec::new(), Vec::new());
+    for person @ Person { email, name, .. } in people {
+        let progress = &progress_by_email[email];
+        match progress.get_status() {
+            _ if !progress.live_grants.is_empty() => continue,
             Some(Status::Redeemed(_) | Status::Approved(_)) => continue,
             // The person may have been offboarded, and a new code would enrol them under a new id.
             Some(Status::Lost) => {
                 eprintln!(
-                    "skipped {:?}: a recovery has lost their approval; unless they were offboarded, run `realmlog person rotate-key`, or `realmlog enrolment remove` and import them as a new person",
-                    person.email
+                    "skipped {email:?}: a recovery may have lost their approval; unless they were offboarded, run `realmlog person rotate-key`, or `realmlog enrolment remove` and import them as a new person"
                 );
                 continue;
             }
-            _ if entry.is_some_and(|entry| entry.enrolled_person.is_some()) => {
+            _ if progress.was_enrolled => {
                 eprintln!(
-                    "skipped {:?}: they were enrolled and have no live grant; to enrol them as a new person, run `realmlog enrolment remove` and import them",
-                    person.email
+                    "skipped {email:?}: they were enrolled and have no live grant; to enrol them as a new person, run `realmlog enrolment remove` and import them"
                 );
                 continue;
             }
-            Some(Status::Invited) => {}
-            None | Some(Status::Expired) => {
-                let entry = RosterEntry::new(person.clone(), get_time_after(lifetime));
-                offers.push(EnrolmentOffer {
-                    id: entry.code.derive_id(),
-                    expires_at: entry.expires_at,
-                });
-                roster.entries.insert(person.email.clone(), entry);
-            }
+            None | Some(Status::Invited | Status::Expired) => {}
         }
-        pending.push(roster.entries[&person.email].clone());
+        let invitations = roster.entries.get(email).into_iter().flat_map(|it| &it.invitations);
+        let mut open_invitations =
+            invitations.zip(&progress.statuses).filter(|(_, status)| **status == Status::Invited);
+        let own_code = open_invitations
+            .find_map(|(it, _)| Some((it.decrypt_code(&administrator)?, it.invitation.expires_at)));
+        let (code, expires_at) = own_code.unwrap_or_else(|| {
+            let (code, expires_at) = (EnrolmentCode::generate(), get_time_after(lifetime));
+            let invitation = create_invitation(name, code, expires_at, &administrator);
+            offers.push(EnrolmentOffer { id: invitation.code_id, expires_at });
+            let action = RosterAction::Invite(invitation);
+            changes.push(RosterChange::new(email.clone(), action, &administrator));
+            (code, expires_at)
+        });
+        pending.push((person, code, expires_at));
     }
-    roster.save()?;
+    client.append_roster_changes(changes).await?;
     client.offer_enrolments(&offers).await?;
     Ok(pending)
 }
 
 async fn list_enrolments(session: &Session) -> Result<()> {
     let client = session.create_client()?;
-    let roster = Roster::load(&client)?;
+    let roster = Roster::load(&client).await?;
     let (mut people, mut rows) = (Vec::new(), Vec::new());
-    for (email, status) in roster.fetch_statuses(&client).await? {
-        let (name, public_key) =
-            (roster.entries[&email].person.name.clone(), status.get_public_key());
+    let emails = roster.entries.keys().cloned().collect();
+    for (email, progress) in fetch_progress(&client, &roster, emails).await? {
+        let Some(index) = progress.current_index else { continue };
+        let name = roster.entries[&email].invitations[index].invitation.name.clone();
+        let (status, public_key) =
+            (progress.statuses[index], progress.statuses[index].get_public_key());
         people.push(json!({ "email": email, "name": name, "status": status.get_name(), "public_key": public_key }));
         rows.push([
             email,

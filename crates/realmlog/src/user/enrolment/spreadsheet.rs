@@ -7,7 +7,7 @@ use csv::{ReaderBuilder, StringRecord, Trim, Writer};
 use encoding_rs::Encoding;
 use realmlog_client::MAX_NAME_BYTES;
 use realmlog_protocol::{reject, require};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// Rows at the top of a file that can be the header. Title rows come before it.
@@ -17,17 +17,72 @@ const EMAIL_HEADERS: &[&str] = &["email", "emailaddress", "mail", "workemail"];
 const NAME_HEADERS: &[&str] = &["name", "fullname", "displayname"];
 const FIRST_NAME_HEADERS: &[&str] = &["firstname", "givenname"];
 const LAST_NAME_HEADERS: &[&str] = &["lastname", "surname", "familyname"];
+/// Headers of columns that hold a word for the account's state.
+const STATUS_HEADERS: &[&str] = &["status", "accountstatus", "userstatus", "employmentstatus"];
+/// Headers of columns in which `false` marks an inactive account.
+const ENABLED_HEADERS: &[&str] = &["enabled", "accountenabled", "active", "isactive"];
+/// Headers of columns in which `true` marks an inactive account, besides [`INACTIVE_STATES`].
+const DISABLED_HEADERS: &[&str] = &["accountdisabled", "blockcredential", "signinblocked"];
+const INACTIVE_STATES: &[&str] = &[
+    "suspended",
+    "disabled",
+    "inactive",
+    "deactivated",
+    "deprovisioned",
+    "archived",
+    "deleted",
+    "terminated",
+    "blocked",
+];
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Person {
     /// In lower case. It identifies the person across imports and is the name in their grant.
     pub email: String,
     pub name: String,
+    /// Whether the file marks the account as suspended or disabled.
+    #[serde(skip)]
+    pub is_inactive: bool,
+}
+
+/// How a column says that an account is inactive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum StateColumn {
+    Status,
+    Enabled,
+    Disabled,
+}
+
+impl StateColumn {
+    fn from_header(cell: &str) -> Option<Self> {
+        let header = normalize_header(cell);
+        let spellings = [
+            (STATUS_HEADERS, Self::Status),
+            (ENABLED_HEADERS, Self::Enabled),
+            (DISABLED_HEADERS, Self::Disabled),
+            (INACTIVE_STATES, Self::Disabled),
+        ];
+        spellings.iter().find(|(list, _)| list.contains(&header.as_str())).map(|(_, kind)| *kind)
+    }
+
+    /// Returns whether `cell` marks the account as inactive, or `None` if it is no truth value
+    /// where one is expected.
+    fn parse_cell(self, cell: &str) -> Option<bool> {
+        let value = normalize_header(cell);
+        match (self, value.as_str()) {
+            (_, state) if INACTIVE_STATES.iter().any(|it| state.starts_with(it)) => Some(true),
+            (Self::Status, _) | (_, "" | "active" | "enabled") => Some(false),
+            (_, "true" | "yes" | "y" | "1") => Some(self == Self::Disabled),
+            (_, "false" | "no" | "n" | "0") => Some(self == Self::Enabled),
+            _ => None,
+        }
+    }
 }
 
 struct Columns {
     email: usize,
     name_parts: Vec<usize>,
+    states: Vec<(usize, StateColumn)>,
     count: usize,
     delimiter: u8,
 }
@@ -68,7 +123,7 @@ pub fn parse_people(
         if let Some((index, columns)) = candidates
             .find_map(|(index, row)| Some((index, find_columns(row, delimiter, email_header)?)))
         {
-            return parse_rows(&rows[index + 1..], &columns?);
+            return parse_rows(&text, &rows[index + 1..], &columns?);
         }
     }
     Err(reject!(
@@ -79,10 +134,11 @@ pub fn parse_people(
     .into())
 }
 
-/// Returns `cell` in lower case, without punctuation and without the suffix `[Required]`.
+/// Returns `cell` in lower case, without punctuation and without a suffix such as `[Required]`.
 fn normalize_header(cell: &str) -> String {
     let cell = cell.to_lowercase();
-    cell.trim_end_matches("[required]").replace(|character: char| !character.is_alphanumeric(), "")
+    let cell = cell.trim_end_matches("[required]").trim_end_matches("[read only]");
+    cell.replace(|character: char| !character.is_alphanumeric(), "")
 }
 
 /// Returns `None` if `row` is not a header.
@@ -106,9 +162,11 @@ fn find_columns(
         Some(header) => find_matches(&|cell| cell.to_lowercase() == header.trim().to_lowercase()),
         None => find_all(EMAIL_HEADERS),
     };
+    let states = row.iter().map(StateColumn::from_header).enumerate();
+    let states = states.filter_map(|(index, kind)| Some((index, kind?))).collect();
     match email_indexes[..] {
         [] => None,
-        [email] => Some(Ok(Columns { email, name_parts, count: row.len(), delimiter })),
+        [email] => Some(Ok(Columns { email, name_parts, states, count: row.len(), delimiter })),
         _ => Some(Err(reject!(
             InvalidRequest,
             "the header has several email columns; keep one, or select one with --email-column"
@@ -117,17 +175,29 @@ fn find_columns(
     }
 }
 
-fn parse_rows(rows: &[StringRecord], columns: &Columns) -> Result<Vec<Person>> {
-    let (mut people, mut first_rows) = (Vec::new(), BTreeMap::new());
+/// Returns the offset at which each line of `text` starts. LF, CR and CRLF each end a line.
+fn list_line_offsets(text: &str) -> Vec<usize> {
+    let ends = text.match_indices(['\r', '\n']).map(|(offset, _)| offset);
+    let ends = ends.filter(|offset| !text[*offset..].starts_with("\r\n"));
+    std::iter::once(0).chain(ends.map(|offset| offset + 1)).collect()
+}
+
+fn parse_rows(text: &str, rows: &[StringRecord], columns: &Columns) -> Result<Vec<Person>> {
+    let (mut people, mut first_rows) = (Vec::<Person>::new(), BTreeMap::new());
+    let line_offsets = list_line_offsets(text);
     for row in rows.iter().filter(|row| row.iter().any(|cell| !cell.is_empty())) {
-        let line = row.position().map_or(0, |position| position.line());
+        // A record's position precedes the line ends and empty lines before it.
+        let remainder = &text[row.position().map_or(0, |position| position.byte() as usize)..];
+        let offset = text.len() - remainder.trim_start_matches(['\r', '\n']).len();
+        let line = line_offsets.partition_point(|line_offset| *line_offset <= offset);
         let person = parse_person(row, columns)
             .map_err(|reason| reject!(InvalidRequest, "line {line}: {reason}"))?;
-        let (first_line, first_name) =
-            first_rows.entry(person.email.clone()).or_insert_with(|| {
-                people.push(person.clone());
-                (line, person.name.clone())
-            });
+        let (first_line, index) = *first_rows.entry(person.email.clone()).or_insert_with(|| {
+            people.push(person.clone());
+            (line, people.len() - 1)
+        });
+        people[index].is_inactive |= person.is_inactive;
+        let first_name = &people[index].name;
         require!(
             *first_name == person.name,
             InvalidRequest,
@@ -176,7 +246,14 @@ fn parse_person(row: &StringRecord, columns: &Columns) -> Result<Person, String>
         .iter()
         .filter_map(|index| row.get(*index))
         .flat_map(str::split_whitespace);
-    Ok(Person { email, name: Vec::from_iter(words).join(" ") })
+    let mut is_inactive = false;
+    for &(index, kind) in &columns.states {
+        let cell = row.get(index).unwrap_or_default();
+        is_inactive |= kind.parse_cell(cell).ok_or_else(|| {
+            format!("{cell:?} in column {} does not say whether the account is active; write true or false, or delete the column", index + 1)
+        })?;
+    }
+    Ok(Person { email, name: Vec::from_iter(words).join(" "), is_inactive })
 }
 
 /// Writes UTF-8 with a byte order mark, which Excel needs. No cell can run as a formula.
@@ -216,7 +293,11 @@ mod tests {
             (b"name,email\nZo\xeb Ito,zoe@example.org\n".into(), WINDOWS_1252),
             (utf16, UTF_8),
         ];
-        let expected = [Person { email: "zoe@example.org".into(), name: "Zoë Ito".into() }];
+        let expected = [Person {
+            email: "zoe@example.org".into(),
+            name: "Zoë Ito".into(),
+            is_inactive: false,
+        }];
         for (bytes, encoding) in files {
             assert_eq!(parse_people(&bytes, encoding, None).unwrap(), expected);
         }
@@ -239,8 +320,49 @@ mod tests {
     }
 
     #[test]
+    fn errors_name_the_line_that_an_editor_shows() {
+        for line_end in ["\n", "\r\n", "\r"] {
+            let lines = [
+                "\u{feff}Staff",
+                "",
+                "name,email",
+                "\"Zoë",
+                "Ito\",zoe@example.org",
+                "",
+                "",
+                "Sync,",
+            ];
+            let error = parse_people(lines.join(line_end).as_bytes(), UTF_8, None).unwrap_err();
+            assert!(error.to_string().contains("line 8:"), "{line_end:?}: {error}");
+        }
+    }
+
+    #[test]
+    fn state_columns_mark_inactive_accounts() {
+        for (header, active, inactive) in [
+            ("Status [READ ONLY]", "Active", "Suspended (by admin)"),
+            ("Status", "PASSWORD_EXPIRED", "DEPROVISIONED"),
+            ("accountEnabled", "True", "False"),
+            ("Block credential", "", "TRUE"),
+            ("Suspended", "no", "yes"),
+        ] {
+            let text =
+                format!("email,{header}\na@example.org,{active}\nb@example.org,{inactive}\n");
+            let people = parse_people(text.as_bytes(), UTF_8, None).unwrap();
+            assert_eq!([people[0].is_inactive, people[1].is_inactive], [false, true], "{header}");
+        }
+        let error =
+            parse_people(b"email,enabled\na@example.org,FALSCH\n", UTF_8, None).unwrap_err();
+        assert!(error.to_string().contains("line 2: \"FALSCH\" in column 2"), "{error}");
+    }
+
+    #[test]
     fn email_column_is_selected_by_its_header() {
-        let expected = [Person { email: "zoe@example.org".into(), name: "Zoe Ito".into() }];
+        let expected = [Person {
+            email: "zoe@example.org".into(),
+            name: "Zoe Ito".into(),
+            is_inactive: false,
+        }];
         for (header, email_header) in [
             ("Name;Privat;E-Mail-Adresse", Some("e-mail-adresse")),
             ("Name;Email;Work email", Some("Work email")),

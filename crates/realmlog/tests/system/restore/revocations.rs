@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::ensure;
-use realmlog_client::{Client, GrantRequest};
+use realmlog_client::{Client, Credential, GrantRequest};
 use realmlog_protocol::{Action, ErrorCode, MessageReference, SigningKey};
 use realmlog_testkit::{FederationOptions, LocalFederation, OrganizationSpec, retry_until_ok};
 use tempfile::TempDir;
@@ -62,12 +62,13 @@ async fn station_that_knows_of_a_lost_revocation_signs_only_after_the_operator_a
     partners.restore_station().await;
 
     let recover = partners.format_station_command(0, "recover key.json");
-    partners.cli.assert_failure(&recover, "1 revocations after the backup").await;
+    // The entries of the grant and of its person.
+    partners.cli.assert_failure(&recover, "2 revocations after the backup").await;
     let reader = create_reader(&leaver, partners.organizations[0].node(0));
     assert_eq!(reader.list_realms().await.unwrap_err().code(), ErrorCode::AuthorityUnavailable);
 
     let result = partners.run_station_command(0, "recover key.json --skip-revocations").await;
-    assert_eq!(result["lost_revocation_count"], 1);
+    assert_eq!(result["lost_revocation_count"], 2);
     // The accepted loss does not stop the next recovery.
     fs::remove_file(partners.cli.directory().join("key.json")).unwrap();
     partners.restore_station().await;
@@ -86,7 +87,7 @@ async fn skip_opens_no_realm_while_only_a_skipped_organization_holds_a_revocatio
 
     let result = partners.recover_with_skip("").await;
 
-    assert_eq!(result["lost_revocation_count"], 1);
+    assert_eq!(result["lost_revocation_count"], 2);
     let error = create_reader(owner, station.node(0)).get_head(realm).await.unwrap_err();
     assert_eq!(error.code(), ErrorCode::ReplicaBehind);
     for peer in &partners.organizations[1..] {
@@ -141,10 +142,7 @@ async fn recovery_takes_the_redactions_of_a_closed_realm_back_from_a_member() {
 async fn expired_credential_of_a_revoked_person_is_not_renewed() {
     let federation = start_federation(1, 1).await;
     let administrator = federation.organization(0).connect_administrator().await.unwrap();
-    let issue_expired_credential = async |request: &dyn Fn(_) -> GrantRequest| {
-        let key = SigningKey::generate();
-        let request = request(key.public_key()).with_lifetime(Duration::from_secs(5));
-        let credential = administrator.issue_credential(key, request).await.unwrap();
+    let wait_for_expiry = async |credential: Credential| {
         let reader = Client::new(administrator.connection().clone(), credential.clone());
         let check_expired = || async {
             let code = reader.get_own_chain().await.err().map(|error| error.code());
@@ -154,11 +152,18 @@ async fn expired_credential_of_a_revoked_person_is_not_renewed() {
         retry_until_ok(TIMEOUT, check_expired).await.unwrap();
         credential
     };
-    let first = issue_expired_credential(&|key| GrantRequest::person("leaver", key)).await;
+    let key = SigningKey::generate();
+    let request =
+        GrantRequest::person("leaver", key.public_key()).with_lifetime(Duration::from_secs(5));
+    let first = wait_for_expiry(administrator.issue_credential(key, request).await.unwrap()).await;
     let current = administrator.renew_grant(&first, TIMEOUT).await.unwrap();
     administrator.revoke_grant(current.grant_id()).await.unwrap();
     // This is what `person rotate-key --previous-bundle` does.
-    let restored = issue_expired_credential(&|key| GrantRequest::renewal(first.grant(), key)).await;
+    let key = SigningKey::generate();
+    let request = GrantRequest::renewal(first.grant(), key.public_key());
+    let request = request.with_lifetime(Duration::from_secs(5));
+    let bundle = administrator.replace_grants(request, 1, None).await.unwrap();
+    let restored = wait_for_expiry(Credential::new(key, bundle).unwrap()).await;
 
     let error = administrator.renew_credential(&first).await.unwrap_err();
 

@@ -93,14 +93,12 @@ async fn offboarding_ends_memberships_and_resumes_where_it_could_not() {
     assert_eq!(report["has_left_all_realms"], false);
     assert!(report["realms"].to_string().contains("last_owner"), "{report}");
     wait_until_only_bob_remains(joined_realm).await;
-    let pending_path = cli.directory().join(format!("offboarding/{person}.json"));
-    assert!(pending_path.exists());
+    assert!(!cli.directory().join("offboarding").exists());
 
     let Identity { organization, person } = bob.credential().identity();
     let report = cli.run_json(&format!("{offboard} --new-owner {person}@{organization}")).await;
     assert_eq!(report["has_left_all_realms"], true, "{report}");
     wait_until_only_bob_remains(*owned_realm).await;
-    assert!(!pending_path.exists());
     // The temporary grant lasts an hour, so only a revocation removes it from this list.
     let administrator = Credential::load(cli.directory().join("admin.json")).unwrap();
     let administrator = Client::new(alice.connection().clone(), administrator);

@@ -1,7 +1,7 @@
 //! Commands act on exactly the person and grant that the user means, or fail.
 
 use realmlog_client::GrantRequest;
-use realmlog_protocol::{ErrorCode, Scope, Selection, SigningKey};
+use realmlog_protocol::{ErrorCode, Scope, SigningKey};
 use serde_json::json;
 
 use super::commands::assert_exit_status;
@@ -54,10 +54,7 @@ async fn rotated_key_has_the_terms_of_the_longest_own_grant() {
     let longest = build_renewal(HOUR / 2);
     let expected_expiry = longest.terms.expires_at;
     // What an interrupted offboarding leaves.
-    let actions = ["read", "record.put", "member.add", "member.set_role", "member.leave"];
-    let actions = Selection::Only(actions.map(|name| name.parse().unwrap()).into());
-    let mut requests =
-        vec![longest, build_renewal(HOUR).with_scope(Scope { actions, ..Scope::ANY })];
+    let mut requests = vec![longest, build_renewal(HOUR).with_scope(Scope::for_offboarding())];
     requests.extend((0..30).map(|_| build_renewal(HOUR / 4)));
     administrator.issue_grants(requests).await.unwrap();
 

@@ -68,6 +68,8 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         "/v1/audit/proofs": { "realm": realm, "event_id": committed.event_id, "include_body": true },
         "/v1/console/tokens": { "secret": realm },
         "/v1/console/latest-token": { "secret": realm },
+        "/v1/roster": [],
+        "/v1/roster/address-statuses": ["zoe@example.org"],
         "/v1/enrolments": offers,
         "/v1/enrolments/redemptions": redemption,
         "/v1/enrolments/approvals": [{ "id": code.derive_id(), "evidence_id": credential.evidence_id() }],
@@ -90,6 +92,12 @@ async fn every_operation_matches_the_openapi_document() {
         project.build_request(&project.alice, "GET", "/v1/openapi.json").send().await.unwrap();
     let document: Value = response.json().await.unwrap();
     let (parameters, bodies) = create_examples(&project).await;
+    let key = realmlog_protocol::SigningKey::generate();
+    let request = realmlog_client::GrantRequest::person("leaver", key.public_key());
+    let request =
+        request.with_scope(realmlog_protocol::Scope::for_offboarding()).with_lifetime(HOUR);
+    let credential = administrator.issue_credential(key, request).await.unwrap();
+    let offboarding = realmlog_client::Client::new(administrator.connection().clone(), credential);
     let paths = document["paths"].as_object().unwrap();
     assert!(paths.len() > 20);
     let operations = paths.iter().flat_map(|(template, methods)| {
@@ -101,8 +109,10 @@ async fn every_operation_matches_the_openapi_document() {
             .fold(template.clone(), |path, (name, value)| path.replace(name, value));
         let path =
             if path.ends_with("/record") { format!("{path}?key=key&proof=true") } else { path };
-        let client = if path.contains("enrolments") || path.ends_with("last-grant") {
+        let client = if ["enrolments", "roster", "last-grant"].iter().any(|it| path.contains(it)) {
             &administrator
+        } else if path.ends_with("former-realm-holds") {
+            &offboarding
         } else {
             &project.alice
         };

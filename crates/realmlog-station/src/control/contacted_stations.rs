@@ -1,0 +1,52 @@
+//! Records each station to which the organization sends a `realm.create`.
+//!
+//! That event can commit until the station has stored its signer's revocation, also if the two
+//! organizations share no realm. The record is replicated first, so that every later leader waits
+//! for that station when it pushes a revocation.
+
+use std::sync::Arc;
+
+use realmlog_archive::Annotation;
+use realmlog_core::VerifiedEvent;
+use realmlog_protocol::{Action, Domain, OrganizationId, Rejection};
+
+use crate::errors::{convert_ledger_error, make_retryable};
+use crate::machine::RecordKey;
+use crate::node::Node;
+use crate::scheduling::{Job, reject_jobs};
+
+fn build_record(station: OrganizationId) -> Annotation {
+    let key = Domain::Annotation.hash(&("contacted station", station));
+    Annotation { key, previous_key: None, value: Default::default() }
+}
+
+impl Node {
+    pub(super) fn is_station_contacted(&self, station: OrganizationId) -> Result<bool, Rejection> {
+        let value =
+            RecordKey::Annotation(build_record(station).key).read_value(&self.ledgers.governed);
+        Ok(value.map_err(convert_ledger_error)?.is_some())
+    }
+
+    /// Returns whether `event` must not be admitted for `station` before [`Self::record_station`].
+    pub fn needs_station_record(&self, station: OrganizationId, event: &VerifiedEvent) -> bool {
+        matches!(event.get_event().action, Action::RealmCreate(_))
+            && station != self.organization
+            && self.is_station_contacted(station) != Ok(true)
+    }
+
+    /// Replicates the record of `station`, and then queues `jobs` for a new admission.
+    pub fn record_station(
+        self: &Arc<Self>,
+        station: OrganizationId,
+        jobs: Vec<Job<VerifiedEvent>>,
+    ) {
+        let node = self.clone();
+        tokio::spawn(async move {
+            let result = node.commit_annotations(vec![build_record(station)]).await;
+            match result.and_then(|()| node.is_station_contacted(station)) {
+                Ok(_) => node.queue.resume_jobs(station, jobs),
+                Err(rejection) => reject_jobs(jobs, &make_retryable(rejection)),
+            }
+        });
+    }
+}
