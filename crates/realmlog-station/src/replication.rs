@@ -146,6 +146,11 @@ impl Node {
         proposal: EncodedProposal,
         priority: Priority,
     ) -> Result<Applied, Rejection> {
+        if !self.has_base_machine_version()? {
+            // Entries that waited here could overtake each other.
+            require!(proposal.entries.is_empty(), StationUnavailable, "the station is starting");
+            self.enable_base_machine_version().await?;
+        }
         for root in proposal.large_closure_roots {
             Box::pin(self.replicate_large_closure(root, priority)).await?;
         }
@@ -188,7 +193,8 @@ impl Node {
         self.replicate(Proposal::from(command), Vec::new(), priority).await
     }
 
-    async fn propose(
+    /// Proposes `payload` as it is, under any version of the state machine.
+    pub async fn propose(
         &self,
         payload: Bytes,
         entries: GroupedEntries,
@@ -213,6 +219,7 @@ impl Node {
     ) -> Result<Applied, Rejection> {
         let ticker = self.transport.ticker();
         if !ticker.is_paced()
+            || !self.has_base_machine_version()?
             || !proposal.large_closure_roots.is_empty()
             || borsh::object_length(&proposal).is_ok_and(|length| length > MAX_DEFERRED_BYTES)
         {

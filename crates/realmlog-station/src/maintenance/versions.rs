@@ -8,12 +8,12 @@ use realmlog_protocol::{Hash, Rejection, decode, encode, reject, require};
 use realmlog_transport::{Channel, Frame, Link, Priority, Session};
 
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, RecordKey, StationState};
+use crate::machine::{Command, GroupedEntries, Proposal, RecordKey, StationState};
 use crate::node::Node;
 
 /// An empty request to a sibling, which answers with its highest version as a `u32`.
 const RULES_VERSION_CHANNEL: Channel = Channel::new(20, Priority::Normal);
-/// The same for the state machine. A build that has only version 1 does not answer.
+/// The same for the state machine.
 const MACHINE_VERSION_CHANNEL: Channel = Channel::new(23, Priority::Normal);
 
 pub(super) fn register_version_handlers(node: &Node) {
@@ -60,27 +60,19 @@ async fn find_common_version(
 
 pub(super) async fn enable_machine_version(node: Arc<Node>) -> Result<(), Rejection> {
     let version = StationState::LATEST_VERSION;
-    if !node.is_leader()
-        || (node.has_machine_version(version)? && node.read_archive_secret().is_ok())
-    {
+    if !node.is_leader() {
+        return Ok(());
+    }
+    if !node.has_base_machine_version()? || node.read_archive_secret().is_err() {
+        node.enable_base_machine_version().await?;
+    }
+    if node.has_machine_version(version)? {
         return Ok(());
     }
     let own_version = node.config.max_machine_version;
     let common_version = find_common_version(&node, MACHINE_VERSION_CHANNEL, own_version).await?;
-    let mut records = Vec::new();
-    for version in 2..=common_version {
-        if !node.has_machine_version(version)? {
-            records.push((RecordKey::MachineVersion(version), Bytes::new()));
-        }
-    }
-    // Every backup needs it, also one from before the station has an archive.
-    if common_version >= StationState::ARCHIVE_VERSION {
-        records.push((RecordKey::ArchiveSecret, encode(&Hash(rand::random())).into()));
-    }
-    if !records.is_empty() {
-        let command = Command::PutRecords(records);
-        // A station with a full disk needs the version that archives.
-        node.replicate_command(command, realmlog_consensus::Priority::High).await?;
+    if !node.has_machine_version(common_version)? {
+        node.enable_machine_versions(common_version).await?;
     }
     require!(
         common_version >= version,
@@ -94,6 +86,32 @@ impl Node {
     pub fn has_machine_version(&self, version: u32) -> Result<bool, Rejection> {
         let result = self.read_state().has_machine_version(&self.ledgers.governed, version);
         result.map_err(convert_ledger_error)
+    }
+
+    /// Returns the version that needs no sibling's answer, because the transport refuses every
+    /// release without it. The leader enables it before it proposes anything else.
+    fn get_base_machine_version(&self) -> u32 {
+        StationState::INTEGRITY_VERSION.min(self.config.max_machine_version)
+    }
+
+    pub fn has_base_machine_version(&self) -> Result<bool, Rejection> {
+        self.has_machine_version(self.get_base_machine_version())
+    }
+
+    pub async fn enable_base_machine_version(&self) -> Result<(), Rejection> {
+        self.enable_machine_versions(self.get_base_machine_version()).await
+    }
+
+    /// Enables all versions through `last_version`. Existing records keep their values.
+    async fn enable_machine_versions(&self, last_version: u32) -> Result<(), Rejection> {
+        let keys = (1..=last_version).map(RecordKey::MachineVersion);
+        let mut records = Vec::from_iter(keys.map(|key| (key, Bytes::new())));
+        // Every backup needs it, also one from before the station has an archive.
+        records.push((RecordKey::ArchiveSecret, encode(&Hash(rand::random())).into()));
+        let payload = Proposal::from(Command::PutRecords(records)).encode_with_entries(&[]);
+        // A station with a full disk needs the version that archives.
+        let priority = realmlog_consensus::Priority::High;
+        self.propose(payload, GroupedEntries::default(), priority).await.map(drop)
     }
 }
 
