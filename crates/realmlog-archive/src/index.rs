@@ -265,23 +265,15 @@ impl Session {
 
     /// Writes and verifies the run of the next `volume`, from its own `entries` and the runs that
     /// it replaces, and records the run's size in `volume`.
-    /// With `omits_damaged_runs`, it succeeds although one of those runs cannot be repaired.
-    pub async fn write_run(
-        &self,
-        volume: &mut Volume,
-        mut entries: Vec<IndexEntry>,
-        omits_damaged_runs: bool,
-    ) -> Result<()> {
+    /// It succeeds although one of those runs cannot be repaired.
+    pub async fn write_run(&self, volume: &mut Volume, mut entries: Vec<IndexEntry>) -> Result<()> {
         let inputs = list_input_runs(volume.id.number).map(|number| self.read_volume(number));
         let inputs = inputs.collect::<Result<_>>()?;
-        let error = match self.write_merged_run(volume, entries.clone(), inputs).await {
-            Err(error) if count_run_volumes(volume.id.number) > 1 => error,
-            result => return result,
-        };
-        let (inputs, omissions) = self.repair_input_runs(volume.id.number).await?;
-        if !omissions.is_empty() && !omits_damaged_runs {
-            return Err(error);
+        let result = self.write_merged_run(volume, entries.clone(), inputs).await;
+        if result.is_ok() || count_run_volumes(volume.id.number) <= 1 {
+            return result;
         }
+        let (inputs, omissions) = self.repair_input_runs(volume.id.number).await?;
         entries.extend(omissions);
         self.write_merged_run(volume, entries, inputs).await
     }
@@ -397,7 +389,7 @@ mod tests {
             );
             let mut volume = Volume::default();
             session.prepare_location().await?;
-            session.write_run(&mut volume, entries.clone(), false).await?;
+            session.write_run(&mut volume, entries.clone()).await?;
             assert!(volume.lengths[Part::Index as usize] > UPLOAD_PART_BYTES as u64);
 
             let mut values = session.find_in_run(&volume, hash_group(7)).await?;

@@ -417,22 +417,6 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn edit_and_the_exclusive_lock_of_version_0_2_exclude_each_other() {
-        let root = tempfile::tempdir().unwrap();
-        let objects = open_directory(root.path());
-        objects.create_location().await.unwrap();
-        objects.write_object(NAME, "original".into()).await.unwrap();
-        let lock = std::fs::File::create(root.path().join("organization/erasure.lock")).unwrap();
-
-        let edit = objects.begin_edit(NAME).await.unwrap();
-        lock.try_lock().unwrap_err();
-        objects.finish_edit(NAME, edit).await.unwrap();
-        lock.lock().unwrap();
-
-        assert!(objects.begin_edit(NAME).await.is_err());
-    }
-
-    #[tokio::test]
     async fn write_to_an_empty_mount_point_fails() {
         let root = tempfile::tempdir().unwrap();
 

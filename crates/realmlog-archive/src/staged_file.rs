@@ -10,15 +10,11 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-/// Version 0.2.0 locks it exclusively for a replacement.
-const LOCK_FILE_NAME: &str = "erasure.lock";
-
 /// The next content of an object. It is removed unless it is published.
 pub(crate) struct StagedFile {
     file: File,
     staging_path: PathBuf,
     object_path: PathBuf,
-    shared_lock: Option<File>,
 }
 
 impl StagedFile {
@@ -37,16 +33,12 @@ impl StagedFile {
             }
             result => result?,
         };
-        Ok(Self { file, staging_path, object_path: directory.join(name), shared_lock: None })
+        Ok(Self { file, staging_path, object_path: directory.join(name) })
     }
 
     /// Like [`Self::create`], and makes every earlier write in the volume's directory fail.
     pub fn create_replacement(directory: &Path, name: &str) -> io::Result<Self> {
-        let lock_path = directory.join(LOCK_FILE_NAME);
-        let lock = File::options().read(true).append(true).create(true).open(lock_path)?;
-        lock.try_lock_shared().map_err(|_| io::Error::other("another node is erasing bodies"))?;
-        let mut staged = Self::create(directory, name)?;
-        staged.shared_lock = Some(lock);
+        let staged = Self::create(directory, name)?;
         remove_staged_files(&staged.staging_path)?;
         Ok(staged)
     }

@@ -125,7 +125,6 @@ impl Fixture {
 
     async fn write_round(&self) {
         let mut round = self.begin_round();
-        round.allow_run_omission();
         while let Some(update) = self.archive.prepare_update(&mut round).await.unwrap() {
             assert!(self.apply_update(&update, KEY_EPOCH));
         }

@@ -46,9 +46,7 @@ pub struct Round {
     erasure_error: Option<ArchiveError>,
     /// The failure that has ended the round's volumes. The round goes on with its erasures.
     write_error: Option<ArchiveError>,
-    omits_damaged_runs: bool,
     is_in_adoption: bool,
-    archives_closed_redactions: bool,
     /// The indexes of the redactions that this round has yet to write, in each closed realm that it has met.
     unwritten_redactions: BTreeMap<RealmId, Range<u64>>,
     /// The closed realms in which this round has erased bodies whose redactions are in no volume yet.
@@ -70,9 +68,7 @@ impl Round {
             failed_tasks,
             erasure_error: None,
             write_error: None,
-            omits_damaged_runs: false,
             is_in_adoption: false,
-            archives_closed_redactions: false,
             unwritten_redactions: BTreeMap::new(),
             unfinished_tasks: Vec::new(),
         }
@@ -98,19 +94,9 @@ impl Round {
         self.erasure_error.as_ref()
     }
 
-    /// Lets an index leave out a run that cannot be repaired. Version 0.2.0 would not notice the omission.
-    pub fn allow_run_omission(&mut self) {
-        self.omits_damaged_runs = true;
-    }
-
     /// Marks the round's volumes as written by a recovering station that does not sign yet.
     pub fn mark_as_adoption(&mut self) {
         self.is_in_adoption = true;
-    }
-
-    /// Lets manifests hold the redactions of closed realms. Version 0.2.0 cannot read those.
-    pub fn allow_closed_redactions(&mut self) {
-        self.archives_closed_redactions = true;
     }
 
     /// Returns whether a volume could not be written. The round then fails at its end.
@@ -206,9 +192,7 @@ impl Session {
             if round.pass_end_time.is_none() {
                 let (cutoff_time, mut unwritten) =
                     (builder.volume.cutoff_time, round.unwritten_redactions.clone());
-                if round.archives_closed_redactions {
-                    builder.append_closed_realms(&mut unwritten)?;
-                }
+                builder.append_closed_realms(&mut unwritten)?;
                 if !builder.commits.is_empty() || !builder.closed_redactions.is_empty() {
                     let update = builder.write_volume().await?;
                     round.unwritten_redactions = unwritten;
@@ -239,9 +223,7 @@ impl Session {
         for task in tasks.into_iter().take(MAX_FAILED_TASKS - round.failed_tasks.len()) {
             match self.run_erasure_task(task, &round.signer).await {
                 // The next round writes the redactions after the finished ones.
-                Ok(CatalogUpdate::FinishClosedRedactions { realm, count })
-                    if round.archives_closed_redactions =>
-                {
+                Ok(CatalogUpdate::FinishClosedRedactions { realm, count }) => {
                     let written_count = round.unwritten_redactions.get(&realm).map_or_else(
                         || count_finished_closed_redactions(&self.governed, &realm),
                         |indexes| indexes.start,
@@ -323,7 +305,6 @@ pub(crate) struct VolumeBuilder<'a> {
     index_seed: Hash,
     keeps_basis_window: bool,
     is_in_adoption: bool,
-    omits_damaged_runs: bool,
     objects: [Vec<u8>; 3],
     blocks: Vec<BlockDescriptor>,
     open_block: Option<BlockEncoder>,
@@ -355,7 +336,6 @@ impl<'a> VolumeBuilder<'a> {
         let (objects, blocks, index_entries, commits, redactions) = Default::default();
         Self {
             keeps_basis_window: session.governed.can_keep_basis_window(),
-            omits_damaged_runs: round.omits_damaged_runs,
             is_in_adoption: round.is_in_adoption,
             session,
             signer,
@@ -556,7 +536,7 @@ impl<'a> VolumeBuilder<'a> {
         }
         // A write that is still in progress would follow the removal of a failed upload.
         join_all(writes).await.into_iter().collect::<Result<()>>()?;
-        session.write_run(&mut volume, self.index_entries, self.omits_damaged_runs).await?;
+        session.write_run(&mut volume, self.index_entries).await?;
 
         let roots = [signer.checkpoint.station_certificate, signer.checkpoint.revocation_hash];
         let roots = Vec::from_iter(

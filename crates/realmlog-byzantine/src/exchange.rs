@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use foldhash::HashMap;
 use realmlog_federation::wire::{
     AnnouncedHead, EvidenceRequest, HeadsKind, Message, MisbehaviourProof, PageRequest, Request,
@@ -30,8 +30,6 @@ pub struct Exchange {
     pub served_evidence: HashMap<EvidenceId, Arc<EvidenceObject>>,
     /// The answer to a request for the certificate of each commit hash.
     pub transfer_certificates: HashMap<Hash, CommitCertificate>,
-    /// Drops such requests instead, as builds up to 0.2.0 do.
-    pub is_earlier_build: bool,
     /// Each served revocation segment takes one of these edits, until none is left.
     pub segment_edits: Vec<EditSegment>,
     /// The edited segments that were served.
@@ -126,9 +124,8 @@ impl Exchange {
                 self.serve_segment(item).map_or(Response::NotFound, Response::Revocations)
             }
             Request::MirroredHeads => Response::MirroredHeads(Vec::new()),
-            Request::TenureEnd(_) | Request::RemovalStation(_) => Response::NotFound,
+            Request::RemovalStation(_) => Response::NotFound,
             Request::TransferCertificate { hash, .. } => {
-                ensure!(!self.is_earlier_build, "an earlier build cannot decode {request:?}");
                 let certificate = self.transfer_certificates.get(hash).cloned();
                 certificate.map_or(Response::NotFound, Response::TransferCertificate)
             }

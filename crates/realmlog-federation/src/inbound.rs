@@ -302,9 +302,9 @@ impl Context {
             }
             Request::Evidence(requests) if is_large_request(requests) => MAX_PAGE_BYTES as usize,
             Request::Revocations(_) => MAX_PAGE_BYTES as usize,
-            Request::TenureEnd(_)
-            | Request::TransferCertificate { .. }
-            | Request::RemovalStation(_) => RESERVED_BYTES_PER_BODY,
+            Request::TransferCertificate { .. } | Request::RemovalStation(_) => {
+                RESERVED_BYTES_PER_BODY
+            }
             // Live commits wait for evidence, so a small request is never queued behind history.
             Request::Evidence(_) | Request::MirroredHeads => 0,
         };
@@ -417,7 +417,6 @@ impl Context {
                 let heads = self.include_salvaged_heads(caller, self.serve_mirrored_heads(caller));
                 encode(&heads.map_or(Response::Unavailable, Response::MirroredHeads))
             }
-            Request::TenureEnd(end) => encode(&self.serve_tenure_end(&end)),
             Request::TransferCertificate { commit, hash } => {
                 encode(&self.serve_transfer_certificate(commit, hash))
             }

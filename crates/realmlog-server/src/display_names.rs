@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use realmlog_api::{Api, DisplayNameSender};
 use realmlog_protocol::{OrganizationId, decode, encode};
-use realmlog_transport::{Channel, Frame, Link, Priority, Session, Transport, TransportError};
+use realmlog_transport::{Channel, Frame, Link, Priority, Session, Transport};
 
 use crate::node::Node;
 
@@ -54,14 +54,11 @@ impl DisplayNameSender for Node {
 
 /// Tries the nodes of `organization` in turn.
 async fn call_nodes(transport: &Transport, organization: OrganizationId, request: Vec<u8>) -> bool {
-    let nodes = transport.directory().list_nodes(&organization);
-    let mut older_build_count = 0;
-    for node in &nodes {
-        match transport.call(Link::Bulk(*node), NAME_CHANNEL, &request, CALL_TIMEOUT).await {
-            Ok(response) if decode(&response).is_ok_and(|is_final: bool| is_final) => return true,
-            Err(TransportError::NoResponse) => older_build_count += 1,
-            _ => {}
+    for node in transport.directory().list_nodes(&organization) {
+        let result = transport.call(Link::Bulk(node), NAME_CHANNEL, &request, CALL_TIMEOUT).await;
+        if result.is_ok_and(|response| decode(&response).is_ok_and(|is_final: bool| is_final)) {
+            return true;
         }
     }
-    older_build_count > nodes.len() / 2
+    false
 }

@@ -12,7 +12,7 @@ use realmlog_transport::Link;
 
 use crate::Station;
 use crate::errors::{convert_archive_error, convert_consensus_error, convert_ledger_error};
-use crate::machine::{Command, RecordKey, StationState, read_assumed_generation};
+use crate::machine::{Command, RecordKey, read_assumed_generation};
 use crate::maintenance::AnnotationListing;
 use crate::node::Node;
 
@@ -168,7 +168,7 @@ impl Node {
             .read_value(&self.ledgers.governed)
             .map_err(convert_ledger_error)?;
         decode(&value.ok_or_else(|| {
-            reject!(UpgradeRequired, "archiving starts once every node of the station has reported a version that supports it")
+            reject!(StationUnavailable, "the leader has not stored the archive's secret yet")
         })?)
     }
 
@@ -200,10 +200,6 @@ impl Node {
         let mut round = Round::new(barrier.time_ms, signer);
         if self.is_history_provisional()? {
             round.mark_as_adoption();
-        }
-        if self.has_machine_version(StationState::INTEGRITY_VERSION)? {
-            round.allow_run_omission();
-            round.allow_closed_redactions();
         }
         Ok(round)
     }

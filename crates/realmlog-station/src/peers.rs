@@ -75,8 +75,7 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Returns the commit time before which the stations of the mirrored `realm` have expired its messages.
     fn find_expiry_cutoff(&self, realm: &RealmId) -> Timestamp;
 
-    /// Returns how many commits the station of `head` serves of that realm, for a build that cannot
-    /// list its heads on request. Any node may call it.
+    /// Returns how many commits the station of `head` serves of that realm. Any node may call it.
     fn probe_commit_count<'a>(
         &self,
         transport: &'a Transport,

@@ -1,4 +1,4 @@
-"""A leader that hangs during an erasure keeps `erasure.lock`, and the two healthy nodes then archive nothing and refuse content.
+"""A leader that hangs during an erasure must not keep the two healthy nodes from archiving and accepting content.
 
 With --control the leader is paused while it does not hold the lock.
 """
@@ -26,22 +26,24 @@ STORAGE_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 EXPECTED = "with one of three nodes paused, the station accepts 50 MiB"
 
 
-def holds_erasure_lock(node):
+def is_replacing_object(node):
+    """Return whether `node` has opened the staged file `OBJECT#NUMBER` of an object that exists."""
     for descriptor in Path(f"/proc/{node.process.pid}/fd").iterdir():
         with contextlib.suppress(OSError):
-            if os.readlink(descriptor).endswith("erasure.lock"):
-                return "FLOCK" in Path(f"/proc/{node.process.pid}/fdinfo/{descriptor.name}").read_text()
+            object_path, separator, _ = os.readlink(descriptor).partition("#")
+            if separator and os.path.exists(object_path):
+                return True
     return False
 
 
 def pause_during_erasure(leader, event_ids):
-    """Return whether the leader was paused while it held the lock."""
+    """Return whether the leader was paused during an erasure."""
     for event_id in event_ids:
         run_cli("message", "redact", "project", event_id, "-c", "alpha")
-        if wait_until(lambda: holds_erasure_lock(leader), 6, interval_seconds=0.0005):
+        if wait_until(lambda: is_replacing_object(leader), 6, interval_seconds=0.0005):
             leader.process.send_signal(signal.SIGSTOP)
             time.sleep(0.1)
-            if holds_erasure_lock(leader):
+            if is_replacing_object(leader):
                 return True
             leader.process.send_signal(signal.SIGCONT)
     return False
@@ -60,7 +62,7 @@ def run_scenario():
     if IS_CONTROL:
         leader.process.send_signal(signal.SIGSTOP)
     elif not pause_during_erasure(leader, event_ids[1:]):
-        raise RuntimeError("the leader was never paused while it held erasure.lock")
+        raise RuntimeError("the leader was never paused during an erasure")
     others = [node for node in nodes if node is not leader]
     options = ["-c", "alpha", "--endpoint", ",".join(node.url for node in others), "--retry-timeout", "30s"]
     run_cli("message", "redact", "project", event_ids[0], *options)

@@ -72,9 +72,9 @@ async fn get_time(
         }
         Err(error) if error.0.code.is_retryable() => return Err(error),
         // This organization is the station, or the caller cannot write to the realm.
-        _ => None,
+        _ => own_time,
     };
-    Ok(Json(OrganizationTime { time: time.unwrap_or(own_time) }))
+    Ok(Json(OrganizationTime { time }))
 }
 
 /// Returns station health, counters and peer lag. It names only the caller's realms.

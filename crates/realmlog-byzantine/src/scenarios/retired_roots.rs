@@ -160,22 +160,9 @@ pub async fn check_retired_root_resume(harness: &Harness, seed: u64) -> Result<(
     harness.expect_realm(target, &fixture.get_head(), Expected::Stopped(None)).await
 }
 
-pub async fn check_retired_key_transfer(harness: &Harness, seed: u64) -> Result<()> {
-    tokio::try_join!(
-        check_transfer_confirmation(harness, derive_seed(seed, "relayed"), false),
-        check_transfer_confirmation(harness, derive_seed(seed, "earlier build"), true),
-    )
-    .map(drop)
-}
-
 /// A relay offers a transfer under the station's retired key, and the station says nothing about it.
-/// It counts once the relay has the current key's certificate or, if `is_earlier_build`, once the
-/// station serves the commit.
-async fn check_transfer_confirmation(
-    harness: &Harness,
-    seed: u64,
-    is_earlier_build: bool,
-) -> Result<()> {
+/// It counts once the relay has the current key's certificate.
+pub async fn check_retired_key_transfer(harness: &Harness, seed: u64) -> Result<()> {
     let (station, target) = (harness.start_peer(seed, "station").await?, &harness.beta);
     let relay = harness.start_peer(seed, "relay").await?;
     let mut fixture = harness.publish_realm(&station, target, &[relay.id], seed).await?;
@@ -185,7 +172,6 @@ async fn check_transfer_confirmation(
     present_keys(&station, &current, target).await?;
     fixture.transfer_realm().await?;
     let transfer_hash = fixture.get_head().compute_hash();
-    let transfer_run = retired.certify_run(fixture.realm.run.clone());
     fixture.commit_posts(1).await?;
     fixture.add_evidence(&current);
     relay.serve_evidence(target.id(), &fixture.list_evidence());
@@ -206,12 +192,7 @@ async fn check_transfer_confirmation(
     refusal.await.context(Violation::InvalidAccepted)?;
     harness.expect_realm(target, &head, Expected::NotAhead).await?;
 
-    if is_earlier_build {
-        let mut exchange = station.lock_exchange(target.id());
-        exchange.is_earlier_build = true;
-        exchange.served_runs.insert(head.realm, vec![transfer_run]);
-    }
-    offer_history(if is_earlier_build { &retired } else { &current }).await?;
+    offer_history(&current).await?;
     harness.expect_realm(target, &fixture.get_head(), Expected::Running).await
 }
 

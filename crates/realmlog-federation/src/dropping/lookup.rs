@@ -34,7 +34,7 @@ impl Context {
         Some(LookupResponse { commit_numbers })
     }
 
-    /// Asks the station. If it is unreachable or has an older build, reads the history from any source.
+    /// Asks the station. If it is unreachable, reads the history from any source.
     pub(super) async fn find_dropped_commits(
         self: &Arc<Self>,
         realm: RealmId,

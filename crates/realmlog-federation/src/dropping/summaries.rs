@@ -84,7 +84,7 @@ impl Context {
                 let index = summary.stations.binary_search_by_key(station, |(id, _)| *id).ok()?;
                 Some(summary.stations[index].1)
             }
-            // An earlier version sends no summary.
+            // No summary has arrived in this session.
             None => self.is_connected_to(station).then_some(0),
         }
     }

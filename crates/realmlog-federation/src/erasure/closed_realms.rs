@@ -9,7 +9,7 @@ use realmlog_core::{CheckError, Pending, SignaturePolicy, Verifier};
 use realmlog_ledger::{ClosedRedactions, Ledger, LedgerError, LogId, RedactionChain};
 use realmlog_protocol::{Entry, EvidenceId, OrganizationId, RealmId, decode, encode};
 use realmlog_store::disk::WriteClass;
-use realmlog_transport::{Link, NodeId, Session, TransportError};
+use realmlog_transport::{Link, NodeId, Session};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -196,7 +196,7 @@ impl Context {
     }
 
     /// Returns the valid redactions of one page of the list that a member's `node` keeps of a
-    /// governed realm. A node that has no more, or that runs an earlier build, returns none.
+    /// governed realm. A node that has no more returns none.
     pub async fn request_member_redactions(
         self: &Arc<Self>,
         node: NodeId,
@@ -205,11 +205,7 @@ impl Context {
     ) -> Result<Vec<Entry>> {
         let session = self.get_call_session(Link::Bulk(node), REQUEST_TIMEOUT).await?;
         let entries = match self.download_redactions(&session, realm, first_index).await {
-            Err(
-                FederationError::NotFound | FederationError::Transport(TransportError::NoResponse),
-            ) if !session.is_closed() => {
-                return Ok(Vec::new());
-            }
+            Err(FederationError::NotFound) if !session.is_closed() => return Ok(Vec::new()),
             entries => entries?,
         };
         let context = self.clone();

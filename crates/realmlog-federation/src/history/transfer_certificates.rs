@@ -16,14 +16,14 @@ use realmlog_ledger::TransferCommit;
 use realmlog_protocol::{
     CommitCertificate, Hash, KeyEpoch, OrganizationId, RealmId, decode, encode,
 };
-use realmlog_transport::{Link, TransportError};
+use realmlog_transport::Link;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::intake::Origin;
-use crate::wire::{CommitReference, PageRequest, Request, Response, TenureEnd, decode_page};
+use crate::wire::{CommitReference, PageRequest, Request, Response, decode_page};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const ROTATION_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,13 +43,6 @@ impl Context {
             false => self.read_transfer_certificate(&commit.realm, commit.number),
         };
         certificate.map_or(Response::NotFound, Response::TransferCertificate)
-    }
-
-    /// Answers a node of version 0.2.0, which applies a transfer unless its station disowns it.
-    pub fn serve_tenure_end(&self, end: &TenureEnd) -> Response {
-        let is_genuine = self.is_own_transfer(&end.realm, end.commit_number, end.commit_hash);
-        let is_known = self.ledgers.get_head(&end.realm).is_some();
-        if is_genuine || is_known { Response::TenureEnd { is_genuine } } else { Response::NotFound }
     }
 
     fn is_own_transfer(&self, realm: &RealmId, number: u64, hash: Hash) -> bool {
@@ -158,14 +151,9 @@ impl Context {
         let TransferCommit { realm, number, hash, .. } = *transfer;
         let request =
             Request::TransferCertificate { commit: CommitReference { realm, number }, hash };
-        let certificate = match self.call_peer(link, &request, REQUEST_TIMEOUT).await {
-            Ok(Response::TransferCertificate(certificate)) => certificate,
-            Ok(_) => return Err(build_variant_error()),
-            // An earlier build drops the request, but serves the commit.
-            Err(FederationError::Transport(TransportError::NoResponse)) => {
-                self.request_commit_certificate(link, realm, number).await?
-            }
-            Err(error) => return Err(error),
+        let response = self.call_peer(link, &request, REQUEST_TIMEOUT).await?;
+        let Response::TransferCertificate(certificate) = response else {
+            return Err(build_variant_error());
         };
         self.resolve_certificates(link, realm, &[certificate.station_certificate], &[]).await?;
         Ok(certificate)

@@ -169,6 +169,8 @@ impl MisbehaviourProof {
 
 /// A call to any node, on any kind of link.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Request {
     History(PageRequest),
     Evidence(#[borsh(deserialize_with = "bounds::read_request_items")] Vec<EvidenceRequest>),
@@ -181,15 +183,12 @@ pub enum Request {
     MirroredHeads,
     /// Asks for a revocation entry and its ancestors, [`MAX_SEGMENT_LENGTH`] at most.
     Revocations(EvidenceRequest),
-    /// Asks a former station whether it made a transfer. Only version 0.2.0 sends it.
-    TenureEnd(TenureEnd),
-    /// Asks for the former station's newest certificate of the transfer in `commit`. Builds up to
-    /// 0.2.0 do not answer.
+    /// Asks for the former station's newest certificate of the transfer in `commit`.
     TransferCertificate {
         commit: CommitReference,
         hash: Hash,
-    },
-    /// Asks which station ordered the caller's removal from a realm. Builds up to 0.2.0 do not answer.
+    } = 6,
+    /// Asks which station ordered the caller's removal from a realm.
     RemovalStation(RealmId),
 }
 
@@ -216,9 +215,9 @@ pub struct PageRequest {
 }
 
 impl PageRequest {
-    /// Marks an authority probe. A node of an older version answers it as any other request.
+    /// Marks an authority probe.
     const AUTHORITY_PROBE_BYTES: u32 = 2;
-    /// Marks a request for dropped commits in the same way.
+    /// Marks a request for dropped commits.
     const DROPPED_COMMITS_BYTES: u32 = (1 << 20) + 3;
 
     /// Asks for commit `number` alone.
@@ -248,15 +247,6 @@ impl PageRequest {
     }
 }
 
-/// The commit whose transfer ends a tenure.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TenureEnd {
-    pub realm: RealmId,
-    pub tenure: u32,
-    pub commit_number: u64,
-    pub commit_hash: Hash,
-}
-
 /// A commit of a realm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct CommitReference {
@@ -276,6 +266,8 @@ pub struct EvidenceRequest {
 
 /// The answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Response {
     /// One run, as written by [`encode_page`].
     History(Vec<u8>),
@@ -291,11 +283,7 @@ pub enum Response {
     Unavailable,
     /// Ends with the requested entry.
     Revocations(RevocationSegment),
-    /// Whether the node's station made that transfer.
-    TenureEnd {
-        is_genuine: bool,
-    },
-    TransferCertificate(CommitCertificate),
+    TransferCertificate(CommitCertificate) = 8,
     /// The node has dropped the caller's own commits, and no other node has supplied them.
     Dropped,
     RemovalStation(OrganizationId),

@@ -13,7 +13,6 @@ use realmlog_consensus::NodeIndex;
 use realmlog_protocol::{Rejection, decode, encode, require};
 use realmlog_transport::{Channel, Link, Priority, create_call_handler};
 
-use crate::machine::StationState;
 use crate::node::Node;
 
 /// A sibling answers an [`AccessQuery`] with a `bool`.
@@ -113,9 +112,7 @@ impl Node {
     /// Fails if `update` lists the first volume, and only a minority of the voters can read it. Later
     /// volumes are written only beside listed ones.
     pub async fn require_shared_archive(&self, update: &CatalogUpdate) -> Result<(), Rejection> {
-        if let Some(name) = update.get_first_manifest_name()
-            && self.has_machine_version(StationState::INTEGRITY_VERSION)?
-        {
+        if let Some(name) = update.get_first_manifest_name() {
             let (siblings, voter_count) =
                 self.query_archive_access(&AccessQuery::HasObject(name)).await;
             let reader_count = siblings.len() + 1;

@@ -115,13 +115,6 @@ impl Node {
     }
 }
 
-impl crate::Station {
-    /// Returns whether every replica runs a build with `StationState::INTEGRITY_VERSION`.
-    pub fn has_integrity_version(&self) -> Result<bool, Rejection> {
-        self.node.has_machine_version(StationState::INTEGRITY_VERSION)
-    }
-}
-
 pub(super) async fn enable_rules_version(node: Arc<Node>) -> Result<(), Rejection> {
     let (own_version, enabled_version) =
         (node.config.max_rules_version, node.read_state().rules_version);

@@ -109,7 +109,7 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
 }
 
 /// Returns the item that tells the receiver which events belong to one batch, if that matters.
-pub(super) fn build_batch_item(jobs: &[Job<Outbound>]) -> Option<WireItem<'static>> {
+fn build_batch_item(jobs: &[Job<Outbound>]) -> Option<WireItem<'static>> {
     let lengths = list_batch_lengths(jobs, |item| match item {
         Outbound::Admitted(entry) => Some(entry.get_event()),
         Outbound::Bare(event) => Some(event.get_event()),

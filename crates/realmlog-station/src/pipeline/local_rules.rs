@@ -52,7 +52,7 @@ pub(super) fn refuse_withdrawn_signers(node: &Node, cycle: &mut Cycle) {
 }
 
 /// Refuses a hold that would have ended when it commits, only because station time is ahead of the
-/// clocks. Version 0.2.0 of the clients measures holds from the realm's last commit.
+/// clocks. A client may have measured the hold from its own clock.
 pub(super) fn check_hold(node: &Node, action: &Action) -> Result<(), Rejection> {
     if let Action::RecordPut { hold_until: Some(hold_until), .. } = action
         && let Some(skipped_times) = node.find_skipped_times()

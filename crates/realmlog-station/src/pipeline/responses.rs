@@ -11,7 +11,7 @@ use realmlog_protocol::{ErrorCode, Outcome, decode};
 use realmlog_transport::TransportError;
 
 use super::foreign_receipts::replace_invalid_receipts;
-use super::forwarding::{Message, Outbound, build_batch_item, describe_failure, retry_later};
+use super::forwarding::{Message, Outbound, describe_failure, retry_later};
 use crate::node::Node;
 
 /// Verifying more receipts than this costs more than waking a worker.
@@ -64,13 +64,9 @@ fn deliver_responses(node: &Arc<Node>, responses: Vec<Response>) {
         expected.extend(jobs.iter().map(|job| (sender, job.item.describe_receipt(node, sender))));
         let decoded = result.as_ref().and_then(|payload| {
             // The length comes first, so that a long list is never decoded.
-            let has_length = |length: usize| payload.starts_with(&(length as u32).to_le_bytes());
-            // A station of an older version also answers the batch item.
-            let is_complete = has_length(jobs.len())
-                || (has_length(jobs.len() + 1) && build_batch_item(jobs).is_some());
+            let is_complete = payload.starts_with(&(jobs.len() as u32).to_le_bytes());
             let outcomes = is_complete.then(|| decode::<Vec<Outcome>>(payload).ok());
             let mut outcomes = outcomes.flatten().ok_or(&TransportError::NoResponse)?;
-            outcomes.truncate(jobs.len());
             outcomes.iter_mut().for_each(truncate_message);
             Ok(outcomes)
         });

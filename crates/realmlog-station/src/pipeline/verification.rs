@@ -62,7 +62,7 @@ pub(super) fn verify_peer_entries(node: &Node, cycle: &mut Cycle) {
             Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_boxed_entries(entries)
         },
         VerifiedEntry::get_event,
-        // The signer's organization has checked the names, unless it runs an earlier version.
+        // The signer's organization has checked the names.
         |_, _| Ok(()),
         &mut cycle.verified_entries,
     );

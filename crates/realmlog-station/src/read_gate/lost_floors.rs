@@ -187,10 +187,8 @@ async fn recover_floors(node: &Arc<Node>) {
             next_search_time = now + SEARCH_INTERVAL;
             searched_stations = node.list_possible_successors(&realms);
         }
-        for station in &searched_stations {
-            awaited_stations.entry(*station).or_default();
-        }
-        for (station, realms) in awaited_stations {
+        awaited_stations.extend(&searched_stations);
+        for station in awaited_stations {
             let backoff = backoffs
                 .entry(station)
                 .or_insert(Backoff { delay: Duration::ZERO, due_at: Some(now) });
@@ -199,9 +197,7 @@ async fn recover_floors(node: &Arc<Node>) {
             {
                 searched_stations.remove(&station);
                 let node = node.clone();
-                calls.spawn(
-                    async move { (station, node.request_station_heads(station, realms).await) },
-                );
+                calls.spawn(async move { (station, node.request_station_heads(station).await) });
             }
         }
         sleep(ROUND_INTERVAL).await;
@@ -295,11 +291,8 @@ impl Node {
 
     /// Gives a floor to each of `realms` that passes the gate, and removes it from them. Returns
     /// the stations whose heads are missing, each with the realms that wait for it.
-    fn confirm_realms(
-        &self,
-        realms: &mut HashSet<RealmId>,
-    ) -> HashMap<OrganizationId, Vec<RealmId>> {
-        let (gate, mut awaited_stations) = (&self.read_gate, HashMap::<_, Vec<_>>::default());
+    fn confirm_realms(&self, realms: &mut HashSet<RealmId>) -> HashSet<OrganizationId> {
+        let (gate, mut awaited_stations) = (&self.read_gate, HashSet::default());
         let mut has_new_floor = false;
         realms.retain(|realm| {
             let Some(head) = self.ledgers.get_head(realm) else { return false };
@@ -307,7 +300,7 @@ impl Node {
                 let Ok(sync_number) = self.raise_floor(realm) else {
                     let is_reported = gate.state.read().reports.get_commit_count(&head).is_some();
                     if !is_reported && head.station != self.organization {
-                        awaited_stations.entry(head.station).or_default().push(*realm);
+                        awaited_stations.insert(head.station);
                     }
                     return true;
                 };
@@ -335,7 +328,7 @@ impl Node {
         for record in records.iter().filter(|record| record.id != self.organization) {
             if !state.reports.reports.contains_key(&record.id) {
                 state.reports.has_all_reports = false;
-                awaited_stations.entry(record.id).or_default();
+                awaited_stations.insert(record.id);
             }
         }
         let reported_realms =

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, stream};
 use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
-use realmlog_transport::{Channel, Link, Priority, TransportError, create_call_handler};
+use realmlog_transport::{Channel, Link, NodeId, Priority, create_call_handler};
 
 use crate::node::Node;
 
@@ -24,8 +24,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 pub(super) const MAX_HEAD_COUNT: usize = 1 << 17;
 /// How long one node of a station may be silent before the next one is also asked.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
-const MAX_PROBED_REALMS: usize = 1_024;
-const MAX_CONCURRENT_PROBES: usize = 32;
 
 /// What a station holds for the caller after a read barrier that began after the call.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -99,75 +97,38 @@ impl Node {
     ) -> Option<StationHeads> {
         let call_node = async |(node, index)| {
             tokio::time::sleep(HEDGE_DELAY * index).await;
-            let session = self.transport.connect(Link::Bulk(node), CONNECT_TIMEOUT).await.ok()?;
-            let call = session.call_with_idle_timeout(channel, &[], CALL_TIMEOUT);
-            Some(call.await)
+            self.request_heads(node, channel, CONNECT_TIMEOUT).await
         };
         let nodes = self.list_nodes_to_call(&station).into_iter().zip(0u32..);
         let mut calls = FuturesUnordered::from_iter(nodes.map(call_node));
-        let mut is_older_build = false;
-        while let Some(result) = calls.next().await {
-            is_older_build |= matches!(result, Some(Err(TransportError::NoResponse)));
-            if let Some(Ok(response)) = result
-                && let Ok(Some(heads)) = decode(&response)
-            {
-                return Some(heads);
+        while let Some(heads) = calls.next().await {
+            if heads.is_some() {
+                return heads;
             }
         }
-        if !is_older_build {
-            return None;
-        }
-        if channel == LEFT_REALMS_CHANNEL {
-            return Some(StationHeads::default());
-        }
-        let heads = self.ledgers.mirror.list_heads().into_iter();
-        let realms = heads.filter(|head| head.station == station).map(|head| head.realm).collect();
-        self.probe_station_heads(station, realms).await
+        None
     }
 
-    /// Asks the nodes of `station` in turn. A build that lacks the call is asked about `realms` only.
+    /// Asks the nodes of `station` in turn for the floors of its realms.
     pub(super) async fn request_station_heads(
         &self,
         station: OrganizationId,
-        realms: Vec<RealmId>,
     ) -> Option<StationHeads> {
-        let mut is_older_build = false;
         for node in self.list_nodes_to_call(&station) {
-            let Ok(session) = self.transport.connect(Link::Bulk(node), CALL_TIMEOUT).await else {
-                continue;
-            };
-            let mut result =
-                session.call_with_idle_timeout(FLOORS_CHANNEL, &[], CALL_TIMEOUT).await;
-            if matches!(result, Err(TransportError::NoResponse)) {
-                result = session.call_with_idle_timeout(HEADS_CHANNEL, &[], CALL_TIMEOUT).await;
-            }
-            match result {
-                Ok(response) => {
-                    if let Ok(Some(heads)) = decode(&response) {
-                        return Some(heads);
-                    }
-                }
-                Err(error) => is_older_build |= error == TransportError::NoResponse,
+            if let Some(heads) = self.request_heads(node, FLOORS_CHANNEL, CALL_TIMEOUT).await {
+                return Some(heads);
             }
         }
-        if is_older_build { self.probe_station_heads(station, realms).await } else { None }
+        None
     }
 
-    /// Finds the heads of `realms` at a `station` whose build lacks [`HEADS_CHANNEL`].
-    async fn probe_station_heads(
+    async fn request_heads(
         &self,
-        station: OrganizationId,
-        realms: Vec<RealmId>,
+        node: NodeId,
+        channel: Channel,
+        connect_timeout: Duration,
     ) -> Option<StationHeads> {
-        let peers = self.peers.get()?;
-        let probe = async |realm| {
-            let head = self.ledgers.get_head(&realm).filter(|head| head.station == station)?;
-            Some((realm, peers.probe_commit_count(&self.transport, head).await?))
-        };
-        let probes = Vec::from_iter(realms.into_iter().take(MAX_PROBED_REALMS).map(probe));
-        let results: Vec<_> =
-            stream::iter(probes).buffer_unordered(MAX_CONCURRENT_PROBES).collect().await;
-        let commit_counts = results.into_iter().flatten().collect();
-        Some(StationHeads { commit_counts, is_complete: false })
+        let session = self.transport.connect(Link::Bulk(node), connect_timeout).await.ok()?;
+        decode(&session.call_with_idle_timeout(channel, &[], CALL_TIMEOUT).await.ok()?).ok()?
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use realmlog_protocol::{OrganizationId, Rejection, Timestamp, decode, encode, require};
-use realmlog_transport::{Channel, Link, Priority, TransportError, create_call_handler};
+use realmlog_protocol::{OrganizationId, Rejection, Timestamp, decode, encode, reject};
+use realmlog_transport::{Channel, Link, Priority, create_call_handler};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Station;
@@ -48,12 +48,12 @@ pub(super) fn register_time_handler(node: &Arc<Node>) {
 }
 
 impl Station {
-    /// Returns the time by which `station` judges holds, or `None` if its release lacks the call.
+    /// Returns the time by which `station` judges holds.
     /// Fails with `station_unavailable` if none of its nodes reports a time.
     pub async fn fetch_station_time(
         &self,
         station: OrganizationId,
-    ) -> Result<Option<Timestamp>, Rejection> {
+    ) -> Result<Timestamp, Rejection> {
         let call_node = |node_id| {
             let node = self.node.clone();
             // The call outlives this request, so that a slow handshake completes for the next one.
@@ -64,14 +64,12 @@ impl Station {
         };
         let nodes = self.node.list_nodes_to_call(&station).into_iter();
         let mut calls = FuturesUnordered::from_iter(nodes.map(call_node));
-        let (deadline, mut is_older_build) = (Instant::now() + CALL_TIMEOUT, false);
+        let deadline = Instant::now() + CALL_TIMEOUT;
         while let Ok(Some(Ok(result))) = timeout_at(deadline, calls.next()).await {
-            is_older_build |= result == Err(TransportError::NoResponse);
             if let Ok(Ok(Some(time))) = result.map(|response| decode(&response)) {
-                return Ok(Some(time));
+                return Ok(time);
             }
         }
-        require!(is_older_build, StationUnavailable, "station {station} has not reported its time");
-        Ok(None)
+        Err(reject!(StationUnavailable, "station {station} has not reported its time"))
     }
 }

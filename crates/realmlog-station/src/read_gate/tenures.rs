@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use realmlog_protocol::{RealmId, Rejection};
 use tokio::sync::Notify;
 
-use crate::machine::{MarkKind, RealmMark, StationState};
+use crate::machine::{MarkKind, RealmMark};
 use crate::node::Node;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -58,9 +58,7 @@ impl Node {
         let first_commits = pending.lock().clone();
         for (realm, first_commit) in first_commits {
             if first_commit > self.get_tenure_start(&realm) {
-                if !self.is_leader()
-                    || !self.has_machine_version(StationState::INTEGRITY_VERSION)?
-                {
+                if !self.is_leader() {
                     return Ok(false);
                 }
                 self.add_marks(RealmMark::Transferred(first_commit), &[realm]).await?;

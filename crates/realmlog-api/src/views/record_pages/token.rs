@@ -64,9 +64,6 @@ impl RealmSource<'_> {
         has_key: bool,
         successor: Option<&(SortKey, RecordKey, Record)>,
     ) -> Result<EventId> {
-        if has_key && !self.api.station.has_integrity_version()? {
-            return Ok(last_put.event_id);
-        }
         let (successor_key, successor_version) =
             successor.map_or((RecordKey::ZERO, 0), |(_, key, record)| (*key, record.version));
         let bytes = encode(&PageToken {
