@@ -2,29 +2,17 @@
 
 alpha transfers a realm to beta, and recovers without beta from a backup that precedes beta's membership. No commit is lost
 or reused: beta's late report returns them all. beta then restarts. The control lets beta report in time.
-With `--previous` or `--released`, beta takes the realm over under 747dab0 or 0.2.0.
 """
 
-import os
-import sys
 import time
 
-from harness import BINARY, IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json, wait_until
-
-PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json, wait_until
 
 EXPECTED = "beta's cursor stays valid in both organizations"
-OLD_BINARY = (
-    PREVIOUS_BINARY
-    if "--previous" in sys.argv
-    else os.environ["REALMLOG_RELEASED_BINARY"]
-    if "--released" in sys.argv
-    else None
-)
 
 
 def run_scenario():
-    beta, alpha = Organization("beta", binary=OLD_BINARY), Organization("alpha")
+    beta, alpha = Organization("beta"), Organization("alpha")
     (node,) = beta.nodes
     realm = create_realm("project", "alpha")
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
@@ -33,10 +21,7 @@ def run_scenario():
     node.run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
     run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
     retry_cli("post", realm, "after the transfer", "-c", "beta")
-    node.stop_server()
-    node.binary = BINARY
-    node.start_server()
-    node.wait_until_ready()
+    node.restart_server()
     cursor = run_json("post", realm, "before the recovery", "-c", "beta")["cursor"]
     if not IS_CONTROL:
         beta.stop_servers()

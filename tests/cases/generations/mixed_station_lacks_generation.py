@@ -1,13 +1,12 @@
-"""A station that accepts a transfer during its rolling upgrade from 747dab0 never learns the realm's generation.
+"""A station that accepts a transfer during its rolling upgrade from 0.3.0 never learns the realm's generation.
 
 alpha loses a record's value in a recovery. Two of beta's three nodes are upgraded, and one of them leads at the acceptance.
-The control upgrades all nodes after the transfer. Needs REALMLOG_PREVIOUS_BINARY.
+The control upgrades all nodes after the transfer.
 """
-
-import os
 
 from harness import (
     BINARY,
+    BINARY_0_3_0,
     IS_CONTROL,
     Organization,
     create_realm,
@@ -18,8 +17,6 @@ from harness import (
     summarize_result,
     wait_until,
 )
-
-PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
 
 EXPECTED = "after the upgrade both organizations give the same cursors and refuse the lost version"
 
@@ -32,7 +29,7 @@ def upgrade_node(node):
 
 
 def run_scenario():
-    beta, alpha = Organization("beta", 3, binary=PREVIOUS_BINARY), Organization("alpha")
+    beta, alpha = Organization("beta", 3, binary=BINARY_0_3_0), Organization("alpha", binary=BINARY_0_3_0)
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
 
@@ -41,7 +38,8 @@ def run_scenario():
     lost_version = int(lost_cursor.split(".")[0]) * 4096
     alpha.restore_backup("alpha.backup")
     beta.start_servers()
-    alpha.recover_station()
+    alpha.nodes[0].run_command("station", "recover", alpha.certify_key())
+    upgrade_node(alpha.nodes[0])
     run_cli("record", "put", realm, "key", "confirmed", "--expect", "absent", "-c", "alpha")
 
     old_nodes = beta.nodes[0 if IS_CONTROL else 2 :]

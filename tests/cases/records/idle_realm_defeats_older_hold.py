@@ -1,11 +1,9 @@
-"""After a corrected clock jump, a client of the previous release gets an ended hold in a realm without a commit since.
+"""After a corrected clock jump, a client that does not ask for station time gets an ended hold in a realm without a commit since.
 
 That client measures a hold from its clock and the realm's last commit, which are both behind station time.
 Needs libfaketime. `--control` leaves out the jump.
 """
 
-import os
-import subprocess
 import time
 
 from harness import (
@@ -19,8 +17,7 @@ from harness import (
     run_cli,
     set_clock_offset,
 )
-
-RELEASED_BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
+from harness.scenarios.local_clock_holds import hold_record
 
 
 def run_scenario():
@@ -39,9 +36,11 @@ def run_scenario():
     time.sleep(3)
 
     def claim_twice(key):
-        arguments = ["record", "claim", realm, key, "--hold", "60s", "-c"]
-        older = subprocess.run([RELEASED_BINARY, *arguments, "alpha"], capture_output=True, check=False, timeout=60)
-        return [result.returncode == 0 for result in (older, run_cli(*arguments, "other", check=False))]
+        is_held = hold_record(realm, key, 60)
+        return [
+            is_held,
+            run_cli("record", "claim", realm, key, "--hold", "60s", "-c", "other", check=False).returncode == 0,
+        ]
 
     # The first pair of claims makes a commit, from which the older client then measures its hold.
     first, second = claim_twice("first"), claim_twice("second")

@@ -1,10 +1,9 @@
-"""After a corrected clock jump, a client of the previous release gets a hold that has already ended, and two claims succeed.
+"""After a corrected clock jump, a client that does not ask for station time gets a hold that has already ended, and two claims succeed.
 
 That client measures a hold from the realm's last commit, and station time now advances in an idle realm while it is ahead
 of the clocks. Needs libfaketime. `--control` leaves out the jump.
 """
 
-import os
 import time
 
 from harness import (
@@ -16,12 +15,10 @@ from harness import (
     retry_cli,
     run_case,
     run_cli,
-    run_program,
     set_clock_offset,
     summarize_result,
 )
-
-RELEASED_BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
+from harness.scenarios.local_clock_holds import hold_record
 
 
 def run_scenario():
@@ -37,12 +34,12 @@ def run_scenario():
     retry_cli("post", realm, "during the jump", "-c", "alpha")
     set_clock_offset(node, "+0")
     time.sleep(20)
-    first = run_program([RELEASED_BINARY, "record", "claim", realm, "task", "--hold", "5s", "-c", "alpha"])
+    assert hold_record(realm, "task", 5)
     start_time = time.monotonic()
     second = run_cli("record", "claim", realm, "task", "-c", "other", check=False)
     elapsed_seconds = time.monotonic() - start_time
     assert elapsed_seconds < 3, elapsed_seconds
-    return second.returncode != 0, f"first: {first!r}; {elapsed_seconds:.1f} s later: {summarize_result(second)}"
+    return second.returncode != 0, f"{elapsed_seconds:.1f} s later: {summarize_result(second)}"
 
 
 run_case(run_scenario, "the second claim fails during the hold of 5 s")

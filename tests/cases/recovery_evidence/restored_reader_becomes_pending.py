@@ -1,15 +1,12 @@
 """After a restore of a 0.1 backup, a realm to which the organization has not written is pending if its station returns late.
 
 The realm to which it has written stays accepted, and an invitation after the upgrade is pending, also after a post.
-With `--control` the station keeps running. Needs REALMLOG_PREVIOUS_BINARY.
+With `--control` the station keeps running.
 """
 
 import json
-import os
 
-from harness import BINARY, IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json, wait_until
-
-PREVIOUS_BINARY = os.environ["REALMLOG_PREVIOUS_BINARY"]
+from harness import IS_CONTROL, open_fixture, retry_cli, run_case, run_json, wait_until
 
 
 def list_realms():
@@ -17,14 +14,9 @@ def list_realms():
 
 
 def run_scenario():
-    alpha, beta = Organization("alpha", binary=PREVIOUS_BINARY), Organization("beta", binary=PREVIOUS_BINARY)
-    create_realm("written", "beta", "alpha", is_accepted=False, binary=PREVIOUS_BINARY)
-    run_cli("realm", "create", "unwritten", "-c", "beta", binary=PREVIOUS_BINARY)
-    run_cli("invite", alpha.person_reference, "unwritten", "-c", "beta", binary=PREVIOUS_BINARY)
-    alpha.nodes[0].run_command("station", "backup", "alpha.backup")
-    for organization in (alpha, beta):
-        organization.stop_servers()
-        organization.nodes[0].binary = BINARY
+    fixture = open_fixture("transfer_and_memberships_0_1")
+    alpha, beta = fixture.alpha, fixture.beta
+    alpha.start_servers()
     if IS_CONTROL:
         beta.start_servers()
     alpha.restore_backup("alpha.backup")
@@ -35,7 +27,7 @@ def run_scenario():
     later_realm = run_json("realm", "create", "later", "-c", "beta")["realm"]
     retry_cli("invite", alpha.person_reference, later_realm, "-c", "beta")
     retry_cli("post", later_realm, "by id", "-c", "alpha", timeout_seconds=90)
-    assert wait_until(lambda: len([realm for realm in list_realms() if realm["name"]]) == 3, 90)
+    assert wait_until(lambda: {realm["name"] for realm in list_realms()} >= {"written", "unwritten", "later"}, 90)
 
     pending_names = {realm["name"] for realm in list_realms() if realm["is_pending"]}
     # An assertion is a harness error, which an expected failure does not hide.

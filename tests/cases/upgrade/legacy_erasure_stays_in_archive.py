@@ -1,25 +1,20 @@
 """A record value that was erased while its station ran 0.1 is written to a new archive, and stays there.
 
 AUTH-10, AUTH-11. The station is upgraded and gets its archive in one restart. `--control` adds the archive after the
-upgraded node has hidden the value. `--via-release` runs version 0.2.0 with the archive first.
+upgraded node has hidden the value.
 """
 
-import os
-import sys
-
-from harness import BINARY, IS_CONTROL, find_files_with, read_body_status, run_case, set_default_binary, wait_until
-from harness.scenarios.legacy_erasure import MARKER, erase_value
+from harness import IS_CONTROL, find_files_with, open_fixture, read_body_status, run_case, wait_until
+from harness.scenarios.legacy_erasure import MARKER
 from harness.scenarios.manifest_damage import archive_post, create_tables
 
 
 def run_scenario():
-    node, realm, put_id = erase_value(os.environ["REALMLOG_PREVIOUS_BINARY"])
-    if "--via-release" in sys.argv:
-        set_default_binary(os.environ["REALMLOG_RELEASED_BINARY"])
-        node.restart_server(create_tables())
-        archive_post(realm, "UNDER-THE-RELEASE")
-        set_default_binary(BINARY)
-    node.restart_server("" if IS_CONTROL else create_tables())
+    fixture = open_fixture("erasure_at_station_0_1")
+    (node,), realm, put_id = fixture.alpha.nodes, fixture.realm, fixture.put_id
+    node.write_configuration("" if IS_CONTROL else create_tables())
+    node.start_server()
+    node.wait_until_ready()
     wait_until(lambda: read_body_status(realm, put_id, "alpha") == "redacted", 40, "the value is hidden")
     if IS_CONTROL:
         node.restart_server(create_tables())

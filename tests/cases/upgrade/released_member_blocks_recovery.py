@@ -1,14 +1,13 @@
-"""A recovery never ends if the station lacks a body in history that a running member of version 0.2.0 has dropped.
+"""A recovery ends although the station lacks a body in history that a running member of 0.3.0 has dropped.
 
-OPS-6. That member tries to fetch the block from the station, and answers with an empty list of bodies.
-With `--control` the member runs this version.
+OPS-6. The station loses that body in an earlier recovery, under 0.3.0. With `--control` the member runs this version.
 """
-
-import os
 
 from harness import (
     BINARY,
+    BINARY_0_3_0,
     IS_CONTROL,
+    certify_key,
     create_organization,
     create_realm,
     find_files_with,
@@ -19,7 +18,6 @@ from harness import (
     run_case,
     run_cli,
     run_json,
-    set_default_binary,
     summarize_result,
     wait_until,
 )
@@ -29,10 +27,8 @@ DROPPED_MARKER, KEPT_MARKER = "DROPPED-MARKER", "KEPT-MARKER"
 
 
 def run_scenario():
-    (node,) = create_organization("alpha")
-    set_default_binary(BINARY if IS_CONTROL else os.environ["REALMLOG_RELEASED_BINARY"])
-    (member,) = create_organization("beta", tables=MEMBER_TABLES)
-    set_default_binary(BINARY)
+    (node,) = create_organization("alpha", binary=BINARY_0_3_0)
+    (member,) = create_organization("beta", tables=MEMBER_TABLES, binary=None if IS_CONTROL else BINARY_0_3_0)
     realm = create_realm("project", "alpha", "beta")
     run_cli("circle", "create", "project/private", "-c", "alpha")
     node.run_command("station", "backup", "first.backup")
@@ -41,7 +37,9 @@ def run_scenario():
     run_cli("post", realm, DROPPED_MARKER, "-c", "alpha")
     wait_until(lambda: find_files_with(member.directory / "data", DROPPED_MARKER), 30, "the member stores the post")
     restore_backup(node, "first.backup")
-    recover_station(node, "alpha")
+    node.run_command("station", "recover", certify_key(node, "alpha"))
+    node.binary = BINARY
+    node.restart_server()
 
     post_filler(realm, "alpha", 30 << 20)
     wait_until(lambda: not find_files_with(member.directory / "data", DROPPED_MARKER), 60, "the member drops the post")

@@ -1,12 +1,10 @@
-"""A recovery undoes a closed realm's redaction that only a member of version 0.2.0 holds.
+"""A recovery keeps a closed realm's redaction that only a member of 0.3.0 holds.
 
-That version does not return its list of such redactions to the station. With `--control` the member runs this version.
+With `--control` the member runs this version.
 """
 
-import os
-
 from harness import (
-    BINARY,
+    BINARY_0_3_0,
     IS_CONTROL,
     create_organization,
     create_realm,
@@ -16,16 +14,13 @@ from harness import (
     run_case,
     run_cli,
     run_json,
-    set_default_binary,
     wait_until,
 )
 
 
 def run_scenario():
     (node,) = create_organization("alpha")
-    set_default_binary(BINARY if IS_CONTROL else os.environ["REALMLOG_RELEASED_BINARY"])
-    create_organization("beta")
-    set_default_binary(BINARY)
+    create_organization("beta", binary=None if IS_CONTROL else BINARY_0_3_0)
     realm = create_realm("project", "alpha", "beta")
     post_id = run_json("post", realm, "confidential", "-c", "alpha")["event_id"]
     run_cli("realm", "close", realm, "-c", "alpha")

@@ -1,17 +1,15 @@
-"""A second recovery from one backup and one `identity/` reuses a key epoch unnoticed, and a realm refuses its writes.
+"""A second recovery from one backup and one `identity/` must not reuse a key epoch, or a realm refuses its writes.
 
-That realm's station runs version 0.2.0 and has been recovered from its archive in between, so it reports nothing of the
-first key. `--control` omits that recovery.
+That realm's station runs 0.3.0 and has been recovered from its archive in between. `--control` omits that recovery.
 """
 
-import contextlib
-import os
 import shutil
 from pathlib import Path
 
 from harness import (
-    BINARY,
+    BINARY_0_3_0,
     IS_CONTROL,
+    certify_key,
     create_archive_table,
     create_organization,
     create_realm,
@@ -21,7 +19,6 @@ from harness import (
     retry_cli,
     run_case,
     run_cli,
-    set_default_binary,
     summarize_result,
     wait_until,
 )
@@ -29,23 +26,14 @@ from harness import (
 MARKER = "UNDER-THE-FIRST-KEY"
 
 
-@contextlib.contextmanager
-def use_released_binary():
-    set_default_binary(os.environ["REALMLOG_RELEASED_BINARY"])
-    yield
-    set_default_binary(BINARY)
-
-
 def run_scenario():
     tables = '[storage]\nmin_local_history = "1s"\n' + create_archive_table("archive", "1s")
     (alpha,) = create_organization("alpha")
-    with use_released_binary():
-        (beta,) = create_organization("beta", tables=tables)
+    (beta,) = create_organization("beta", tables=tables, binary=BINARY_0_3_0)
     realm = create_realm("project", "beta", "alpha")
     wait_until(lambda: list(Path("archive").rglob("*.manifest")), 30, "the first volume")
     alpha.run_command("station", "backup", "alpha.backup")
-    with use_released_binary():
-        beta.run_command("station", "backup", "beta.backup")
+    beta.run_command("station", "backup", "beta.backup")
     shutil.copytree(alpha.directory / "identity", "alpha-identity")
 
     def restore_server():
@@ -60,9 +48,8 @@ def run_scenario():
     wait_until(lambda: find_files_with("archive", MARKER), 60, "the archiving of the post")
     alpha.kill_server()
     if not IS_CONTROL:
-        with use_released_binary():
-            restore_backup(beta, "beta.backup")
-            recover_station(beta, "beta", "--wait", 3, "--skip-unreachable")
+        restore_backup(beta, "beta.backup")
+        beta.run_command("station", "recover", certify_key(beta, "beta"), "--wait", 3, "--skip-unreachable")
 
     restore_server()
     recovery = recover_station(alpha, "alpha", check=False)

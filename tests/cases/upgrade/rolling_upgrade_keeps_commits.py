@@ -1,17 +1,16 @@
-"""Two organizations of three nodes upgrade one node at a time from the last release, while both write.
+"""Two organizations of three nodes upgrade one node at a time from 0.3.0, while both write.
 
 After each step a revocation must hold, a realm must move to the other station, and a node that was down must catch up
 by snapshot. In the end every node has every confirmed post, once and in order. The control upgrades no node.
-Set REALMLOG_RELEASED_BINARY to the build of 3790743.
 """
 
 import json
-import os
 import threading
 import time
 
 from harness import (
     BINARY,
+    BINARY_0_3_0,
     IS_CONTROL,
     Organization,
     create_realm,
@@ -23,7 +22,6 @@ from harness import (
 )
 
 EXPECTED = "every node has every confirmed post and private body, and every revocation holds"
-RELEASED_BINARY = os.environ["REALMLOG_RELEASED_BINARY"]
 TIMEOUT_SECONDS = 90
 
 
@@ -39,7 +37,7 @@ class Writer(threading.Thread):
     def run(self):
         while not self.stop_event.wait(0.1):
             text = f"{self.prefix}{len(self.confirmed_texts) + len(self.errors)};"
-            result = run_cli("post", self.realm, text, "-c", self.context, binary=RELEASED_BINARY, check=False)
+            result = run_cli("post", self.realm, text, "-c", self.context, binary=BINARY_0_3_0, check=False)
             if result.returncode == 0:
                 self.confirmed_texts.append(text)
             else:
@@ -86,20 +84,20 @@ def has_posts(writer, context, node):
 
 
 def run_scenario():
-    alpha, beta = organizations = [Organization(name, 3, binary=RELEASED_BINARY) for name in ["alpha", "beta"]]
+    alpha, beta = organizations = [Organization(name, 3, binary=BINARY_0_3_0) for name in ["alpha", "beta"]]
     fixed_realm, moving_realm = [
-        create_realm(name, "alpha", "beta", is_accepted=False, binary=RELEASED_BINARY) for name in ["fixed", "moving"]
+        create_realm(name, "alpha", "beta", is_accepted=False, binary=BINARY_0_3_0) for name in ["fixed", "moving"]
     ]
-    beta_realm = create_realm("other", "beta", "alpha", is_accepted=False, binary=RELEASED_BINARY)
-    run_cli("circle", "create", f"{moving_realm}/private", "-c", "alpha", binary=RELEASED_BINARY)
-    run_cli("post", f"{moving_realm}/private", "a private body", "-c", "alpha", binary=RELEASED_BINARY)
+    beta_realm = create_realm("other", "beta", "alpha", is_accepted=False, binary=BINARY_0_3_0)
+    run_cli("circle", "create", f"{moving_realm}/private", "-c", "alpha", binary=BINARY_0_3_0)
+    run_cli("post", f"{moving_realm}/private", "a private body", "-c", "alpha", binary=BINARY_0_3_0)
     writers = [Writer(fixed_realm, "beta"), Writer(beta_realm, "alpha")]
     problems = []
 
     steps = [(organization, node) for organization in organizations for node in organization.nodes]
     for index, (organization, node) in enumerate(steps):
         node.stop_server()
-        node.binary = RELEASED_BINARY if IS_CONTROL else BINARY
+        node.binary = BINARY_0_3_0 if IS_CONTROL else BINARY
         node.start_server()
         node.wait_until_ready(TIMEOUT_SECONDS)
         if node is organization.nodes[1]:

@@ -1,16 +1,14 @@
-"""After an upgrade, a station that uses under 70% of its budget refuses redactions and deletions for good.
+"""A station that has grown without standby room, and uses under 70% of its budget, refuses redactions and deletions for good.
 
-The standby room counts its records a second time, so it takes content again only after deletions.
-The station has an archive. `--control` restarts the earlier release. `--keep-records` posts without those deletions.
+An upgrade from 0.2.0 leaves that state, and so does a lowered budget, which the case uses. The standby room counts the
+records a second time, so the station takes content again only after deletions. It has an archive.
+`--control` keeps the budget. `--keep-records` posts without those deletions.
 """
 
-import os
 import sys
 import time
-from pathlib import Path
 
 from harness import (
-    BINARY,
     IS_CONTROL,
     create_archive_table,
     create_organization,
@@ -20,11 +18,10 @@ from harness import (
     run_cli,
     run_json,
     run_python_client,
-    set_default_binary,
     summarize_result,
 )
 
-TABLE = '[storage]\ndisk_budget = "16 MiB"\nmin_local_history = "2s"\n'
+TABLE = '[storage]\ndisk_budget = "{} MiB"\nmin_local_history = "2s"\n'
 CLIENT_SOURCE = """
     import asyncio, sys
     import realmlog
@@ -43,16 +40,14 @@ CLIENT_SOURCE = """
 
 
 def run_scenario():
-    set_default_binary(Path(os.environ["REALMLOG_RELEASED_BINARY"]))
-    (node,) = create_organization("alpha", tables=TABLE + create_archive_table("archive"))
+    (node,) = create_organization("alpha", tables=TABLE.format(24) + create_archive_table("archive"))
     realm = create_realm("project", "alpha")
     run_python_client(CLIENT_SOURCE, "put", "105000")
     time.sleep(10)
     event_id = run_json("post", realm, "secret")["event_id"]
     earlier_line = get_doctor_line(node, "disk")
-    if not IS_CONTROL:
-        set_default_binary(BINARY)
     node.stop_server()
+    node.write_configuration(TABLE.format(24 if IS_CONTROL else 16) + create_archive_table("archive"))
     node.start_server()
     time.sleep(5)
     results = [

@@ -1,6 +1,6 @@
-"""After an upgrade, a station that uses under 70% of its budget refuses posts, because of the standby room.
+"""A station that has grown without standby room, and uses under 70% of its budget, refuses posts.
 
-`--control` restarts the earlier release.
+`--control` keeps the larger budget.
 """
 
 import runpy
