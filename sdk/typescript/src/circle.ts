@@ -147,8 +147,8 @@ export class Circle {
   /** Creates a child circle that the signer owns. No visible child may have that name. */
   async createCircle(name: string): Promise<Circle> {
     const descriptor = createDescriptor(name);
-    // The check must cover the circles of other clients. A node of release 0.2.0 cannot wait.
-    await this.#session.tryStationHead();
+    // The check must cover the circles of other clients.
+    await this.#session.getStationHead();
     const views = await this.#session.listCircles();
     if (views.some((view) => view.parent === this.id && view.name === name)) {
       throw new RealmlogError("invalid_request", `circle "${name}" already exists`);
@@ -184,7 +184,7 @@ export class Circle {
     const { event } = await fetchEvent().catch(async (error) => {
       const code = error instanceof RealmlogError ? error.code : undefined;
       if (code !== "not_found" && code !== "unverified_absence") throw error;
-      await this.#session.tryStationHead();
+      await this.#session.getStationHead();
       return fetchEvent();
     });
     return parseEvent(event);

@@ -174,13 +174,7 @@ export class Client {
   /** Sends the current version, so that a delayed copy cannot undo a later change. */
   async #submitNameChange(path: string, body: object, realm?: string): Promise<Author> {
     const request = { path: "/v1/name-version", query: { realm } };
-    const query = await this.#signer
-      .fetchJson<{ version?: number }>(this.connection, request)
-      .catch((error) => {
-        // The node runs a release without this route.
-        if (error instanceof RealmlogError && error.code === "not_found") return {};
-        throw error;
-      });
+    const query = await this.#signer.fetchJson<{ version?: number }>(this.connection, request);
     return this.#signer.fetchJson(this.connection, { path, query, body });
   }
 
@@ -299,7 +293,7 @@ export class Client {
     } catch (error) {
       if (!(error instanceof RealmlogError && error.code === "not_found")) throw error;
     }
-    await session.tryStationHead();
+    await session.getStationHead();
     return findCircle();
   }
 

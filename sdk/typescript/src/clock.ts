@@ -1,7 +1,5 @@
 /** The offset of the local clock from the organization's, by which holds are set and judged. */
 
-import { RealmlogError } from "./errors.js";
-
 const MAX_MEASUREMENT_AGE_MS = 10_000;
 /** A local clock that is this close to the organization's counts as right. */
 const TOLERANCE_MS = 1000;
@@ -40,11 +38,7 @@ export class OrganizationClock {
   /** Returns `null` if the request took so long that it may hide a clock that is ahead. */
   async #fetchOffset(): Promise<number | null> {
     const sentAt = Date.now();
-    const { time } = await this.fetchTime().catch((error) => {
-      // The station reports no time, or a node of an earlier release lacks the route.
-      if (error instanceof RealmlogError && error.code === "not_found") return { time: Date.now() };
-      throw error;
-    });
+    const { time } = await this.fetchTime();
     const offsetMs = time - Date.now();
     if (Math.abs(offsetMs) <= TOLERANCE_MS) return 0;
     return offsetMs < 0 && time >= sentAt - TOLERANCE_MS ? null : offsetMs;

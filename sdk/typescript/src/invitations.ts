@@ -72,8 +72,7 @@ export async function inviteMember(
   member: Identity,
   { role: listedRole = "writer", ancestorRole = "reader" }: InvitationOptions,
 ): Promise<string[]> {
-  // Only the content check needs the station's head.
-  const upgradeError = await session.tryStationHead();
+  await session.getStationHead();
   const views = await session.listCircles();
   const unknownId = listedIds.find((id) => !views.some((view) => view.id === id));
   if (unknownId) {
@@ -94,7 +93,6 @@ export async function inviteMember(
       throw new RealmlogError(error.code, error.message);
     if (!isListed && (await mayHoldContent(session, view)))
       exposedPaths.unshift(formatPath(views, view));
-    else if (!isListed && upgradeError) throw upgradeError;
     // In a repeated batch, the refusal for an existing member would have another code.
     if (error?.code === "already_member") batches.unshift([{ circle, role }]);
     else additions.unshift({ circle, role });

@@ -9,15 +9,8 @@ import type { Realm, RealmList } from "./types.js";
 
 const REFUSAL_CODES = ["not_realm_member", "out_of_scope", "unknown_realm"];
 
-export async function fetchRealmList(connection: Connection, signer: Signer): Promise<RealmList> {
-  try {
-    return await signer.fetchJson<RealmList>(connection, { path: "/v1/realm-list" });
-  } catch (error) {
-    // A node that is not upgraded yet lacks the route.
-    if (!(error instanceof RealmlogError && error.code === "not_found")) throw error;
-  }
-  const realms = await signer.fetchJson<Realm[]>(connection, { path: "/v1/realms" });
-  return { realms, is_incomplete: false, has_all_known_realms: true };
+export function fetchRealmList(connection: Connection, signer: Signer): Promise<RealmList> {
+  return signer.fetchJson<RealmList>(connection, { path: "/v1/realm-list" });
 }
 
 /** Returns `undefined` if the signer may not see the realm as of the session's position. */

@@ -93,33 +93,9 @@ export class RealmSession {
   async getStationHead(): Promise<Head> {
     const localHead = await this.getHead();
     if (localHead.station === this.signer.getCredential().identity.organization) return localHead;
-    for (const _ of this.connection.endpoints) {
-      const nodeIndex = this.connection.preferredIndex;
-      try {
-        const head = await this.#read<Head>("/station-head", {});
-        this.observeHead(head);
-        return head;
-      } catch (error) {
-        // A node of release 0.2.0 lacks the route.
-        if (!(error instanceof RealmlogError && error.code === "not_found")) throw error;
-      }
-      this.connection.preferNextNode(nodeIndex);
-    }
-    throw new RealmlogError(
-      "upgrade_required",
-      "the node cannot ask other stations for their heads; upgrade your organization's nodes",
-    );
-  }
-
-  /** Like `getStationHead`, but returns an `upgrade_required` error instead of throwing it. */
-  async tryStationHead(): Promise<RealmlogError | undefined> {
-    try {
-      await this.getStationHead();
-      return undefined;
-    } catch (error) {
-      if (error instanceof RealmlogError && error.code === "upgrade_required") return error;
-      throw error;
-    }
+    const head = await this.#read<Head>("/station-head", {});
+    this.observeHead(head);
+    return head;
   }
 
   raiseMinCommit(token: number): void {

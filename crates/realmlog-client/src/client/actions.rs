@@ -44,11 +44,8 @@ impl Client {
         name: &str,
     ) -> Result<CircleId> {
         let descriptor = create_descriptor(name)?;
-        // The check must cover the circles of other clients. A node of release 0.2.0 cannot wait.
-        match self.get_station_head(realm).await {
-            Err(error) if error.code() != ErrorCode::UpgradeRequired => return Err(error),
-            _ => {}
-        }
+        // The check must cover the circles of other clients.
+        self.get_station_head(realm).await?;
         let is_duplicate =
             |view: &CircleView| view.parent == Some(parent) && view.name.as_deref() == Some(name);
         if self.list_circles(realm).await?.circles.iter().any(is_duplicate) {
@@ -148,7 +145,6 @@ impl Client {
         circle: CircleId,
         message: MessageReference,
     ) -> Result<Option<Committed>> {
-        // The station checks this too, unless it runs version 0.1.
         if let Ok(post) = self.get_applied_event(realm, message.post).await
             && post.event.circle != circle
         {

@@ -21,11 +21,7 @@ impl Client {
         role: Role,
         ancestor_role: Role,
     ) -> Result<Vec<(CircleId, Role)>> {
-        // Only the content check needs the station's head.
-        let mut upgrade_error = match self.get_station_head(realm).await {
-            Err(error) if error.code() != ErrorCode::UpgradeRequired => return Err(error),
-            result => result.err(),
-        };
+        self.get_station_head(realm).await?;
         let views = self.list_circles(realm).await?.circles;
         if let Some(id) = circles.iter().find(|id| !views.iter().any(|view| view.id == **id)) {
             return Err(ClientError::NotFound(format!(
@@ -55,8 +51,6 @@ impl Client {
             }
             if !is_listed && self.may_hold_content(realm, view).await? {
                 exposed_paths.insert(0, format_path(&views, view));
-            } else if let Some(error) = upgrade_error.take_if(|_| !is_listed) {
-                return Err(error);
             }
             match is_member {
                 // In a repeated batch, its refusal would have another code.

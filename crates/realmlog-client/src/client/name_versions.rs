@@ -1,6 +1,6 @@
 //! Orders the changes of labels and display names, whose requests can arrive after their retries.
 
-use realmlog_protocol::{ErrorCode, RealmId};
+use realmlog_protocol::RealmId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -33,11 +33,8 @@ impl Client {
         realm: Option<RealmId>,
         change: &impl Serialize,
     ) -> Result<Author> {
-        let version = match self.get_json("/v1/name-version", &NameVersionQuery { realm }).await {
-            // The node runs a release without this route.
-            Err(error) if error.code() == ErrorCode::NotFound => NameVersion::default(),
-            result => result?,
-        };
+        let version: NameVersion =
+            self.get_json("/v1/name-version", &NameVersionQuery { realm }).await?;
         let mut request = Request::post_json(path, change);
         request.path = Request::get(path, &version)?.path;
         self.fetch_json(request).await

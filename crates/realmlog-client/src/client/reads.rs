@@ -97,14 +97,14 @@ impl Client {
     }
 
     /// Returns one event with its signed header and delegation chain. It fails with `not_found` only
-    /// after the node has reached the station's head, unless the node runs release 0.2.0.
+    /// after the node has reached the station's head.
     pub async fn get_event(&self, realm: RealmId, event_id: EventId) -> Result<EventDetail> {
         match self.get_applied_event(realm, event_id).await {
             Err(error)
                 if matches!(error.code(), ErrorCode::NotFound | ErrorCode::UnverifiedAbsence) => {}
             result => return result,
         }
-        self.wait_for_station_head(realm).await?;
+        self.get_station_head(realm).await?;
         self.get_applied_event(realm, event_id).await
     }
 
@@ -219,7 +219,7 @@ impl Client {
             return Ok((realm, circle));
         }
         match self.resolve_applied_circle(realm, circle_path).await {
-            Err(ClientError::NotFound(_)) => self.wait_for_station_head(realm).await?,
+            Err(ClientError::NotFound(_)) => _ = self.get_station_head(realm).await?,
             result => return result,
         }
         self.resolve_applied_circle(realm, circle_path).await

@@ -158,12 +158,7 @@ impl Client {
         }
         for _ in 0..MAX_CLOCK_MEASUREMENTS {
             let sent_at = get_current_time();
-            let time = match Box::pin(self.get_json("/v1/time", &query)).await {
-                Ok(OrganizationTime { time }) => time,
-                // The station reports no time, or a node of an earlier release lacks the route.
-                Err(error) if error.code() == ErrorCode::NotFound => get_current_time(),
-                Err(error) => return Err(error),
-            };
+            let OrganizationTime { time } = Box::pin(self.get_json("/v1/time", &query)).await?;
             if clock.store_measurement(sent_at, time) {
                 break;
             }

@@ -115,19 +115,11 @@ impl Client {
     }
 
     /// Returns a console token of the current credential once the node has served a read with one.
-    /// A node of release 0.2.0 knows only read tokens, so this returns one of those.
     pub async fn negotiate_console_token(&self, lifetime: Duration) -> Result<String> {
-        let credential = self.reload_credential();
-        let (token, read_token) =
-            (credential.create_console_token(lifetime), credential.create_read_token(lifetime));
+        let token = self.reload_credential().create_console_token(lifetime);
         let authorization = Some(create_authorization(&token));
         let request = Request { authorization, ..Request::get("/v1/chain", &())? };
-        match self.connection.fetch_json::<IgnoredAny>(&request).await {
-            Err(error) if error.code() == ErrorCode::Unauthenticated => {
-                self.get_own_chain().await.map(|_| read_token)
-            }
-            result => result.map(|_| token),
-        }
+        self.connection.fetch_json::<IgnoredAny>(&request).await.map(|_| token)
     }
 
     /// Gives the node a token of the current credential for the console page of `link`.

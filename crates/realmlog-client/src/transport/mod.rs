@@ -151,7 +151,7 @@ impl Transport {
         self.run_attempt(index, traffic, byte_count, exchange).await
     }
 
-    /// Like [`Self::submit_once`] with a compressed `body`. Sends it plain if the node cannot decode that.
+    /// Like [`Self::submit_once`] with a compressed `body`.
     pub async fn submit_compressed(
         &self,
         station: Option<OrganizationId>,
@@ -161,12 +161,7 @@ impl Transport {
         let request = Request::post(COMPRESSED_BATCH_TARGET, compressed);
         let (index, traffic) = (self.get_preferred_index(), Traffic::Submission(station));
         let exchange = self.nodes[index].fetch_response(&request, traffic);
-        match self.run_attempt(index, traffic, request.body.len(), exchange).await {
-            Err(error) if error.code() == ErrorCode::Malformed => {
-                self.submit_once(station, body).await
-            }
-            result => result,
-        }
+        self.run_attempt(index, traffic, request.body.len(), exchange).await
     }
 
     /// Makes one attempt and returns the whole response body.

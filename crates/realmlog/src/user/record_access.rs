@@ -162,7 +162,7 @@ impl RecordAccess<'_> {
         if heads.is_empty() {
             return Ok(ExpectedVersion::Any);
         }
-        self.client.wait_for_station_head(self.realm).await?;
+        self.client.get_station_head(self.realm).await?;
         let Some(view) = self.client.get_record(self.realm, self.circle, key).await? else {
             return Ok(ExpectedVersion::Absent);
         };

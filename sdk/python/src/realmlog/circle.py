@@ -105,8 +105,8 @@ class Circle:
     async def create_circle(self, name: str) -> "Circle":
         """Create a child circle that the signer owns. No visible child may have that name."""
         descriptor = create_descriptor(name)
-        # The check must cover the circles of other clients. A node of release 0.2.0 cannot wait.
-        await self._session.try_station_head()
+        # The check must cover the circles of other clients.
+        await self._session.get_station_head()
         views = (await self._session.fetch_json("/circles"))["circles"]
         if any((view["parent"], view["name"]) == (self.id, name) for view in views):
             raise RealmlogError("invalid_request", f"circle {name!r} already exists")
@@ -178,7 +178,7 @@ class Circle:
         except RealmlogError as error:
             if error.code not in ("not_found", "unverified_absence"):
                 raise
-            await self._session.try_station_head()
+            await self._session.get_station_head()
             detail = await self._session.fetch_json(path)
         return parse_event(detail["event"])
 

@@ -165,13 +165,7 @@ class Client:
     async def _submit_name_change(self, path: str, body: Fields) -> Author:
         """Send the current version, so that a delayed copy cannot undo a later change."""
         request = Request("/v1/name-version", {"realm": body.get("realm")})
-        try:
-            query = await self._signer.fetch_json(self.connection, request)
-        except RealmlogError as error:
-            # The node runs a release without this route.
-            if error.code != "not_found":
-                raise
-            query = {}
+        query = await self._signer.fetch_json(self.connection, request)
         author: Author = await self._signer.fetch_json(self.connection, Request(path, query, body))
         return author
 
@@ -302,7 +296,7 @@ class Client:
         except RealmlogError as error:
             if error.code != "not_found":
                 raise
-        await session.try_station_head()
+        await session.get_station_head()
         return await find_circle()
 
     def _get_session(self, realm_id: str) -> RealmSession:

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from .errors import RealmlogError
 from .types import get_time_after
 
 MAX_MEASUREMENT_AGE_MS = 10_000
@@ -40,13 +39,7 @@ class OrganizationClock:
     async def _fetch_offset(self) -> int | None:
         """Return `None` if the request took so long that it may hide a clock that is ahead."""
         sent_at = get_time_after(0)
-        try:
-            time: int = (await self._fetch_time())["time"]
-        except RealmlogError as error:
-            # The station reports no time, or a node of an earlier release lacks the route.
-            if error.code != "not_found":
-                raise
-            return 0
+        time: int = (await self._fetch_time())["time"]
         offset_ms = time - get_time_after(0)
         if abs(offset_ms) <= TOLERANCE_MS:
             return 0

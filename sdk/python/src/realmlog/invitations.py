@@ -61,8 +61,7 @@ async def invite_member(
     listed_role: Role,
     ancestor_role: Role,
 ) -> list[str]:
-    # Only the content check needs the station's head.
-    upgrade_error = await session.try_station_head()
+    await session.get_station_head()
     views = {view["id"]: view for view in (await session.fetch_json("/circles"))["circles"]}
     required_ids = set(listed_ids)
     if unknown_ids := required_ids - views.keys():
@@ -84,8 +83,6 @@ async def invite_member(
             raise RealmlogError(error["code"], error["message"])
         if not is_listed and await may_hold_content(session, view):
             exposed_paths.insert(0, format_path(views, view))
-        elif not is_listed and upgrade_error:
-            raise upgrade_error
         if error and error["code"] == "already_member":
             # In a repeated batch, its refusal would have another code.
             batches.insert(0, [(circle, role)])

@@ -13,19 +13,12 @@ REFUSAL_CODES = ("not_realm_member", "out_of_scope", "unknown_realm")
 
 
 async def fetch_realm_list(connection: Connection, signer: Signer) -> RealmList:
-    try:
-        response = await signer.fetch_json(connection, Request("/v1/realm-list"))
-        return {
-            "realms": response["realms"],
-            "is_incomplete": response["is_incomplete"],
-            "has_all_known_realms": response.get("has_all_known_realms", False),
-        }
-    except RealmlogError as error:
-        # A node that is not upgraded yet lacks the route.
-        if error.code != "not_found":
-            raise
-    realms = await signer.fetch_json(connection, Request("/v1/realms"))
-    return {"realms": realms, "is_incomplete": False, "has_all_known_realms": True}
+    response = await signer.fetch_json(connection, Request("/v1/realm-list"))
+    return {
+        "realms": response["realms"],
+        "is_incomplete": response["is_incomplete"],
+        "has_all_known_realms": response["has_all_known_realms"],
+    }
 
 
 async def read_view(session: RealmSession) -> Realm | None:

@@ -21,9 +21,6 @@ from .types import Committed, Head
 MAX_BASIS_AGE_SECONDS = 60
 ZERO_BASIS: Fields = {"commit_number": 0, "state_digest": ZERO_HASH}
 LOST_POSITION_CODES = ("invalid_cursor", "unknown_basis", "wrong_basis_digest")
-MISSING_ROUTE_MESSAGE = (
-    "the node cannot ask other stations for their heads; upgrade your organization's nodes"
-)
 
 
 def get_expected_version(draft: Draft) -> int | None:
@@ -89,27 +86,8 @@ class RealmSession:
         head = await self.get_head()
         if head["station"] == self.signer.get_credential().identity["organization"]:
             return head
-        for _ in self.connection.endpoints:
-            node_index = self.connection.preferred_index
-            try:
-                station_head: Head = await self.fetch_json("/station-head")
-                return station_head
-            except RealmlogError as error:
-                # A node of release 0.2.0 lacks the route.
-                if error.code != "not_found":
-                    raise
-            self.connection.prefer_next_node(node_index)
-        raise RealmlogError("upgrade_required", MISSING_ROUTE_MESSAGE)
-
-    async def try_station_head(self) -> RealmlogError | None:
-        """Like `get_station_head`, but return an `upgrade_required` error instead of raising it."""
-        try:
-            await self.get_station_head()
-        except RealmlogError as error:
-            if error.code != "upgrade_required":
-                raise
-            return error
-        return None
+        station_head: Head = await self.fetch_json("/station-head")
+        return station_head
 
     async def wait_for_versions(self, drafts: list[Draft]) -> list[RealmlogError | None]:
         """Make the basis cover the versions that `drafts` expect, which ties them to their history.
