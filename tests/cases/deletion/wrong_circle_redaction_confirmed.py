@@ -7,7 +7,7 @@ The first redaction follows an edit that names the same wrong circle. The second
 from harness import (
     IS_CONTROL,
     POST_ACTION,
-    Signer,
+    ContextSigner,
     create_organization,
     create_realm,
     read_body_status,
@@ -44,7 +44,7 @@ def run_scenario():
     realm = create_realm("project", "alpha")
     run_cli("circle", "create", "project/other")
     post_id = run_json("post", realm, "confidential")["event_id"]
-    signer = Signer("alpha.json", "alpha", realm, post_id)
+    signer = ContextSigner("alpha.json", "alpha", realm, post_id)
     arguments = ["project" if IS_CONTROL else "project/other", signer.identity.hex()]
     outcome = run_python_client(CLIENT_SOURCE, *arguments, post_id, "message.edit", "message.redact")
     results = {"after an edit": (outcome, read_body_status(realm, post_id, "alpha"))}
