@@ -12,13 +12,15 @@ from harness.cli import build_cli_command, retry_cli, run_cli
 from harness.ports import allocate_port
 from harness.waiting import wait_until
 
+default_server_options = []
+
 
 class Node:
     def __init__(self, directory, binary=None):
         self.directory, self.binary = Path(directory), binary
         self.peer_port, self.client_port = allocate_port(), allocate_port()
         self.url = f"http://127.0.0.1:{self.client_port}"
-        self.worker_threads, self.process_options = 2, {}
+        self.worker_threads, self.process_options, self.server_options = 2, {}, list(default_server_options)
         self.base_configuration = self.process = None
 
     @property
@@ -55,7 +57,8 @@ class Node:
 
     def start_server(self, *arguments, prefix=(), **options):
         """Start the server as an argument of the command `prefix`. `options` override `process_options` for Popen."""
-        command = build_cli_command("server", "--config", self.directory, *arguments, binary=self.binary)
+        arguments = ["--config", self.directory, *self.server_options, *arguments]
+        command = build_cli_command("server", *arguments, binary=self.binary)
         self.process = start_process([*prefix, *command], self.log_path, **self.process_options | options)
 
     def stop_server(self):

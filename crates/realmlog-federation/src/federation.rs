@@ -38,6 +38,9 @@ pub trait StationLink: Send + Sync + 'static {
     /// commit `commit_hash`. The record outlives the node's copy of the realm.
     fn has_transfer_record(&self, commit_hash: &Hash) -> bool;
 
+    /// Returns the key epoch in the replicated state of this node, which may have installed a later key.
+    fn get_committed_key_epoch(&self) -> Option<KeyEpoch>;
+
     /// Returns the last commit number of each realm that the station has released after a transfer.
     fn list_released_realms(&self) -> BTreeMap<RealmId, u64>;
 

@@ -129,6 +129,7 @@ impl Context {
                         && self.ledgers.governed.read_state(&head.realm, |state| state.is_closed()) == Some(true)
                 };
                 head.station == self.organization
+                    && !self.ledgers.governed.has_incoming_copy(&head.realm)
                     && (head.number > mirrored.number || is_final() || has_conflict())
             }) {
                 let mut batch = self.ledgers.mirror.begin_batch();

@@ -20,7 +20,8 @@ pub struct Ledgers {
 }
 
 impl Ledgers {
-    /// Returns the ledger with the higher head of `realm`, or the governed one on a tie.
+    /// Returns the ledger with the higher head of `realm`, or the governed one on a tie, unless that has
+    /// only a copy for a transfer.
     pub fn select_ledger(&self, realm: &RealmId) -> Option<&Arc<Ledger>> {
         self.find_highest_head(realm).map(|(ledger, _)| ledger)
     }
@@ -82,10 +83,17 @@ impl Ledgers {
     }
 
     fn find_highest_head(&self, realm: &RealmId) -> Option<(&Arc<Ledger>, RealmHead)> {
-        [&self.mirror, &self.governed]
-            .into_iter()
-            .filter_map(|ledger| Some((ledger, ledger.get_head(realm)?)))
-            .max_by_key(|(_, head)| head.number)
+        match (self.mirror.get_head(realm), self.governed.get_head(realm)) {
+            (Some(mirrored), Some(governed))
+                if mirrored.number > governed.number
+                    || (mirrored.number == governed.number
+                        && self.governed.has_incoming_copy(realm)) =>
+            {
+                Some((&self.mirror, mirrored))
+            }
+            (_, Some(governed)) => Some((&self.governed, governed)),
+            (mirrored, None) => mirrored.map(|head| (&self.mirror, head)),
+        }
     }
 
     fn merge_realm_lists(&self, list_realms: impl Fn(&Ledger) -> Vec<RealmId>) -> Vec<RealmId> {

@@ -93,4 +93,4 @@ pub use salvage::{SalvagedRealm, get_damaged_mirrors_directory};
 pub use search::{
     EntryFilter, LogId, SearchIndex, SearchPage, SearchRange, SizedCache, map_in_parallel,
 };
-pub use transfers::TransferCommit;
+pub use transfers::{INCOMING_COPY_METADATA, TransferCommit};

@@ -5,8 +5,26 @@ use std::ops::RangeBounds;
 use realmlog_protocol::{Hash, OrganizationId, RealmId};
 
 use crate::error::Result;
+use crate::ledger::Ledger;
 use crate::ledgers::Ledgers;
 use crate::realm::Realm;
+
+/// The realm metadata of a governed ledger's copy for a transfer that has not committed.
+pub const INCOMING_COPY_METADATA: &str = "incoming_copy";
+
+impl Ledger {
+    /// Returns whether this ledger holds `realm` for a transfer that has not committed. Such a copy can
+    /// end in any earlier tenure, and the mirror still follows the realm.
+    pub fn has_incoming_copy(&self, realm: &RealmId) -> bool {
+        self.get_realm_metadata(realm, INCOMING_COPY_METADATA).is_some()
+    }
+
+    /// Lists, in id order, the realms for which [`Self::has_incoming_copy`] holds.
+    pub fn list_incoming_copies(&self) -> Vec<RealmId> {
+        let values = self.list_realm_metadata(INCOMING_COPY_METADATA);
+        values.into_iter().map(|(realm, _)| realm).collect()
+    }
+}
 
 /// The commit that ends a tenure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

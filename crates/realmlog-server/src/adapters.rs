@@ -30,6 +30,10 @@ impl StationLink for StationAdapter {
         self.0.has_transfer_record(commit_hash)
     }
 
+    fn get_committed_key_epoch(&self) -> Option<KeyEpoch> {
+        self.0.get_committed_key_epoch()
+    }
+
     fn list_released_realms(&self) -> BTreeMap<RealmId, u64> {
         self.0.list_released_realms()
     }

@@ -155,6 +155,7 @@ impl Node {
         })
         .await?;
         archive.iter().for_each(|archive| station.set_archive(archive.clone()));
+        station.set_transfer_fault(options.faults.as_ref().and_then(|faults| faults.transfer));
         station.set_peer_services(Arc::new(FederationAdapter(federation.clone())));
         federation.start(Arc::new(StationAdapter(station.clone())));
         let started_at = Instant::now();
@@ -180,6 +181,7 @@ impl Node {
 
     pub fn set_faults(&self, faults: Faults) {
         *self.faults.lock() = Some(faults.clone());
+        self.station.set_transfer_fault(faults.transfer);
         apply_faults(faults, &self.transport, &self.disk, &self.clock);
     }
 

@@ -41,6 +41,7 @@ pub use control::{AuthorityView, ControlReceipt, MAX_CONTROL_EVENTS, RevocationR
 pub use counters::StationCounters;
 pub use generations::Reopening;
 pub use keys::StationKeys;
+pub use maintenance::TransferFault;
 pub use peers::PeerServices;
 pub use realmlog_archive::Annotation;
 pub use scheduling::{ClientId, encode_outcomes};

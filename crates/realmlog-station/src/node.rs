@@ -16,9 +16,7 @@ use crate::generations::Generations;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
-use crate::pipeline::{
-    AcceptanceAnswers, MessageRegistry, ResponsePool, TransferVerdicts, UndecidedEvents,
-};
+use crate::pipeline::{MessageRegistry, ResponsePool, UndecidedEvents};
 use crate::read_gate::ReadGate;
 use crate::replication::DeferredProposals;
 use crate::scheduling::{Budget, SendWindows, Sender, WorkQueue};
@@ -42,8 +40,6 @@ pub(crate) struct Node {
     pub auxiliary_workers: Workers,
     pub deferred_proposals: DeferredProposals,
     pub response_pool: ResponsePool,
-    pub acceptance_answers: AcceptanceAnswers,
-    pub transfer_verdicts: TransferVerdicts,
     /// What the events of each other organization have added to a nearly full disk.
     pub disk_shares: realmlog_store::disk::DiskShares<OrganizationId>,
     pub send_windows: SendWindows,

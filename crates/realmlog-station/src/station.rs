@@ -101,8 +101,6 @@ impl Station {
             auxiliary_workers: Workers::new("station-aux", 2),
             deferred_proposals: Default::default(),
             response_pool: Default::default(),
-            acceptance_answers: Default::default(),
-            transfer_verdicts: Default::default(),
             send_windows: SendWindows::new(config.max_queued_bytes / 8 * 3),
             follower_budget: Budget::new(config.max_queued_bytes),
             retry_budget: Budget::new(config.max_queued_bytes / 2),

@@ -34,7 +34,7 @@ pub use process::{ReservedPort, build_server_command};
 pub use realmlog_server::identity::StationSecret;
 pub use realmlog_server::operator::{
     Counters, DiskUsage, Faults, Feed, FeedRecord, HeadView, MemberView, NodeStatus,
-    OperatorClient, StationStatus,
+    OperatorClient, StationStatus, TransferFault,
 };
 pub use realmlog_server::process::ResourceUsage;
 pub use realmlog_server::provisioning::ListenAddresses;

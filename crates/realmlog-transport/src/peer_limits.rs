@@ -40,6 +40,9 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         // Directory entries, and root statements.
         0 => (2 << 20, FrameRate),
         1 => (2 << 20, Immediate),
+        // Requests to copy a realm for a transfer, and for its bodies.
+        11 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
+        12 => (16 << 10, HandlerQuota),
         // Admitted events.
         16 => (8 << 20, HandlerQuota),
         // Revocation notices, heads, lookups, floors and left realms.

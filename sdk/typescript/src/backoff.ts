@@ -8,11 +8,15 @@ const MAX_DELAY_MS = 400;
 
 /** Exponential backoff with jitter, for at most `timeoutMs`. */
 export class Backoff {
-  readonly deadline: number;
+  deadline: number;
   #delayMs = MIN_DELAY_MS;
 
-  constructor(timeoutMs: number) {
+  constructor(readonly timeoutMs: number) {
     this.deadline = performance.now() + timeoutMs;
+  }
+
+  restartTimeout(): void {
+    this.deadline = performance.now() + this.timeoutMs;
   }
 
   /** Sleeps before the next attempt. Returns false at once if the timeout has passed. */

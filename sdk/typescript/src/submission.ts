@@ -163,6 +163,12 @@ function needsRetry(outcome: Outcome): boolean {
   return outcome.type === "unknown" || outcome.error.retryable;
 }
 
+/** Returns whether the next station is still copying, which `retryTimeoutMs` does not limit. */
+function isTransferCopying({ action }: Submission, outcome: Outcome): boolean {
+  if (action.type !== "realm.transfer" || outcome.type !== "refused") return false;
+  return outcome.error.code === "replica_behind";
+}
+
 /** Sends the requests of one batch, each when the station's window allows it. */
 class Attempts {
   #backoff: Backoff;
@@ -204,8 +210,10 @@ class Attempts {
     const nodeIndex = this.connection.preferredIndex;
     const startTime = performance.now();
     const outcomes = await submitOnce(this.connection, chunk);
-    for (const [index, { type }] of outcomes.entries())
-      chunk[index].wasUnknown ||= type === "unknown";
+    for (const [index, outcome] of outcomes.entries()) {
+      chunk[index].wasUnknown ||= outcome.type === "unknown";
+      if (isTransferCopying(chunk[index], outcome)) this.#backoff.restartTimeout();
+    }
     const failures = outcomes.filter((outcome) => outcome.type !== "committed");
     const errors = failures.filter(needsRetry).map((failure) => failure.error);
     if (errors.length === chunk.length) this.connection.preferNextNode(nodeIndex);

@@ -93,10 +93,17 @@ export class Writer {
     const { connection } = this.session;
     this.#getFlow().window.checkProgress(getQueueTime(batch), connection.getStallTimeoutMs());
     const backoff = connection.startBackoff();
+    let submitTime = performance.now();
     let replaced = await this.#signAndSubmit(batch, true);
     while (replaced.length > 0) {
+      // The copy for a transfer can outlast the event's basis.
+      const hasTransfer = replaced.some((write) => write.draft.action.type === "realm.transfer");
+      if (hasTransfer && performance.now() - submitTime > backoff.timeoutMs) {
+        backoff.restartTimeout();
+      }
       const canReplace = await backoff.wait();
       await this.session.getHead();
+      submitTime = performance.now();
       replaced = await this.#signAndSubmit(replaced, canReplace);
     }
   }

@@ -8,6 +8,7 @@ import time
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_organization,
     create_realm,
     invite_person,
@@ -22,6 +23,7 @@ from harness import (
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     (former,), (node,), _ = map(create_organization, ("former", "alpha", "beta"))
     realm = create_realm("project", "former")
     run_cli("circle", "create", "project/private", "-c", "former")

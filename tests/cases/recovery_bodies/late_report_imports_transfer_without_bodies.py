@@ -9,7 +9,16 @@ import json
 import shutil
 import time
 
-from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, wait_until
+from harness import (
+    IS_CONTROL,
+    Organization,
+    commit_transfers_before_copy,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    wait_until,
+)
 
 EXPECTED = "the new station has every body, and all 5 messages of the private circle stay readable"
 
@@ -20,6 +29,7 @@ def count_private_messages(realm):
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     alpha, beta, gamma, delta = map(Organization, ["alpha", "beta", "gamma", "delta"])
     realm = create_realm("project", "alpha", "beta", "gamma", is_accepted=False)
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")

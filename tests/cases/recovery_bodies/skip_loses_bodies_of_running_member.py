@@ -11,6 +11,7 @@ import time
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_archive_table,
     create_organization,
     create_realm,
@@ -33,6 +34,7 @@ def format_tables(budget_mebibytes):
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     (former,) = create_organization("alpha")
     (target,) = create_organization("beta", tables=format_tables(32))
     (member,) = create_organization("gamma")

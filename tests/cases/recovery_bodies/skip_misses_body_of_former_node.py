@@ -5,6 +5,7 @@ The former station has lost two of its three nodes and restarted the third, so i
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_organization,
     create_realm,
     find_leader,
@@ -17,6 +18,7 @@ from harness import (
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     former_nodes = create_organization("alpha", 3)
     (target,), (relay,) = map(create_organization, ["beta", "gamma"])
     realm = create_realm("project", "alpha", "beta", "gamma")

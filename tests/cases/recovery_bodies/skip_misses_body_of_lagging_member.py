@@ -8,6 +8,7 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_organization,
     create_realm,
     find_files_with,
@@ -23,6 +24,7 @@ MARKER = "CONFIRMED-MARKER"
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     (former,), (target,), (holder,), (relay,) = map(create_organization, ["alpha", "beta", "gamma", "delta"])
     realm = create_realm("project", "alpha", "beta", "gamma", "delta")
     run_cli("circle", "create", "project/private", "-c", "alpha")

@@ -10,6 +10,7 @@ import time
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_organization,
     create_realm,
     find_files_with,
@@ -27,6 +28,7 @@ IS_HOLDER_STOPPED = "--stopped-holder" in sys.argv
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     (former,) = create_organization("alpha")
     (target,) = create_organization("beta")
     gamma_nodes = create_organization("gamma", 3)

@@ -8,6 +8,7 @@ import time
 from harness import (
     IS_CONTROL,
     certify_key,
+    commit_transfers_before_copy,
     create_organization,
     create_realm,
     find_leader,
@@ -23,6 +24,7 @@ MARKER = "CONFIRMED-MARKER"
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     former_nodes = create_organization("alpha", 3)
     (target,), (relay,) = map(create_organization, ["beta", "gamma"])
     realm = create_realm("project", "alpha", "gamma")

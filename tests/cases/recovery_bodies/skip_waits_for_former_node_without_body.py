@@ -6,6 +6,7 @@ before the new station's invitation and the private circle. With `--control` it 
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_organization,
     create_realm,
     find_leader,
@@ -21,6 +22,7 @@ MARKER = "CONFIRMED-MARKER"
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     former_nodes = create_organization("alpha", 3)
     (target,), (relay,) = map(create_organization, ["beta", "gamma"])
     realm = create_realm("project", "alpha", "gamma")

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_organization,
     create_realm,
     invite_person,
@@ -32,6 +33,7 @@ TARGET_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     create_organization("alpha", tables=FORMER_TABLE)
     (target,) = create_organization("beta", tables=TARGET_TABLE)
     if USES_RETENTION:

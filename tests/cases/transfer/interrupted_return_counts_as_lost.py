@@ -9,6 +9,7 @@ import shutil
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_organization,
     create_realm,
     invite_person,
@@ -29,6 +30,7 @@ def count_governed_events(node, realm):
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     (station,) = create_organization("alpha", tables=TABLE)
     (member,) = create_organization("beta")
     realm, other_realm = create_realm("project", "alpha"), create_realm("other", "alpha")

@@ -8,6 +8,7 @@ import os
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_faketime_environment,
     create_organization,
     create_realm,
@@ -24,6 +25,7 @@ TARGET_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     (former,) = create_organization("alpha")
     (target,) = create_organization("beta", tables=TARGET_TABLE)
     realm = create_realm("project", "alpha", "beta")

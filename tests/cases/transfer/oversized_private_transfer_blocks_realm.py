@@ -8,6 +8,7 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_organization,
     create_realm,
     get_doctor_line,
@@ -23,6 +24,7 @@ TARGET_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     create_organization("alpha")
     (target,) = create_organization("beta", tables=TARGET_TABLE)
     realm = create_realm("project", "alpha", "beta")

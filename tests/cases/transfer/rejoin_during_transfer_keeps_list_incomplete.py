@@ -14,6 +14,7 @@ from harness import (
     BINARY,
     IS_CONTROL,
     DelayedLink,
+    commit_transfers_before_copy,
     create_organization,
     create_pending_realm,
     run_cli,
@@ -35,6 +36,7 @@ def run_tail(options):
 
 
 def check_rejoin():
+    commit_transfers_before_copy()
     link = DelayedLink(0)
     create_organization("alpha", prepare_node=link.add_node, worker_threads=None)
     first, _, node = create_organization("beta", 3, prepare_node=link.add_node, worker_threads=None)

@@ -14,7 +14,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, SigningOrganization, find_leader, run_case, wait_until
+from harness import IS_CONTROL, SigningOrganization, commit_transfers_before_copy, find_leader, run_case, wait_until
 
 
 def transfer_realm(realm, target, owner):
@@ -72,6 +72,7 @@ def return_realm(realm, station, owner, stopped_peer):
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     alpha, beta = SigningOrganization("alpha", 3), SigningOrganization("beta")
     alice, bob = alpha.enrol_person("alice"), beta.enrol_person("bob")
     realm = alice.create_realm()

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     count_body_statuses,
     create_organization,
     invite_person,
@@ -32,6 +33,7 @@ MEMBER_TABLE = '[storage]\ndisk_budget = "48 MiB"\nmin_local_history = "2s"\nche
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     (alpha,) = create_organization("alpha")
     (beta,) = create_organization("beta", 1, MEMBER_TABLE)
     realm = run_json("realm", "create", "project", "-c", "alpha")["realm"]

@@ -8,7 +8,15 @@ the client signs no replacement. In the control the same person is an owner.
 import asyncio
 import sys
 
-from harness import IS_CONTROL, PROJECT_DIRECTORY, Organization, create_realm, run_case, run_cli
+from harness import (
+    IS_CONTROL,
+    PROJECT_DIRECTORY,
+    Organization,
+    commit_transfers_before_copy,
+    create_realm,
+    run_case,
+    run_cli,
+)
 
 EXPECTED = "the removal commits once the transfer has ended"
 
@@ -33,6 +41,7 @@ async def remove_during_transfer(alpha, beta, realm):
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     alpha, beta = map(Organization, ["alpha", "beta"])
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("invite", alpha.add_person("guest"), realm, "-c", "alpha")

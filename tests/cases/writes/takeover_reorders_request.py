@@ -15,6 +15,7 @@ from harness import (
     IS_CONTROL,
     ContextSigner,
     DelayedLink,
+    commit_transfers_before_copy,
     compute_hash,
     create_organization,
     create_pending_realm,
@@ -84,6 +85,7 @@ def list_reordered_requests(alpha, beta, realm):
 
 
 def check_order():
+    commit_transfers_before_copy()
     (alpha,) = create_organization("alpha", worker_threads=None)
     beta_nodes = create_organization("beta", 3, prepare_node=DelayedLink(0.03).add_node, worker_threads=None)
     _, member = create_pending_realm()

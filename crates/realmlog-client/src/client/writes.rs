@@ -113,8 +113,15 @@ impl Client {
         let mut position = self.decode_versions(realm, position, &mut drafts).await?;
         let mut backoff = self.connection.transport().start_backoff();
         let mut credential = self.credential();
+        let has_transfer =
+            drafts.iter().any(|draft| matches!(draft.action, Action::RealmTransfer(_)));
+        let mut submit_time = Instant::now();
         let mut results = self.sign_and_submit(realm, position, drafts.clone()).await;
         loop {
+            // The copy for a transfer can outlast the event's basis.
+            if has_transfer && submit_time.elapsed() > self.connection.transport().retry_timeout {
+                backoff = self.connection.transport().start_backoff();
+            }
             let was_renewed = match results.iter().find_map(find_grant_error) {
                 Some(code) => self.wait_for_renewal(&credential, code).await,
                 None => false,
@@ -133,6 +140,7 @@ impl Client {
             };
             (position, credential) = (self.observe_head(realm, &head), self.credential());
             let replacements = outdated.iter().map(|index| drafts[*index].clone()).collect();
+            submit_time = Instant::now();
             let new_results = self.sign_and_submit(realm, position, replacements).await;
             for (index, result) in outdated.into_iter().zip(new_results) {
                 results[index] = result;

@@ -138,6 +138,9 @@ impl Connection {
                     true => order == Order::Kept && !retried.is_empty(),
                     false => needs_retry(&outcome),
                 };
+                if is_transfer_copying(&submissions[index].event.action, &outcome) {
+                    first_attempt_time = Instant::now();
+                }
                 retried.extend(must_repeat.then_some(index));
                 outcomes[index] = Some(match earlier {
                     Some(earlier) => {
@@ -199,6 +202,14 @@ fn is_same_invitation(left: &Action, right: &Action) -> bool {
     matches!(
         (left, right),
         (Action::MemberAdd { member, .. }, Action::MemberAdd { member: other, .. }) if member == other
+    )
+}
+
+/// Returns whether the next station is still copying the realm, which `retry_timeout` does not limit.
+fn is_transfer_copying(action: &Action, outcome: &Outcome) -> bool {
+    matches!(
+        (action, outcome),
+        (Action::RealmTransfer(_), Outcome::Refused(reason)) if reason.code == ErrorCode::ReplicaBehind
     )
 }
 

@@ -122,6 +122,11 @@ impl VerifiedEntry {
         &self.facts.bundle
     }
 
+    /// Returns whether the action is a transfer that its new station has signed.
+    pub fn is_accepted_transfer(&self) -> bool {
+        self.facts.is_accepted_transfer
+    }
+
     /// Returns the checkpoint of the admission.
     pub fn get_checkpoint(&self) -> &VerifiedCheckpoint {
         &self.checkpoint

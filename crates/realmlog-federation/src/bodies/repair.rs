@@ -81,12 +81,20 @@ impl Context {
 
     /// Returns `None` if no circle to which the own organization is entitled lacks a body in `scope`.
     fn plan_body_repair(&self, realm: &RealmId, scope: RepairScope) -> Result<Option<RepairPlan>> {
-        if self.find_final_transfer(realm).is_some() {
+        if self.find_final_transfer(realm).is_some() || self.is_taken_over_from_copy(realm) {
             return Ok(None);
         }
         Ok(self.ledgers.mirror.plan_body_repair(realm, scope, |state, circle| {
             is_entitled_to_circle(state, &self.organization, circle)
         })?)
+    }
+
+    /// Returns whether the mirror of `realm` ends in a transfer to this station, whose governed ledger
+    /// has the bodies from a copy or an import.
+    fn is_taken_over_from_copy(&self, realm: &RealmId) -> bool {
+        self.ledgers.mirror.get_head(realm).is_some_and(|head| head.station == self.organization)
+            && (self.ledgers.governed.has_incoming_copy(realm)
+                || self.is_mirror_copy_imported(realm))
     }
 
     fn needs_body_repair(&self, realm: &RealmId, scope: RepairScope) -> bool {

@@ -15,6 +15,7 @@ use super::collect_body_page;
 use super::repair::extract_bodies;
 use crate::context::{Context, decode_response};
 use crate::error::{FederationError, Result};
+use crate::intake::{Origin, Route};
 use crate::wire::{
     CommitReference, MAX_PAGE_BYTES, MAX_REQUEST_ITEMS, PageRequest, Request, Response,
 };
@@ -102,7 +103,13 @@ impl Context {
                 governed.get_head(&realm).is_some_and(|head| head.station == context.organization)
                     && !governed.has_current_organization(&realm, &caller);
             if is_unknown_member {
-                let fetch = context.fetch_transfer_target(realm, link.into(), transfer.number);
+                // A key that this node has installed since then does not void the transfer's certificate.
+                let key_epoch = context.station.get().and_then(|it| it.get_committed_key_epoch());
+                let origin = key_epoch.map_or(link.into(), |min_key_epoch| Origin {
+                    link,
+                    route: Route::Recovery { min_key_epoch },
+                });
+                let fetch = context.fetch_transfer_target(realm, origin, transfer.number);
                 let result = tokio::time::timeout(PULL_TIMEOUT, fetch).await;
                 if !matches!(result, Ok(Ok(Some(station))) if station == caller) {
                     responder.respond(&encode(&Response::Bodies(Vec::new())));

@@ -91,7 +91,8 @@ impl Context {
             return Err(FederationError::NotFound);
         }
         let mut page = self.read_certified_page(realm, request, last_visible, oversized_run)?;
-        if *caller != self.organization {
+        // A copy for a transfer has the bodies of every circle, which no mirror may keep if it fails.
+        if *caller != self.organization || self.ledgers.governed.has_incoming_copy(realm) {
             self.remove_unentitled_bodies(caller, &mut page).ok_or(FederationError::NotFound)?;
         }
         Ok(page)

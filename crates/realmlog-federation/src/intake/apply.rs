@@ -61,11 +61,9 @@ impl Context {
     pub fn is_accepting_peer_commits(&self, realm: &RealmId) -> bool {
         self.get_stop_condition(realm).is_none()
             && !self.is_paused_for_space(realm)
-            && self
-                .ledgers
-                .governed
-                .get_head(realm)
-                .is_none_or(|head| head.station != self.organization)
+            && self.ledgers.governed.get_head(realm).is_none_or(|head| {
+                head.station != self.organization || self.ledgers.governed.has_incoming_copy(realm)
+            })
     }
 
     /// Applies `deliveries` in one ledger batch, and returns those that follow a gap.

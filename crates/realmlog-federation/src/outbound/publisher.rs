@@ -102,15 +102,12 @@ impl Context {
     fn merge_batches(&self, batches: &[Arc<AppliedBatch>]) -> Vec<RealmUpdate> {
         self.refresh_topology();
         let mut updates = HashMap::<RealmId, RealmUpdate>::default();
+        let incoming_copies = self.ledgers.governed.list_incoming_copies();
         for run in
             batches.iter().flat_map(|batch| &batch.runs).filter(|run| !run.commits.is_empty())
         {
-            // Imported commits of a former station are already at the members.
-            if run.commits[0]
-                .commit
-                .get_certifier()
-                .is_some_and(|certifier| certifier.organization != self.organization)
-            {
+            // Another station still certifies and publishes these.
+            if incoming_copies.contains(&run.head.realm) {
                 continue;
             }
             if let Some(update) = updates.get_mut(&run.head.realm) {

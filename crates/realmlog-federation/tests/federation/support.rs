@@ -81,6 +81,10 @@ impl StationLink for TestStation {
         false
     }
 
+    fn get_committed_key_epoch(&self) -> Option<KeyEpoch> {
+        None
+    }
+
     fn list_released_realms(&self) -> BTreeMap<RealmId, u64> {
         BTreeMap::new()
     }

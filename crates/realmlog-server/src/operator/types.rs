@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_client::secrets::redact_secrets;
 use realmlog_crypto::sha256;
 use realmlog_protocol::{Hash, KeyEpoch, OrganizationId, RealmId, decode, encode};
+use realmlog_station::TransferFault;
 use realmlog_store::disk::DiskFaults;
 use realmlog_transport::{LinkFaults, NodeAddress, NodeIndex};
 use serde::{Deserialize, Serialize};
@@ -93,6 +94,8 @@ pub struct Faults {
     pub link: LinkFaults,
     pub disk: DiskFaults,
     pub clock_offset_ms: i64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transfer: Option<TransferFault>,
 }
 
 /// A record of `GET /operator/feed`, in Borsh. The feed starts with one record per realm for its

@@ -23,12 +23,6 @@ impl StationState {
         let stored = self.incomplete_realms.entry(realm).or_insert(0);
         *stored = min_number.max(*stored);
     }
-
-    fn mark_complete(&mut self, realm: &RealmId, last_number: u64) {
-        if self.covers_own_tenures(realm, last_number) {
-            self.incomplete_realms.remove(realm);
-        }
-    }
 }
 
 impl Machine {
@@ -94,7 +88,7 @@ impl Machine {
             None => {}
         }
         if is_last {
-            self.shared.state.write().mark_complete(&realm, last_number);
+            self.open_imported_realm(batch, &realm, last_number)?;
         }
         Ok(())
     }
@@ -119,10 +113,29 @@ impl Machine {
         }
     }
 
-    pub(super) fn complete_import(&self, realm: &RealmId) {
-        if let Some(head) = self.ledger.get_head(realm) {
-            self.shared.state.write().mark_complete(realm, head.number);
+    pub(super) fn complete_import(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: &RealmId,
+    ) -> Result<(), LedgerError> {
+        let head = self.ledger.get_head(realm);
+        head.map_or(Ok(()), |head| self.open_imported_realm(batch, realm, head.number))
+    }
+
+    /// Opens `realm` if its log through `last_number` covers every tenure of this station.
+    fn open_imported_realm(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: &RealmId,
+        last_number: u64,
+    ) -> Result<(), LedgerError> {
+        let mut state = self.shared.state.write();
+        if !state.covers_own_tenures(realm, last_number) {
+            return Ok(());
         }
+        state.incomplete_realms.remove(realm);
+        drop(state);
+        self.remove_copy_record(batch, realm)
     }
 
     pub(super) fn import_bodies(
@@ -198,6 +211,7 @@ impl Machine {
     ) -> Result<(), Failure> {
         if let Some(head) =
             self.ledger.get_head(&realm).filter(|head| head.station != self.organization)
+            && !self.ledger.has_incoming_copy(&realm)
         {
             self.check_recovery_allows_release(realm)?;
             self.drop_governed_copy(batch, head)?;
@@ -213,8 +227,9 @@ impl Machine {
     ) -> Result<(), Failure> {
         let released_count = RecordKey::for_released_realm(realm).read_value(&self.ledger)?;
         let released_count = released_count.map(|mut value| value.get_u64_le());
-        let is_importing =
-            self.shared.state.read().incomplete_realms.get(&realm).copied() == released_count;
+        let is_importing = self.shared.state.read().incomplete_realms.get(&realm).copied()
+            == released_count
+            && !self.ledger.has_incoming_copy(&realm);
         match self.ledger.get_head(&realm) {
             Some(head) if is_importing && Some(head.number) < released_count => {
                 self.drop_governed_copy(batch, head)
@@ -223,7 +238,7 @@ impl Machine {
         }
     }
 
-    fn drop_governed_copy(
+    pub(super) fn drop_governed_copy(
         &self,
         batch: &mut LedgerBatch<'_>,
         head: RealmHead,
@@ -241,7 +256,7 @@ impl Machine {
         Ok(())
     }
 
-    fn check_recovery_allows_release(&self, realm: RealmId) -> Result<(), Failure> {
+    pub(super) fn check_recovery_allows_release(&self, realm: RealmId) -> Result<(), Failure> {
         let state = self.shared.state.read();
         let lacks_legacy_mark = state.recovery.is_some()
             && !state.openings.has_begun

@@ -11,6 +11,7 @@ mod entry_list;
 mod generations;
 mod grouping;
 mod import;
+mod incoming_copies;
 mod last_admins;
 #[expect(dead_code)]
 mod openings;
@@ -34,6 +35,7 @@ pub(crate) use control_log::{ControlContent, read_control_commit};
 pub(crate) use entry_list::{ProposalFormat, decode_parts};
 pub(crate) use generations::{read_assumed_generation, read_generation};
 pub(crate) use grouping::GroupedEntries;
+pub(crate) use incoming_copies::IncomingCopy;
 #[expect(unused_imports)]
 pub(crate) use openings::{
     Claim, Opening, OpeningUpdate, Openings, RealmPhase, read_halt_key_epoch,
@@ -271,12 +273,26 @@ impl Machine {
         }
         let mut applied = Applied { time: committed.time_ms, ..Applied::default() };
         match proposal.command {
-            Some(command) => self.apply_command(batch, command, &mut applied)?,
-            None => {
+            Some(Command::CheckEntries) => {
+                let entries = self.restore_entries(prepared_entries, format, encoded_entries)?;
+                applied.entry_verdicts = self.screen_entries(&entries)?;
+            }
+            Some(Command::OrderAfterHead { realm, head_hash })
+                if self
+                    .ledger
+                    .get_head(&realm)
+                    .is_none_or(|head| head.commit_hash != head_hash) =>
+            {
+                let rejection =
+                    reject!(StationUnavailable, "realm {realm} has a commit after {head_hash}");
+                return Err(rejection.into());
+            }
+            None | Some(Command::OrderAfterHead { .. }) => {
                 let entries = self.restore_entries(prepared_entries, format, encoded_entries)?;
                 applied.entry_verdicts = self.screen_entries(&entries)?;
                 self.build_commits(batch, entries, &mut applied)?;
             }
+            Some(command) => self.apply_command(batch, command, &mut applied)?,
         }
         Ok(applied)
     }
@@ -312,7 +328,12 @@ impl Machine {
             }
             Command::RecoverGrants(grants) => self.recover_grants(batch, time, &grants)?,
             Command::ImportArchivedRuns(runs) => self.import_archived_runs(batch, runs)?,
-            Command::CompleteImport(realm) => self.complete_import(&realm),
+            Command::CompleteImport(realm) => self.complete_import(batch, &realm)?,
+            Command::PutIncomingCopy(realm, copy) => self.put_incoming_copy(batch, realm, copy)?,
+            Command::DiscardIncomingCopy(realm) => self.discard_incoming_copy(batch, realm)?,
+            Command::CheckEntries | Command::OrderAfterHead { .. } => {
+                unreachable!("apply_proposal handles the commands that have entries")
+            }
             Command::ImportBodies { realm, bodies } => self.import_bodies(batch, realm, bodies)?,
             Command::LegacyBeginGenerations => self.begin_legacy_generations(batch)?,
             Command::PutGenerations(generations) => self.put_generations(batch, generations)?,

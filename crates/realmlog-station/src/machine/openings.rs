@@ -420,7 +420,7 @@ impl Machine {
         let is_own = head.is_some_and(|head| head.station == self.organization);
         // A takeover completes its import itself, after a round of archiving.
         if is_own && !self.shared.state.read().handoffs.contains_key(&realm) {
-            self.complete_import(&realm);
+            self.complete_import(batch, &realm)?;
         }
         let state = &mut *self.shared.state.write();
         let phase = if is_own { RealmPhase::Imported } else { RealmPhase::Departed };

@@ -11,14 +11,16 @@ use realmlog_core::{AgentLineage, VerifiedEntry};
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
     Body, CertifiedRun, CommitRun, Cursor, Entry, EvidenceId, EvidenceObject, Generation, GrantId,
-    KeyEpoch, PublicKey, RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp,
+    Hash, KeyEpoch, PublicKey, RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp,
     encode, encode_with_capacity,
 };
 use tokio::sync::oneshot;
 
 use super::entry_list::{ProposalFormat, encode_entries};
 use super::state::RecoveryProgress;
-use super::{GroupedEntries, MarkKind, OpeningUpdate, RealmMark, RecordKey, SignedCheckpoint};
+use super::{
+    GroupedEntries, IncomingCopy, MarkKind, OpeningUpdate, RealmMark, RecordKey, SignedCheckpoint,
+};
 
 /// The encoded size of a typical entry, rounded up.
 const ENCODED_ENTRY_BYTES: usize = 640;
@@ -120,6 +122,16 @@ pub(crate) enum Command {
     SetArchivedAnnotationBatchCount(u32),
     /// It needs `SUCCESSION_VERSION`.
     UpdateOpenings(OpeningUpdate),
+    /// Applies the station's own rules to the proposal's entries, and commits none.
+    CheckEntries,
+    /// Commits the proposal's entries only if `head_hash` is the last commit of `realm`.
+    OrderAfterHead {
+        realm: RealmId,
+        head_hash: Hash,
+    },
+    PutIncomingCopy(RealmId, IncomingCopy),
+    /// Deletes the copy of a transfer that has failed.
+    DiscardIncomingCopy(RealmId),
 }
 
 impl From<Command> for Proposal {

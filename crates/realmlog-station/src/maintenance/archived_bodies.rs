@@ -12,7 +12,6 @@ use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::{BodyStatus, MissingBody};
 use realmlog_protocol::{Body, Cursor, RealmId, Rejection};
-use realmlog_transport::Link;
 use tokio::sync::Mutex;
 
 use super::archive_adoption::ArchiveSkip;
@@ -141,7 +140,7 @@ impl Node {
     /// `numbers`, without the blocks that `skip` gives up.
     pub(super) async fn supplement_archive(
         &self,
-        source: Link,
+        source: BodySource,
         realm: RealmId,
         numbers: Range<u64>,
         skip: ArchiveSkip,
@@ -156,7 +155,7 @@ impl Node {
         for block_start in gaps.list_blocks(archive, realm, numbers, &skip).await? {
             let (mut missing, _) = gaps.search_block(archive, realm, block_start, &skip).await?;
             let mut page = Some(self.take_restored_bodies(realm, &mut missing)?);
-            let mut fetcher = BodyFetcher::new(self, BodySource::Peer(source), realm, &missing);
+            let mut fetcher = BodyFetcher::new(self, source, realm, &missing);
             while let Some(found) = page {
                 byte_count +=
                     found.iter().map(|(_, body)| body.content.len() + 1024).sum::<usize>();

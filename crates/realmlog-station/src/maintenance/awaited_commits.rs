@@ -179,7 +179,9 @@ impl Node {
         let Some((peers, key_epoch)) = self.peers.get().zip(key_epoch) else { return };
         let mut realms = self.list_realms_awaiting_import();
         realms.retain(|realm| {
-            self.is_importing_released_realm(realm) && !self.has_incoming_transfer(realm)
+            self.is_importing_released_realm(realm)
+                && !self.has_incoming_transfer(realm)
+                && !self.ledgers.governed.has_incoming_copy(realm)
         });
         if realms.is_empty() {
             return;

@@ -4,17 +4,17 @@ use realmlog_ledger::{MissingBody, RealmHead};
 use realmlog_protocol::{Body, Cursor, RealmId, Rejection, reject, require};
 use realmlog_transport::{Link, NodeId};
 
+use super::transfer_messages::MAX_REQUESTED_BODIES;
 use crate::node::Node;
-
-/// The number of cursors that are offered to one request, which may answer fewer.
-const MAX_CURSORS_PER_REQUEST: usize = 4096;
 
 /// Who is asked, and what its denial of a body proves.
 #[derive(Clone, Copy)]
 pub(super) enum BodySource {
     /// A member. Its denial proves nothing.
     Peer(Link),
-    /// The station that has certified the mirror's head. It denies only lost and erased bodies.
+    /// The leader of a station that is transferring the realm here. It denies only lost and erased bodies.
+    TransferringStation(Link),
+    /// The same after the transfer has committed.
     FormerStation,
     /// One node, after the transfer that is the given head. It denies only what it does not store.
     Stored(NodeId, RealmHead),
@@ -31,6 +31,9 @@ impl BodySource {
             }
             Self::Peer(Link::Sibling(index)) => {
                 format!("node {index} has not returned the bodies of realm {realm}")
+            }
+            Self::TransferringStation(_) => {
+                format!("the station has not sent all bodies of realm {realm}")
             }
             Self::FormerStation => {
                 format!("the former station has not sent all bodies of realm {realm}")
@@ -76,9 +79,9 @@ impl<'a> BodyFetcher<'a> {
                 continue;
             }
             require!(
-                !matches!(self.source, BodySource::FormerStation),
+                matches!(self.source, BodySource::Peer(_) | BodySource::Stored(..)),
                 StationUnavailable,
-                "the former station has sent an altered body for entry {} of realm {realm}",
+                "the station has sent an altered body for entry {} of realm {realm}",
                 expected.position
             );
         }
@@ -88,10 +91,13 @@ impl<'a> BodyFetcher<'a> {
     /// Returns one unchecked item for each of the first unanswered bodies, and at least one.
     async fn request_answers(&self) -> Result<Vec<Option<Body>>, Rejection> {
         let peers = self.node.peers.get().expect("an import starts once peer services are set");
-        let requested = self.unanswered.iter().take(MAX_CURSORS_PER_REQUEST);
+        let requested = self.unanswered.iter().take(MAX_REQUESTED_BODIES);
         let (realm, cursors) = (self.realm, requested.map(|body| body.position).collect());
         let answers = match self.source {
             BodySource::Peer(link) => peers.request_bodies(link, realm, cursors).await,
+            BodySource::TransferringStation(link) => {
+                self.node.request_source_bodies(link, realm, cursors).await
+            }
             BodySource::FormerStation => peers.request_transferred_bodies(realm, cursors).await,
             BodySource::Stored(node, transfer) => {
                 let answers = peers.request_stored_bodies(node, transfer, cursors).await;

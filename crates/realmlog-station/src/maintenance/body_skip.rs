@@ -3,7 +3,9 @@
 
 use bytes::Bytes;
 use realmlog_ledger::{HistoryPage, RealmHead};
-use realmlog_protocol::{Cursor, Domain, ErrorCode, Hash, RealmId, Rejection, reject, require};
+use realmlog_protocol::{
+    Cursor, Domain, ErrorCode, Hash, KeyEpoch, RealmId, Rejection, reject, require,
+};
 
 use super::body_fetcher::BodySource;
 use super::importer::{Importer, list_missing_bodies};
@@ -18,6 +20,11 @@ fn compute_skip_key(mirror_head: &RealmHead) -> Hash {
 }
 
 impl Station {
+    /// Returns the key epoch in the replicated state of this node, which may have installed a later key.
+    pub fn get_committed_key_epoch(&self) -> Option<KeyEpoch> {
+        self.node.read_state().get_key_epoch()
+    }
+
     /// Lets the committed transfer of `realm` to this station end without the bodies that only its
     /// former station holds. Fails while that station answers.
     pub async fn skip_transferred_bodies(&self, realm: RealmId) -> Result<(), Rejection> {

@@ -37,13 +37,25 @@ pub(super) enum BodyPolicy {
 pub(super) struct Importer<'a> {
     pub(super) node: &'a Node,
     pacer: ImportPacer,
+    /// Whether the last wait for disk space has failed.
+    has_space_failure: bool,
     /// The former station's nodes that have not answered, so that the import waits for each once.
     pub(super) silent_nodes: Vec<NodeId>,
 }
 
 impl<'a> Importer<'a> {
     pub fn new(node: &'a Node) -> Self {
-        Self { node, pacer: ImportPacer::default(), silent_nodes: Vec::new() }
+        Self {
+            node,
+            pacer: ImportPacer::default(),
+            has_space_failure: false,
+            silent_nodes: Vec::new(),
+        }
+    }
+
+    /// Returns whether a lack of disk space explains the failure of an import from the mirror.
+    pub fn lacks_space(&self) -> bool {
+        self.has_space_failure || self.node.ledgers.governed.is_disk_full()
     }
 
     /// Replicates the mirror's commits through `mirror_head`, with their evidence and bodies. The realm
@@ -62,7 +74,9 @@ impl<'a> Importer<'a> {
             let is_last = page.last_header.number == mirror_head.number;
             // An import of one page is no more than content.
             if !(std::mem::take(&mut is_first) && is_last) {
-                self.pacer.wait_for_space(node).await?;
+                let result = self.pacer.wait_for_space(node).await;
+                self.has_space_failure = result.is_err();
+                result?;
             }
             self.replicate_page(page, is_last && opens_realm).await?;
         }
@@ -224,7 +238,8 @@ impl Node {
             0 => commits,
             count => 0..commits.end.max(count),
         };
-        self.supplement_archive(source, realm, commits, self.read_archive_skip()?).await
+        self.supplement_archive(BodySource::Peer(source), realm, commits, self.read_archive_skip()?)
+            .await
     }
 
     async fn complete_local_bodies(

@@ -9,15 +9,17 @@ mod awaited_commits;
 mod blocked_realms;
 mod body_fetcher;
 mod body_skip;
+mod copy_source;
 mod deferred_commits;
 mod dropped_claims;
 mod forked_transfers;
 mod import_pacer;
 mod import_retention;
 mod importer;
+mod incoming_transfers;
 mod jobs;
 mod key_epochs;
-mod next_station_room;
+mod outgoing_transfers;
 mod pending_transfers;
 mod recovered_releases;
 mod recovery;
@@ -25,9 +27,12 @@ mod recovery_order;
 mod recovery_progress;
 mod redaction_recovery;
 mod repeated_takeover;
+mod transfer_faults;
+mod transfer_messages;
 mod transfer_records;
 mod transfer_size;
 mod transfers;
+mod uncopied_transfers;
 mod used_keys;
 mod versions;
 
@@ -41,6 +46,7 @@ use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::JoinSet;
 
 pub(crate) use self::archived_annotations::AnnotationListing;
+pub use self::transfer_faults::TransferFault;
 use crate::node::Node;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -63,6 +69,9 @@ pub(crate) struct Maintenance {
     incomplete_grants: archived_grants::IncompleteGrants,
     /// Why the last attempt to take over each transferred realm failed.
     transfer_failures: parking_lot::Mutex<HashMap<RealmId, Rejection>>,
+    pub outgoing_transfers: outgoing_transfers::OutgoingTransfers,
+    incoming_transfers: incoming_transfers::IncomingTransfers,
+    transfer_fault: parking_lot::Mutex<Option<TransferFault>>,
     head_checks: Arc<Semaphore>,
     size_measurements: Arc<Semaphore>,
     observations: recovery_progress::RecoveryObservations,
@@ -81,9 +90,12 @@ impl Default for Maintenance {
             archive_gaps: Default::default(),
             incomplete_grants: Default::default(),
             transfer_failures: Default::default(),
+            outgoing_transfers: Default::default(),
+            transfer_fault: Default::default(),
+            incoming_transfers: Default::default(),
             head_checks: Arc::new(Semaphore::new(recovery::MAX_HEAD_CHECKS)),
             size_measurements: Arc::new(Semaphore::new(
-                next_station_room::MAX_CONCURRENT_MEASUREMENTS,
+                uncopied_transfers::MAX_CONCURRENT_MEASUREMENTS,
             )),
             observations: Default::default(),
         }
@@ -101,7 +113,9 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     used_keys::register_used_keys_handler(node);
     versions::register_version_handlers(node);
     transfers::register_mirror_listener(node);
-    next_station_room::register_transfer_room_handler(node);
+    uncopied_transfers::register_transfer_handlers(node);
+    incoming_transfers::register_copy_handler(node);
+    copy_source::register_source_handler(node);
     pending_transfers::register_pending_transfer_handler(node);
     import_pacer::register_space_handler(node);
     archive_access::register_access_handler(node);
@@ -114,6 +128,7 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
         versions::enable_machine_version,
     ));
     tasks.spawn(transfers::run_transfers(node.clone()));
+    tasks.spawn(incoming_transfers::poll_abandoned_copies(node.clone()));
     tasks.spawn(recovery::run_recoveries(node.clone()));
     tasks.spawn(repeat_on_change(
         node.clone(),

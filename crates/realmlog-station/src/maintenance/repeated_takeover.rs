@@ -5,14 +5,15 @@ use std::collections::BTreeSet;
 
 use realmlog_consensus::Priority;
 use realmlog_ledger::{Ledger, RealmHead};
-use realmlog_protocol::{Domain, KeyStanding, OrganizationId, RealmId, Rejection, require};
+use realmlog_protocol::{
+    Action, Domain, KeyStanding, OrganizationId, RealmId, Rejection, Transfer, require,
+};
 
 use super::pending_transfers::compute_pending_key;
 use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
 use crate::machine::{Command, MarkKind, RealmMark, RecordKey, StationState, read_last_recovery};
 use crate::node::Node;
-use crate::pipeline::find_acceptance;
 
 /// Returns the key of the record that a recovery has found a log that ends in the transfer at `head`.
 fn compute_recovered_key(head: &RealmHead) -> RecordKey {
@@ -93,10 +94,12 @@ impl Node {
         let is_unreported = self.read_state().recovery.as_ref().is_some_and(|recovery| {
             former_station.is_none_or(|id| !recovery.reported_organizations.contains(&id))
         });
-        let Some((former_station, (_, leaf))) = former_station.zip(find_acceptance(&entry.event))
+        let (Some(former_station), Action::RealmTransfer(transfer)) =
+            (former_station, &entry.event.action)
         else {
             return Ok(true);
         };
+        let leaf = Transfer::hash_acceptance(*realm, transfer.station, transfer.tenure);
         // No report shows the transfer if its former station was not in the directory, or was recovering too.
         Ok(is_unreported
             || !self.is_recorded(compute_pending_key(former_station, leaf, recovery_epoch))?

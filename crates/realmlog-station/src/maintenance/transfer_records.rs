@@ -86,10 +86,6 @@ impl Node {
             .map(|key| (key.key_epoch, self.judge_key(&key))))
     }
 
-    pub fn has_retired_acceptance(&self, action: &Action) -> bool {
-        matches!(self.judge_acceptance_key(action), Ok(Some((_, KeyStanding::Retired))))
-    }
-
     /// Fails if `action` is a transfer whose acceptance has a withdrawn organization's key, a
     /// conflicting key, or a retired one unless `is_confirmed`. Rule V9 reports an invalid acceptance.
     pub fn check_acceptance_key(

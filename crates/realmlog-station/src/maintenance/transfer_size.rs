@@ -1,4 +1,4 @@
-//! Refuses to accept a realm whose import could not end. A committed transfer cannot be undone.
+//! Estimates the size of an import that begins only after its transfer has committed, which cannot be undone.
 
 use std::time::{Duration, Instant};
 
@@ -28,25 +28,25 @@ impl Node {
         }
         let expiry_cutoff = self.peers.get().map_or(0, |peers| peers.find_expiry_cutoff(&realm));
         let measure = move || {
-            let room_bytes = measure_room(&governed, &realm)?;
+            let free_bytes = measure_free_space(&governed, &realm)?;
             let usage = mirror.get_realm_usage(&realm).unwrap_or_default();
             // The import stores at most the bodies that the mirror has received or counts as missing.
             let missing_bytes = usage.missing_body_count.saturating_mul(MAX_BODY_BYTES as u64);
             let max_bytes = usage.get_total_bytes().saturating_add(missing_bytes);
-            if max_bytes <= room_bytes {
-                return Ok((max_bytes, room_bytes));
+            if max_bytes <= free_bytes {
+                return Ok((max_bytes, free_bytes));
             }
             let estimate =
                 allow_remote_wait((), || measure_import(&mirror, &realm, expiry_cutoff))?;
-            Ok((estimate.min(max_bytes), room_bytes))
+            Ok((estimate.min(max_bytes), free_bytes))
         };
         let result = tokio::task::spawn_blocking(measure).await;
-        let (import_bytes, room_bytes) =
+        let (import_bytes, free_bytes) =
             result.map_err(|error| reject!(Internal, "{error}"))?.map_err(convert_ledger_error)?;
         require!(
-            import_bytes <= room_bytes,
+            import_bytes <= free_bytes,
             LimitExceeded,
-            "realm {realm} needs about {import_bytes} bytes, and storage.disk_budget leaves {room_bytes} for an import; raise the budget or add an archive"
+            "realm {realm} needs about {import_bytes} bytes, and storage.disk_budget leaves {free_bytes} for an import; raise the budget or add an archive"
         );
         Ok(())
     }
@@ -121,7 +121,7 @@ fn measure_commit(
 }
 
 /// Returns the bytes that the other realms of `governed` leave for an import of `realm`.
-pub(super) fn measure_room(governed: &Ledger, realm: &RealmId) -> Result<u64, LedgerError> {
+pub(super) fn measure_free_space(governed: &Ledger, realm: &RealmId) -> Result<u64, LedgerError> {
     let heads = governed.list_heads().into_iter().filter(|head| head.realm != *realm);
     let usages = heads.filter_map(|head| governed.get_realm_usage(&head.realm));
     // The sum includes expired bodies, and the files include released realms until a compaction.

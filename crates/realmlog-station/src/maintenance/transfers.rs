@@ -15,9 +15,10 @@ use super::body_fetcher::BodySource;
 use super::importer::{BodyPolicy, Importer};
 use super::jobs::JobSet;
 use super::repeat_on_change;
+use super::transfer_messages::SourceResponse;
 use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, MarkKind, StationState};
+use crate::machine::{Command, IncomingCopy, MarkKind, StationState};
 use crate::node::Node;
 
 const MAX_CONCURRENT_TRANSFERS: usize = 16;
@@ -95,7 +96,10 @@ async fn complete_transfers(node: Arc<Node>, jobs: &JobSet<RealmId>) -> Result<(
     if !node.is_leader() || !node.shared_state.mode.borrow().is_operational {
         return Ok(());
     }
-    let heads = node.list_mirrors_ahead(|head| head.station == node.organization);
+    let mut heads = node.list_mirrors_ahead(|head| head.station == node.organization);
+    heads.retain(|head| {
+        head.station == node.organization || !node.ledgers.governed.has_incoming_copy(&head.realm)
+    });
     let transfers = heads.into_iter().map(|head| {
         let node = node.clone();
         (head.realm, async move { complete_transfer(&node, head).await })
@@ -143,19 +147,23 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
 }
 
 impl Node {
-    /// Deletes the governed copy of `realm`. The mirror is synced first, because it becomes this
-    /// node's only copy.
+    /// Deletes the governed copy of `realm`.
     async fn release_realm(&self, realm: RealmId) -> Result<(), Rejection> {
+        self.prepare_deletion(&realm).await?;
+        let _import_guard = self.maintenance.import_lock.lock().await;
+        self.replicate_command(Command::ReleaseRealm(realm), Priority::Removal).await.map(drop)
+    }
+
+    /// Syncs the mirror, which becomes this node's only copy of `realm`, and records the own transfers.
+    pub(super) async fn prepare_deletion(&self, realm: &RealmId) -> Result<(), Rejection> {
         let mirror = self.ledgers.mirror.clone();
         let synced = tokio::task::spawn_blocking(move || mirror.sync()).await;
         synced.map_err(|error| reject!(Internal, "{error}"))?.map_err(convert_ledger_error)?;
-        match self.record_own_transfers(&realm).await {
-            // `complete_transfers` adds the records once the release has made room.
-            Err(Rejection { code: ErrorCode::StorageUnavailable, .. }) => {}
-            result => result?,
+        match self.record_own_transfers(realm).await {
+            // `complete_transfers` adds the records once the deletion has freed space.
+            Err(Rejection { code: ErrorCode::StorageUnavailable, .. }) => Ok(()),
+            result => result,
         }
-        let _import_guard = self.maintenance.import_lock.lock().await;
-        self.replicate_command(Command::ReleaseRealm(realm), Priority::Removal).await.map(drop)
     }
 
     /// Lists the mirror's heads that are ahead of what this station has governed. `is_relevant`
@@ -277,15 +285,20 @@ impl Node {
     /// Imports the log of `mirror_head`, which ends in a transfer to this station, with all its bodies.
     pub(super) async fn take_over_realm(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
         let realm = mirror_head.realm;
+        // The copy has included the archive's part.
+        let is_copied = IncomingCopy::read(&self.ledgers.governed, &realm)
+            .is_some_and(|copy| copy.is_confirmable);
         // A restored station can still have its copy from before the realm left, with erased bodies.
         if let Some(former_station) = self.find_certifying_station(&mirror_head)
+            && !is_copied
             && !self.has_body_skip(&mirror_head)?
         {
             let numbers = 0..self.count_commits_before_departure(&realm);
-            let source = Link::Organization(former_station);
+            let source = BodySource::Peer(Link::Organization(former_station));
             self.supplement_archive(source, realm, numbers, ArchiveSkip::default()).await?;
         }
-        let awaits_archive = self.maintenance.archive.get().is_some()
+        let awaits_archive = !is_copied
+            && self.maintenance.archive.get().is_some()
             && self.count_commits_before_departure(&realm) > 0;
         // Before the station signs, its recovery starts the generation.
         let is_operational = self.shared_state.mode.borrow().is_operational;
@@ -305,6 +318,15 @@ impl Node {
             true if self.has_body_skip(mirror_head)? => BodyPolicy::AskMembers,
             true => BodyPolicy::Require(BodySource::FormerStation),
         })
+    }
+
+    /// Returns whether this station and that of `realm` are known to copy it before its transfer commits.
+    async fn copies_before_commit(&self, realm: RealmId, tenure: u32) -> Result<bool, Rejection> {
+        let head = self.ledgers.get_head(&realm).filter(|head| head.station != self.organization);
+        let Some(RealmHead { station, .. }) = head else { return Ok(false) };
+        Ok(self.has_machine_version(StationState::SUCCESSION_VERSION)?
+            && (self.request_source_status(station, realm, tenure).await)
+                .is_some_and(|status| !matches!(status, SourceResponse::Unsupported)))
     }
 
     /// Signs this station's consent to be the next station of `realm`, or to take it over if the
@@ -327,7 +349,9 @@ impl Node {
             let message = format!("{message}, so this station would not apply its transfer");
             return Err(Rejection::new(code, message));
         }
-        self.check_transfer_size(realm).await?;
+        if !self.copies_before_commit(realm, tenure).await? {
+            self.check_transfer_size(realm).await?;
+        }
         let leaf = Transfer::hash_acceptance(realm, self.organization, tenure);
         self.record_signature(SignedLeaf::Acceptance(leaf)).await?;
         self.maintenance.request_work();

@@ -26,6 +26,16 @@ pub(crate) type UndecidedEvents = Arc<Mutex<HashSet<EventId>>>;
 #[derive(Default)]
 pub(super) struct UndecidedGuard(Option<(UndecidedEvents, Vec<EventId>)>);
 
+impl UndecidedGuard {
+    /// Moves those of `event_ids` that this guard keeps to a new one.
+    pub fn split_off(&mut self, event_ids: impl Iterator<Item = EventId>) -> Self {
+        let event_ids = HashSet::from_iter(event_ids);
+        Self(self.0.as_mut().map(|(events, ids)| {
+            (events.clone(), ids.extract_if(.., |id| event_ids.contains(id)).collect())
+        }))
+    }
+}
+
 impl Drop for UndecidedGuard {
     fn drop(&mut self) {
         if let Some((events, ids)) = &self.0 {

@@ -11,7 +11,6 @@ use crate::scheduling::{MAX_REQUEST_BYTES, Reply, Sender, estimate_event_bytes};
 
 pub(crate) fn register_intake(node: &Arc<Node>) {
     node.transport.register(EVENT_CHANNEL, create_frame_handler(node, accept_frame));
-    super::retired_acceptances::register_acceptance_handler(node);
 }
 
 /// Dropping a malformed frame's responder tells the peer that there is no response.

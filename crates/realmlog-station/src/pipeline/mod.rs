@@ -15,9 +15,8 @@ mod missing_evidence;
 mod receipts;
 mod redaction_rules;
 mod responses;
-mod retired_acceptances;
 mod sequencing;
-mod transfer_sizes;
+mod transfers;
 mod verification;
 pub(crate) mod wire;
 
@@ -34,10 +33,8 @@ use realmlog_transport::TickHold;
 pub(crate) use receipts::Lookup;
 pub(crate) use redaction_rules::MessageRegistry;
 pub(crate) use responses::ResponsePool;
-pub(crate) use retired_acceptances::{AcceptanceAnswers, find_acceptance};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, yield_now};
-pub(crate) use transfer_sizes::TransferVerdicts;
 
 use self::carry_over::ReadyJobs;
 use self::sequencing::Sequence;
@@ -295,8 +292,6 @@ fn build_verified_cycle(node: &Arc<Node>, mut batch: Batch) -> Cycle {
     let ids = missing_evidence::list_evidence_ids(&batch.requests);
     let _pin = node.evidence.pin_evidence(ids.clone());
     missing_evidence::defer_requests(node, &mut batch.requests, &ids);
-    retired_acceptances::defer_transfers(node, &mut batch.requests);
-    transfer_sizes::defer_transfers(node, &mut batch.requests);
     let mut cycle = Cycle::new(batch);
     verification::verify_peer_entries(node, &mut cycle);
     local_rules::refuse_noncurrent_keys(node, &mut cycle);

@@ -133,7 +133,7 @@ impl WaitingEvents {
 }
 
 /// Returns whether the end of a transfer, or a new admission, lets the same bytes pass after this verdict.
-fn may_be_repeated(code: ErrorCode) -> bool {
+pub(super) fn may_be_repeated(code: ErrorCode) -> bool {
     matches!(code, ErrorCode::WrongStation | ErrorCode::UnknownRealm | ErrorCode::RetiredKeyEpoch)
 }
 
@@ -200,6 +200,8 @@ fn judge_absent_event(
             build_retry(&format!("realm {realm} has moved to organization {station}"))
         }
         (Ok((_, Some(expiry))), _) => Outcome::Expired(expiry),
+        // A transfer that waits for its copy. This submission has ended, so a later refusal is final.
+        (Ok(_), ErrorCode::ReplicaBehind) => Outcome::Refused(rejection),
         (Ok(_), code) if may_be_repeated(code) => build_retry(&rejection.message),
         (_, ErrorCode::RetiredKeyEpoch) => build_retry(&rejection.message),
         (Err(_), _) if node.ledgers.mirror.get_head(&realm).is_some() => {

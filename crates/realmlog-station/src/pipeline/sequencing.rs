@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use realmlog_consensus::{ConsensusError, Priority};
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::{Action, ErrorCode, EvidenceId, RealmId, Rejection, reject};
+use realmlog_protocol::{Action, ErrorCode, EvidenceId, Hash, RealmId, Rejection, reject};
 use tokio::time::Instant;
 
 use super::Lookup;
@@ -14,8 +14,9 @@ use super::full_disk::select_entries;
 use super::local_rules::check_hold;
 use super::receipts::{EventKey, WaitingEvents, answer_without_proposal};
 use super::redaction_rules::{ProposedMessages, RedactionRules};
+use super::transfers::HeldTransfers;
 use crate::errors::convert_consensus_error;
-use crate::machine::{Applied, EntryWithBody, Proposal, list_entry_evidence};
+use crate::machine::{Applied, Command, EntryWithBody, Proposal, list_entry_evidence};
 use crate::node::Node;
 use crate::replication::{EncodedProposal, EvidenceCollector};
 use crate::scheduling::{Job, Slot, estimate_event_bytes, estimate_job_bytes};
@@ -36,7 +37,7 @@ pub(super) struct Sequence {
 /// `lookups` change no state and are not replicated. They wait for the proposal all the same,
 /// which proves that this node still leads and advances station time.
 pub(super) fn build_sequence(
-    node: &Node,
+    node: &Arc<Node>,
     mut jobs: Vec<Job<VerifiedEntry>>,
     mut lookups: Vec<Job<Lookup>>,
 ) -> Option<Sequence> {
@@ -46,10 +47,39 @@ pub(super) fn build_sequence(
 
 /// Like [`build_sequence`], for `jobs` whose batches have been checked and are kept in `undecided`.
 pub(super) fn continue_sequence(
-    node: &Node,
+    node: &Arc<Node>,
+    jobs: Vec<Job<VerifiedEntry>>,
+    lookups: Vec<Job<Lookup>>,
+    undecided: UndecidedGuard,
+) -> Option<Sequence> {
+    assemble_sequence(node, jobs, lookups, undecided, Content::Events)
+}
+
+/// Proposes the permitted transfer with which `jobs` begin, directly after `confirmed_head` if given.
+pub(super) fn sequence_transfer(
+    node: &Arc<Node>,
+    jobs: Vec<Job<VerifiedEntry>>,
+    confirmed_head: Option<Hash>,
+    undecided: UndecidedGuard,
+) -> Option<Sequence> {
+    let realm = jobs[0].item.get_event().realm;
+    let command = confirmed_head.map(|head_hash| Command::OrderAfterHead { realm, head_hash });
+    assemble_sequence(node, jobs, Vec::new(), undecided, Content::Transfer(command))
+}
+
+enum Content {
+    /// Any entries but transfers, which are held back.
+    Events,
+    /// The first job alone, under this condition. The others wait for it.
+    Transfer(Option<Command>),
+}
+
+fn assemble_sequence(
+    node: &Arc<Node>,
     mut jobs: Vec<Job<VerifiedEntry>>,
     mut lookups: Vec<Job<Lookup>>,
-    undecided: UndecidedGuard,
+    mut undecided: UndecidedGuard,
+    content: Content,
 ) -> Option<Sequence> {
     if jobs.is_empty() && lookups.is_empty() {
         return None;
@@ -81,7 +111,13 @@ pub(super) fn continue_sequence(
     let redaction_rules =
         RedactionRules::register_entries(&node.proposed_messages, jobs.iter().map(|job| &job.item));
     let mut named_puts = HashSet::default();
-    for Job { item: entry, body, slot } in jobs {
+    let mut transfers = HeldTransfers::default();
+    let (paused_realms, holds_transfers, command) = match content {
+        Content::Events => (node.maintenance.outgoing_transfers.list_paused_realms(), true, None),
+        Content::Transfer(command) => (Vec::new(), false, command),
+    };
+    for job in jobs {
+        let Some(Job { item: entry, body, slot }) = transfers.hold_successor(job) else { continue };
         // The events of a request keep their order in each realm.
         let realm = entry.get_event().realm;
         if dependent_realms.contains(&(slot.get_batch_id(), realm)) {
@@ -92,6 +128,24 @@ pub(super) fn continue_sequence(
             postponed.iter().rev().take_while(|(_, other, _)| other.is_in_batch_of(&slot));
         if let Some((.., rejection)) = earlier.find(|(other_realm, ..)| *other_realm == realm) {
             postponed.push((realm, slot, rejection.clone()));
+            continue;
+        }
+        if matches!(entry.get_event().action, Action::RealmTransfer(_)) {
+            let earlier = entries.iter().zip(&slots).rev();
+            let mut earlier = earlier.take_while(|(_, (_, other))| slot.is_in_batch_of(other));
+            // It is judged after the events that precede it, and those that follow are judged after it.
+            if earlier.any(|((other, _), _)| other.get_event().realm == realm) {
+                dependent_realms.insert((slot.get_batch_id(), realm));
+                dependent_jobs.push(Job { item: entry, body, slot });
+                continue;
+            } else if holds_transfers {
+                transfers.hold_transfer(Job { item: entry, body, slot });
+                continue;
+            }
+            dependent_realms.insert((slot.get_batch_id(), realm));
+        } else if paused_realms.contains(&realm) {
+            let rejection = reject!(StationUnavailable, "realm {realm} is paused for its transfer");
+            postponed.push((realm, slot, rejection));
             continue;
         }
         // Only the ledger tells whether the put has remained the current value.
@@ -106,14 +160,6 @@ pub(super) fn continue_sequence(
             if has_all_evidence { Ok(()) } else { add_evidence(node, &mut evidence, &entry) };
         let verdict = evidence_verdict
             .and_then(|()| redaction_rules.check_entry(node, &entry))
-            .and_then(|()| {
-                let event = entry.get_event();
-                node.check_acceptance_key(
-                    &event.action,
-                    node.acceptance_answers.is_confirmed(event),
-                )
-            })
-            .and_then(|()| node.transfer_verdicts.check_event(entry.get_event()))
             .and_then(|()| check_hold(node, &entry.get_event().action))
             .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {
@@ -141,7 +187,8 @@ pub(super) fn continue_sequence(
         entries.push((entry, body));
     }
     postponed.into_iter().for_each(|(_, slot, rejection)| slot.send_rejection(rejection));
-    let proposal = Proposal { checkpoints, ..evidence.into_proposal() };
+    transfers.spawn_tasks(node, &mut undecided);
+    let proposal = Proposal { checkpoints, command, ..evidence.into_proposal() };
     let proposal = EncodedProposal::new(proposal, entries);
     Some(Sequence {
         proposal,

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use realmlog_core::{BoxedEntry, VerifiedEvent};
 use realmlog_crypto::prefetch_value;
 use realmlog_protocol::{
-    Body, Event, OrganizationId, Outcome, Rejection, SignedEvent, encode_with_capacity, reject,
+    Body, OrganizationId, Outcome, Rejection, SignedEvent, encode_with_capacity, reject,
 };
 use realmlog_transport::Responder;
 use tokio::sync::oneshot;
@@ -50,18 +50,6 @@ pub(crate) enum Work {
     Admitted(BoxedEntry),
     /// Refused by its own organization, which asks whether an earlier copy has committed.
     Lookup(Box<Lookup>),
-}
-
-impl Work {
-    /// Returns the event, unless it is only looked up.
-    pub fn get_event(&self) -> Option<&Event> {
-        match self {
-            Work::Bare(event) => Some(&event.content),
-            Work::Verified(event) => Some(&event.get_event().content),
-            Work::Admitted(entry) => Some(&entry[0].event.content),
-            Work::Lookup(_) => None,
-        }
-    }
 }
 
 /// An event at any stage, with what travels beside it.

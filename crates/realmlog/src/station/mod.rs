@@ -54,8 +54,8 @@ pub struct AcceptArguments {
     /// Receives the acceptance, for an owner's `realmlog realm transfer`
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// After the transfer has committed: take the realm over although its former station is gone for
-    /// good. Bodies that no running member holds are lost
+    /// After a transfer has committed without a copy, as with version 0.3.0: take the realm over although
+    /// its former station is gone for good. Bodies that no running member holds are lost
     #[arg(long)]
     skip_bodies: bool,
     #[command(flatten)]

@@ -1,6 +1,9 @@
 //! `realmlog realm`.
 
+use std::io::IsTerminal;
 use std::path::PathBuf;
+use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -81,8 +84,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             (realm, Action::RealmUpgrade { rules_version })
         }
         Command::Transfer { acceptance } => {
-            let TransferAcceptance { realm, transfer } = read_json_file(&acceptance)?;
-            (RealmReference { realm: realm.to_string() }, Action::RealmTransfer(Box::new(transfer)))
+            return transfer_realm(read_json_file(&acceptance)?, &client, session).await;
         }
         Command::RemoveOrganization { realm, organization } => {
             let organization = client.resolve_organization(&organization).await?;
@@ -94,6 +96,27 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     };
     let realm = client.resolve_realm(&reference.realm).await?;
     session.output.print_commit(&client.send(realm, realm.get_root_circle(), action, "").await?)
+}
+
+async fn transfer_realm(
+    TransferAcceptance { realm, transfer }: TransferAcceptance,
+    client: &Client,
+    session: &Session,
+) -> Result<()> {
+    const NOTE_DELAY: Duration = Duration::from_secs(5);
+    let realm = client.resolve_realm(&realm.to_string()).await?;
+    let action = Action::RealmTransfer(Box::new(transfer));
+    let mut commit = pin!(client.send(realm, realm.get_root_circle(), action, ""));
+    let result = match tokio::time::timeout(NOTE_DELAY, &mut commit).await {
+        Ok(result) => result,
+        Err(_) => {
+            if std::io::stderr().is_terminal() {
+                eprintln!("waiting for the new station's copy; the realm takes commits meanwhile");
+            }
+            commit.await
+        }
+    };
+    session.output.print_commit(&result?)
 }
 
 async fn create_realm(

@@ -11,7 +11,8 @@ use anyhow::ensure;
 use realmlog_client::EventQuery;
 use realmlog_protocol::{Action, ErrorCode, Outcome, Predecessor, RULES_VERSION};
 use realmlog_testkit::{
-    FederationOptions, LocalFederation, OrganizationSpec, partition_nodes, retry_until_ok,
+    FederationOptions, LocalFederation, OrganizationSpec, TransferFault, partition_nodes,
+    retry_until_ok,
 };
 
 use crate::partners::*;
@@ -25,6 +26,14 @@ pub async fn transfer_realm(partners: &Partners, new_station: usize) {
         )
         .await;
     submit_transfer(partners).await;
+}
+
+/// Makes organization `index` order transfers without a copy, as it does with a station of version 0.3.0.
+pub async fn commit_transfers_before_copy(partners: &Partners, index: usize) {
+    for node in partners.organizations[index].nodes() {
+        let fault = Some(TransferFault::CommitBeforeCopy);
+        node.update_faults(|faults| faults.transfer = fault).await.unwrap();
+    }
 }
 
 async fn submit_transfer(partners: &Partners) {
@@ -292,6 +301,7 @@ async fn stalled_transfer_is_reported_with_its_cause_until_it_completes() {
         .await;
     // This event gives the former station the certificate of the acceptance.
     partners.persons[1].post_message(realm, realm.get_root_circle(), "ready").await.unwrap();
+    commit_transfers_before_copy(&partners, 0).await;
     partition_nodes(former.nodes(), next.nodes()).await.unwrap();
     let endpoint = former.node(0).client_url();
     cli.run_json(&format!(

@@ -15,7 +15,10 @@ class Backoff:
 
     def __init__(self, timeout: float) -> None:
         self.deadline = time.monotonic() + timeout
-        self._delay = MIN_DELAY_SECONDS
+        self._timeout, self._delay = timeout, MIN_DELAY_SECONDS
+
+    def restart_timeout(self) -> None:
+        self.deadline = time.monotonic() + self._timeout
 
     async def wait(self) -> bool:
         """Sleep before the next attempt. Return `False` at once if the timeout has passed."""

@@ -215,6 +215,8 @@ class Attempts:
         outcomes = await submit_once(self._connection, chunk)
         for submission, outcome in zip(chunk, outcomes, strict=True):
             submission.was_unknown |= isinstance(outcome, Failure) and outcome.status == "unknown"
+            if is_transfer_copying(submission, outcome):
+                self._backoff.restart_timeout()
         failures = [outcome for outcome in outcomes if isinstance(outcome, Failure)]
         errors = [failure.error for failure in failures if needs_retry(failure)]
         if len(errors) == len(chunk):
@@ -224,6 +226,15 @@ class Attempts:
         self.window.record_feedback(byte_count, latency, "failure" if errors else feedback)
         self._failure, self._success_count = next(iter(errors), None), self.window.success_count
         return outcomes
+
+
+def is_transfer_copying(submission: Submission, outcome: Fields | Failure) -> bool:
+    """Return whether the next station is still copying, which `retry_timeout` does not limit."""
+    return (
+        submission.action.get("type") == "realm.transfer"
+        and isinstance(outcome, Failure)
+        and (outcome.status, outcome.error.code) == ("refused", "replica_behind")
+    )
 
 
 def needs_retry(outcome: Fields | Failure) -> bool:

@@ -94,10 +94,15 @@ class Writer:
         connection = self._session.connection
         self._get_window().check_progress(batch[-1].queue_time, connection.get_stall_timeout())
         backoff = connection.start_backoff()
-        can_replace = True
+        can_replace, submit_time = True, time.monotonic()
         while batch := await self._sign_and_submit(batch, can_replace):
+            # The copy for a transfer can outlast the event's basis.
+            has_transfer = any(item.draft.action.get("type") == "realm.transfer" for item in batch)
+            if has_transfer and time.monotonic() - submit_time > connection.retry_timeout:
+                backoff.restart_timeout()
             can_replace = await backoff.wait()
             await self._session.get_head()
+            submit_time = time.monotonic()
 
     async def _sign_and_submit(self, batch: list[Write], can_replace: bool) -> list[Write]:
         """Complete the writes of `batch`, except those to sign again, which it returns."""

@@ -43,7 +43,9 @@ impl Operator<'_> {
             let event = workload.api.sign_event(&realm.owner, draft);
             let submit = || async {
                 match workload.require_receipt(&realm.owner, &event).await {
-                    Err(error) if format!("{error:#}").contains("the acceptance's key") => Ok(None),
+                    Err(error) if format!("{error:#}").contains("accept-transfer` again") => {
+                        Ok(None)
+                    }
                     result => result.map(Some),
                 }
             };

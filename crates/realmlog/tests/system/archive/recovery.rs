@@ -253,20 +253,48 @@ async fn members_supply_the_bodies_of_a_returned_realm_that_was_not_archived_aga
     assert_eq!(read_text(owner, realm, post).await, Err(BodyStatus::Redacted));
 }
 
+/// Transfers a realm with a private post away from organization 0, waits until its archive in `directory`
+/// has erased that post, and moves the archive. Returns its new path.
+async fn depart_and_move_archive(partners: &Partners, directory: &Path) -> PathBuf {
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    let circle = owner.create_circle(realm, realm.get_root_circle(), "private").await.unwrap();
+    owner.post_message(realm, circle, "a private post").await.unwrap();
+    wait_for_text(directory, "a private post", true).await;
+    transfer_realm(partners, 1).await;
+    post_text(owner, realm, "at the other station").await;
+    wait_for_text(directory, "a private post", false).await;
+    let moved_directory = partners.cli.directory().join("moved");
+    fs::rename(directory, &moved_directory).unwrap();
+    moved_directory
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn realm_returns_only_once_its_history_is_archived_again() {
+    let (directory, config) = create_archive_directory();
+    let partners = start_partners(1, &config).await;
+    let (owner, realm) = (&partners.persons[0], partners.realm);
+    let moved_directory = depart_and_move_archive(&partners, directory.path()).await;
+
+    let restore_archive = async {
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        post_text(owner, realm, "during the copy").await;
+        assert_eq!(owner.get_head(realm).await.unwrap().station, partners.organizations[1].id());
+        fs::rename(&moved_directory, directory.path()).unwrap();
+    };
+    tokio::join!(transfer_realm(&partners, 0), restore_archive);
+
+    assert_eq!(find_files_with_text(directory.path(), "a private post").len(), 1);
+    post_after_import(&partners, "at the first station").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn returned_realm_opens_only_once_its_history_is_archived_again() {
     let (directory, config) = create_archive_directory();
     let partners = start_partners(1, &config).await;
     let (node, owner, realm) =
         (partners.organizations[0].node(0), &partners.persons[0], partners.realm);
-    let circle = owner.create_circle(realm, realm.get_root_circle(), "private").await.unwrap();
-    owner.post_message(realm, circle, "a private post").await.unwrap();
-    wait_for_text(directory.path(), "a private post", true).await;
-    transfer_realm(&partners, 1).await;
-    post_text(owner, realm, "at the other station").await;
-    wait_for_text(directory.path(), "a private post", false).await;
-    let moved_directory = partners.cli.directory().join("moved");
-    fs::rename(directory.path(), &moved_directory).unwrap();
+    let moved_directory = depart_and_move_archive(&partners, directory.path()).await;
+    crate::transfer::commit_transfers_before_copy(&partners, 1).await;
 
     transfer_realm(&partners, 0).await;
 

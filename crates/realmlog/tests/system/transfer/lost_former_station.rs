@@ -32,6 +32,7 @@ async fn operator_skips_only_the_bodies_that_no_member_holds() {
     partners.cli.assert_failure(&early_skip, "no unfinished transfer").await;
     partners.run_station_command(1, &acceptance).await;
     let nodes = [0, 2, 1].map(|index| organizations[index].node(0).operator().clone());
+    commit_transfers_before_copy(&partners, 0).await;
     organizations[1].node(0).stop().await.unwrap();
     submit_transfer(&partners).await;
     wait_for_equal_heads(&nodes[..2], realm).await;

@@ -79,6 +79,7 @@ async fn assert_size_refusal(storage_settings: &str, circle_name: Option<&str>, 
     let partners = Partners::start(1).await;
     let (owner, realm) = (&partners.persons[0], partners.realm);
     add_table(&partners, &format!("[storage]\ndisk_budget = \"32 MiB\"\n{storage_settings}")).await;
+    commit_transfers_before_copy(&partners, 0).await;
     let circle = match circle_name {
         Some(name) => owner.create_circle(realm, realm.get_root_circle(), name).await.unwrap(),
         None => realm.get_root_circle(),

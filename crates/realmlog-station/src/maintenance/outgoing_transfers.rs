@@ -1,0 +1,458 @@
+//! The part of a realm's station in a transfer: it lets the next station copy the realm, pauses the realm
+//! for the last commits, and has the transfer ordered once the copy is confirmed.
+//!
+//! The owner's repeated submissions drive all of it, and its state is only in the leader's memory. So a
+//! client that stops, a restart or a change of leader leaves the realm open.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use realmlog_consensus::Priority;
+use realmlog_core::VerifiedEntry;
+use realmlog_ledger::{LedgerError, RealmHead};
+use realmlog_protocol::{
+    ErrorCode, Hash, KeyStanding, OrganizationId, RealmId, Rejection, Transfer, decode, encode,
+    reject, require,
+};
+use realmlog_transport::{Link, ProtocolVersion, Session};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+
+use super::transfer_messages::{COPY_CHANNEL, CopyProgress, CopyRequest, CopyStatus};
+use crate::errors::{convert_check_error, convert_ledger_error};
+use crate::machine::{Command, Proposal};
+use crate::node::Node;
+use crate::replication::EvidenceCollector;
+
+/// How long one submission waits for the copy. With [`MAX_PAUSE`] it is below a request's timeout.
+const COPY_WAIT: Duration = Duration::from_secs(1);
+/// The longest that a realm takes no commits while it waits for the confirmation.
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// How long a realm stays open after a pause without a confirmation.
+const PAUSE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_FAILED_PAUSES: u32 = 4;
+/// Lets the next station's answer to a timeout arrive.
+const RESPONSE_MARGIN: Duration = Duration::from_millis(600);
+/// A transfer ends when no submission has arrived for this long.
+pub(super) const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(15);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// Covers the default `min_local_history`, for which an archive can leave commits on a full disk.
+const ARCHIVE_STALL_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+const MAX_CONCURRENT_BODY_READS: usize = 2;
+/// Bounds the next station's text in an answer to the client.
+const MAX_CAUSE_BYTES: usize = 512;
+
+/// A transfer that an owner has requested, and that has neither committed nor failed.
+struct PendingTransfer {
+    next_station: OrganizationId,
+    tenure: u32,
+    /// `None` while a submission is being handled.
+    idle_since: Option<Instant>,
+    body_reads: Arc<Semaphore>,
+    monitor: CopyMonitor,
+}
+
+impl PendingTransfer {
+    fn is_expired(&self) -> bool {
+        self.idle_since.is_some_and(|time| time.elapsed() >= SUBMISSION_TIMEOUT)
+    }
+}
+
+/// Decides from the next station's answers when to pause and when to give up.
+#[derive(Clone)]
+struct CopyMonitor {
+    progress: CopyProgress,
+    /// The highest `commit_count` so far, and when it was first reported.
+    best_progress: (u64, Instant),
+    answer_time: Instant,
+    /// The head of the previous request.
+    requested_number: Option<u64>,
+    failed_pause_count: u32,
+    next_pause_time: Instant,
+}
+
+impl CopyMonitor {
+    fn new(now: Instant) -> Self {
+        Self {
+            progress: CopyProgress::default(),
+            best_progress: (0, now),
+            answer_time: now,
+            requested_number: None,
+            failed_pause_count: 0,
+            next_pause_time: now,
+        }
+    }
+
+    fn record_progress(&mut self, progress: CopyProgress, head_number: u64, now: Instant) {
+        let commit_count = progress.commit_count.min(head_number + 1);
+        if commit_count > self.best_progress.0 {
+            self.best_progress = (commit_count, now);
+        }
+        (self.progress, self.answer_time) = (CopyProgress { commit_count, ..progress }, now);
+    }
+
+    /// Returns whether the copy has reached the head of the previous request, so that little remains.
+    fn is_caught_up(&self) -> bool {
+        let CopyProgress { commit_count, failure, awaits_archive } = &self.progress;
+        failure.is_none()
+            && !awaits_archive
+            && self.requested_number.is_some_and(|number| *commit_count > number)
+    }
+
+    /// Fails if the transfer must be given up at `now`. The message continues the next station's name.
+    fn check_timeouts(&self, now: Instant) -> Result<(), Rejection> {
+        require!(
+            now - self.answer_time < SILENCE_TIMEOUT,
+            InvalidTransfer,
+            "has not answered for {SILENCE_TIMEOUT:?}"
+        );
+        require!(
+            self.failed_pause_count < MAX_FAILED_PAUSES,
+            InvalidTransfer,
+            "has not confirmed its copy in {MAX_FAILED_PAUSES} pauses of {MAX_PAUSE:?}"
+        );
+        let CopyProgress { failure, awaits_archive, .. } = &self.progress;
+        let timeout = if *awaits_archive { ARCHIVE_STALL_TIMEOUT } else { STALL_TIMEOUT };
+        if now - self.best_progress.1 < timeout {
+            return Ok(());
+        }
+        let code = match failure.as_ref().map(|failure| failure.code) {
+            Some(ErrorCode::LimitExceeded) => ErrorCode::LimitExceeded,
+            _ => ErrorCode::InvalidTransfer,
+        };
+        let cause = describe_cause(failure.as_ref());
+        Err(Rejection::new(code, format!("has copied no commit for {timeout:?}{cause}")))
+    }
+}
+
+fn describe_cause(failure: Option<&Rejection>) -> String {
+    let truncate = |text: &str| format!(": {}", &text[..text.floor_char_boundary(MAX_CAUSE_BYTES)]);
+    failure.map(|failure| truncate(&failure.message)).unwrap_or_default()
+}
+
+#[derive(Default)]
+pub(crate) struct OutgoingTransfers {
+    pending: Mutex<HashMap<RealmId, PendingTransfer>>,
+    paused_realms: Mutex<Vec<RealmId>>,
+}
+
+impl OutgoingTransfers {
+    /// Lists the realms in which the leader proposes nothing but their transfer.
+    pub fn list_paused_realms(&self) -> Vec<RealmId> {
+        self.paused_realms.lock().clone()
+    }
+
+    /// Returns the tenure of the pending transfer of `realm` to `caller`, and the permits for its reads.
+    pub(super) fn find_entitlement(
+        &self,
+        realm: &RealmId,
+        caller: &OrganizationId,
+    ) -> Option<(u32, Arc<Semaphore>)> {
+        let pending = self.pending.lock();
+        let transfer = pending.get(realm).filter(|transfer| !transfer.is_expired())?;
+        (transfer.next_station == *caller).then(|| (transfer.tenure, transfer.body_reads.clone()))
+    }
+}
+
+/// The exclusive right of one submission to advance a pending transfer. Dropping it ends the pause.
+pub(crate) struct TransferAttempt {
+    node: Arc<Node>,
+    realm: RealmId,
+    transfer: Transfer,
+    monitor: CopyMonitor,
+    /// Whether a later submission continues the transfer.
+    is_pending: bool,
+    pause_start_time: Option<Instant>,
+}
+
+impl Drop for TransferAttempt {
+    fn drop(&mut self) {
+        self.resume_realm();
+        let mut pending = self.node.maintenance.outgoing_transfers.pending.lock();
+        match pending.get_mut(&self.realm).filter(|_| self.is_pending) {
+            Some(transfer) => {
+                (transfer.idle_since, transfer.monitor) =
+                    (Some(Instant::now()), self.monitor.clone())
+            }
+            None => drop(pending.remove(&self.realm)),
+        }
+    }
+}
+
+/// The permission to propose a transfer. Drop it once the proposal is decided.
+pub(crate) struct TransferPermit {
+    /// The commit that the transfer must follow. `None` with a node of version 0.3.0 in either station.
+    pub confirmed_head: Option<Hash>,
+    _attempt: TransferAttempt,
+}
+
+impl TransferAttempt {
+    fn begin(node: &Arc<Node>, realm: RealmId, transfer: &Transfer) -> Result<Self, Rejection> {
+        let mut pending = node.maintenance.outgoing_transfers.pending.lock();
+        pending.retain(|_, transfer| !transfer.is_expired());
+        let current = pending.entry(realm).or_insert_with(|| PendingTransfer {
+            next_station: transfer.station,
+            tenure: transfer.tenure,
+            idle_since: Some(Instant::now()),
+            body_reads: Arc::new(Semaphore::new(MAX_CONCURRENT_BODY_READS)),
+            monitor: CopyMonitor::new(Instant::now()),
+        });
+        require!(
+            (current.next_station, current.tenure) == (transfer.station, transfer.tenure)
+                && current.idle_since.is_some(),
+            ReplicaBehind,
+            "another request is transferring realm {realm} to station {}",
+            current.next_station
+        );
+        let idle_duration = current.idle_since.take().map_or(Duration::ZERO, |time| time.elapsed());
+        // The next station was not asked meanwhile.
+        current.monitor.answer_time += idle_duration;
+        Ok(Self {
+            node: node.clone(),
+            realm,
+            transfer: transfer.clone(),
+            monitor: current.monitor.clone(),
+            is_pending: false,
+            pause_start_time: None,
+        })
+    }
+
+    fn pause_realm(&mut self) {
+        self.pause_start_time = Some(Instant::now());
+        self.node.maintenance.outgoing_transfers.paused_realms.lock().push(self.realm);
+    }
+
+    fn resume_realm(&mut self) {
+        let (realm, transfers) = (self.realm, &self.node.maintenance.outgoing_transfers);
+        if let Some(start_time) = self.pause_start_time.take() {
+            transfers.paused_realms.lock().retain(|other| *other != realm);
+            tracing::info!(%realm, duration = ?start_time.elapsed(), "the pause for a transfer has ended");
+        }
+    }
+
+    fn get_head(&self) -> Result<RealmHead, Rejection> {
+        let head = self.node.ledgers.governed.get_head(&self.realm);
+        head.ok_or_else(|| reject!(StationUnavailable, "realm {} has left this node", self.realm))
+    }
+
+    /// Waits for the copy, and pauses the realm if little remains. Fails with `replica_behind` if the
+    /// client must submit the transfer again.
+    async fn request_permit(mut self) -> Result<TransferPermit, Rejection> {
+        let (link, deadline) =
+            (Link::Organization(self.transfer.station), Instant::now() + COPY_WAIT);
+        let session = self.node.transport.connect(link, COPY_WAIT).await.ok();
+        let is_supported = self.node.offers_copies()?
+            && session
+                .as_ref()
+                .is_none_or(|session| session.protocol_version() >= ProtocolVersion::V3);
+        let (head, next_station) = (self.get_head()?, self.transfer.station);
+        require!(
+            !is_supported
+                || self.node.ledgers.governed.has_current_organization(&self.realm, &next_station),
+            InvalidTransfer,
+            "organization {next_station} has no member in realm {}",
+            self.realm
+        );
+        let status = match &session {
+            _ if !is_supported => Some(CopyStatus::Unsupported),
+            Some(session) => self.request_copy(session, &head, deadline).await,
+            None => None,
+        };
+        let is_caught_up = match status {
+            Some(CopyStatus::Unsupported) => {
+                self.node.check_uncopied_transfer(self.realm, &self.transfer).await?;
+                return Ok(TransferPermit { confirmed_head: None, _attempt: self });
+            }
+            Some(CopyStatus::Refused(rejection)) => {
+                let cause = describe_cause(Some(&rejection));
+                return Err(self.describe_failure(reject!(InvalidTransfer, "refuses it{cause}")));
+            }
+            Some(CopyStatus::Replicated) => {
+                let progress = CopyProgress { commit_count: head.number + 1, ..Default::default() };
+                self.monitor.record_progress(progress, head.number, Instant::now());
+                true
+            }
+            Some(CopyStatus::Copying(progress)) => {
+                self.monitor.record_progress(progress, head.number, Instant::now());
+                self.monitor.is_caught_up()
+            }
+            None => false,
+        };
+        self.monitor.requested_number = Some(head.number);
+        if let Some(session) = session.filter(|_| is_caught_up)
+            && Instant::now() >= self.monitor.next_pause_time
+        {
+            self.pause_realm();
+            if let Some(hash) = self.confirm_head(&session).await? {
+                return Ok(TransferPermit { confirmed_head: Some(hash), _attempt: self });
+            }
+            self.resume_realm();
+            self.monitor.failed_pause_count += 1;
+            self.monitor.next_pause_time = Instant::now() + PAUSE_INTERVAL;
+        }
+        let result = self.monitor.check_timeouts(Instant::now());
+        result.map_err(|failure| self.describe_failure(failure))?;
+        self.is_pending = true;
+        let CopyProgress { commit_count, failure, .. } = &self.monitor.progress;
+        Err(reject!(
+            ReplicaBehind,
+            "station {} has copied {commit_count} of the realm's {} commits{}; submit the transfer again to continue",
+            self.transfer.station,
+            head.number + 1,
+            describe_cause(failure.as_ref())
+        ))
+    }
+
+    /// Returns the hash of the paused realm's head, if the next station confirms it within [`MAX_PAUSE`].
+    async fn confirm_head(&self, session: &Session) -> Result<Option<Hash>, Rejection> {
+        let deadline = Instant::now() + MAX_PAUSE;
+        loop {
+            let head = self.get_head()?;
+            let status = timeout_at(deadline, self.request_copy(session, &head, deadline)).await;
+            if !matches!(status, Ok(Some(CopyStatus::Replicated))) {
+                return Ok(None);
+            }
+            // Proposals from before the pause can have been applied meanwhile.
+            if self.get_head()? == head {
+                return Ok(Some(head.commit_hash));
+            }
+        }
+    }
+
+    /// Returns `None` if the next station does not answer.
+    async fn request_copy(
+        &self,
+        session: &Session,
+        head: &RealmHead,
+        deadline: Instant,
+    ) -> Option<CopyStatus> {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let request = encode(&CopyRequest {
+            realm: self.realm,
+            tenure: self.transfer.tenure,
+            head_number: head.number,
+            head_hash: head.commit_hash,
+            timeout_ms: timeout.as_millis() as u32,
+        });
+        decode(&session.call(COPY_CHANNEL, &request, timeout + RESPONSE_MARGIN).await.ok()?).ok()
+    }
+
+    fn describe_failure(&self, Rejection { code, message, .. }: Rejection) -> Rejection {
+        let (realm, station) = (self.realm, self.transfer.station);
+        tracing::warn!(%realm, %station, cause = message, "a transfer has failed");
+        Rejection::new(
+            code,
+            format!("the realm stays at its station, because station {station} {message}"),
+        )
+    }
+}
+
+impl Node {
+    /// Advances `transfer`, which is the action of `entry`. A failure is the verdict on this submission.
+    pub async fn prepare_transfer(
+        self: &Arc<Self>,
+        entry: &VerifiedEntry,
+        transfer: &Transfer,
+    ) -> Result<TransferPermit, Rejection> {
+        self.authorize_transfer(entry, transfer).await?;
+        TransferAttempt::begin(self, entry.get_event().realm, transfer)?.request_permit().await
+    }
+
+    /// Fails unless `entry` could commit now. It then entitles the next station to every body.
+    async fn authorize_transfer(
+        &self,
+        entry: &VerifiedEntry,
+        transfer: &Transfer,
+    ) -> Result<(), Rejection> {
+        let (event, governed) = (entry.get_event(), &self.ledgers.governed);
+        let (realm, next_station) = (event.realm, transfer.station);
+        let time = self.wait_for_barrier().await?;
+        self.require_leadership()?;
+        let verdict = governed.read_state_with_history(&realm, |state, history| {
+            let station = state.get_settings().map(|settings| settings.station);
+            require!(
+                station == Some(self.organization),
+                WrongStation,
+                "this organization is not the station of realm {realm}"
+            );
+            state.check_event(event, entry.get_bundle(), time, history).map_err(convert_check_error)
+        });
+        verdict.map_err(|error| match error {
+            LedgerError::UnknownRealm(_) => reject!(UnknownRealm, "{error}"),
+            error => convert_ledger_error(error),
+        })??;
+        require!(
+            entry.is_accepted_transfer(),
+            InvalidTransfer,
+            "the acceptance is not signed by organization {next_station}"
+        );
+        require!(
+            self.transport.directory().get_organization(&next_station).is_some(),
+            InvalidTransfer,
+            "organization {next_station} is not in the consortium's directory"
+        );
+        self.check_acceptance_key(&event.action, true)?;
+        if let Ok(Some((_, KeyStanding::Retired))) = self.judge_acceptance_key(&event.action) {
+            let leaf = Transfer::hash_acceptance(realm, next_station, transfer.tenure);
+            self.announce_pending_transfer(realm, next_station, leaf).await;
+        }
+        self.check_station_rules(entry).await
+    }
+
+    /// Fails if the state machine would refuse `entry`, such as after its grant's revocation.
+    async fn check_station_rules(&self, entry: &VerifiedEntry) -> Result<(), Rejection> {
+        if !self.offers_copies()? {
+            return Ok(());
+        }
+        let mut evidence = EvidenceCollector::for_new_events();
+        evidence.add_closures(&self.ledgers, entry.get_entry().list_evidence_ids())?;
+        let proposal =
+            Proposal { command: Some(Command::CheckEntries), ..evidence.into_proposal() };
+        let applied =
+            self.replicate(proposal, vec![(entry.clone(), None)], Priority::Normal).await?;
+        applied.entry_verdicts.into_iter().try_for_each(|verdict| verdict.map(drop))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn transfer_fails_after_the_timeout_of_its_cause() {
+        let full_disk = Some(reject!(LimitExceeded, "full"));
+        for (silent_seconds, stalled_seconds, failure, awaits_archive, failed_pauses, expected) in [
+            (9, 29, None, false, 3, None),
+            (10, 0, None, false, 0, Some(ErrorCode::InvalidTransfer)),
+            (0, 30, None, false, 0, Some(ErrorCode::InvalidTransfer)),
+            (0, 30, full_disk.clone(), false, 0, Some(ErrorCode::LimitExceeded)),
+            (0, 899, full_disk.clone(), true, 0, None),
+            (0, 900, full_disk, true, 0, Some(ErrorCode::LimitExceeded)),
+            (0, 0, None, false, 4, Some(ErrorCode::InvalidTransfer)),
+        ] {
+            let now = Instant::now() + Duration::from_secs(1000);
+            let monitor = CopyMonitor {
+                progress: CopyProgress { commit_count: 1, failure, awaits_archive },
+                best_progress: (1, now - Duration::from_secs(stalled_seconds)),
+                answer_time: now - Duration::from_secs(silent_seconds),
+                failed_pause_count: failed_pauses,
+                ..CopyMonitor::new(now)
+            };
+            assert_eq!(monitor.check_timeouts(now).err().map(|failure| failure.code), expected);
+        }
+    }
+
+    #[test]
+    fn counts_that_repeat_or_exceed_the_head_are_no_progress() {
+        let start_time = Instant::now();
+        let mut monitor = CopyMonitor::new(start_time);
+        for (seconds, commit_count) in [(0, 100), (1, 0), (2, 100), (3, u64::MAX)] {
+            let progress = CopyProgress { commit_count, ..CopyProgress::default() };
+            monitor.record_progress(progress, 99, start_time + Duration::from_secs(seconds));
+        }
+        assert_eq!(monitor.best_progress, (100, start_time));
+    }
+}
