@@ -286,7 +286,7 @@ impl Federation {
         realm: RealmId,
         cursors: &[Cursor],
     ) -> Result<Vec<Option<Body>>> {
-        self.0.request_local_bodies(source, realm, cursors).await
+        self.0.request_bodies(source, realm, cursors).await
     }
 
     /// Like [`Self::request_bodies`], for what `node` stores of a realm that commit `transfer_number` has

@@ -1,24 +1,22 @@
 //! The bodies that one node stores, for a station that is recovering, or is new and has lost the former one.
 //!
-//! [`Request::Bodies`] cannot show that a node lacks a body: the node denies
+//! `Request::Bodies` cannot show that a node lacks a body: the node denies
 //! those of foreign circles until it has applied the transfer, and fails for commits that it has dropped.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use realmlog_ledger::LedgerError;
-use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, encode};
+use realmlog_protocol::{Body, Cursor, OrganizationId, encode};
 use realmlog_store::StoreError;
-use realmlog_transport::{Channel, Link, NodeId, Priority, Responder, Session, TransportError};
+use realmlog_transport::{Channel, Link, NodeId, Priority, Responder, Session};
 
 use super::collect_body_page;
 use super::repair::extract_bodies;
 use crate::context::{Context, decode_response};
 use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route};
-use crate::wire::{
-    CommitReference, MAX_PAGE_BYTES, MAX_REQUEST_ITEMS, PageRequest, Request, Response,
-};
+use crate::wire::{CommitReference, MAX_PAGE_BYTES, MAX_REQUEST_ITEMS, Response};
 use crate::workers::run_remote_read;
 
 /// The request is a transfer's commit and cursors, and the answer a [`Response::Bodies`].
@@ -43,36 +41,12 @@ impl Context {
         let (link, cursors) = (Link::Bulk(node), &cursors[..cursors.len().min(MAX_REQUEST_ITEMS)]);
         let session = self.get_call_session(link, CALL_TIMEOUT).await?;
         let request = encode(&(transfer, cursors));
-        match session.call_with_idle_timeout(STORED_BODIES_CHANNEL, &request, CALL_TIMEOUT).await {
-            // Version 0.2.0 lacks the channel.
-            Err(TransportError::NoResponse) => {
-                self.request_bodies(link, transfer.realm, cursors).await
-            }
-            response => match decode_response(&response?)? {
-                Response::Bodies(bodies) if bodies.is_empty() => Ok(bodies),
-                response => extract_bodies(response, cursors.len()),
-            },
+        let response =
+            session.call_with_idle_timeout(STORED_BODIES_CHANNEL, &request, CALL_TIMEOUT);
+        match decode_response(&response.await?)? {
+            Response::Bodies(bodies) if bodies.is_empty() => Ok(bodies),
+            response => extract_bodies(response, cursors.len()),
         }
-    }
-
-    /// Like [`Self::request_bodies`]. Version 0.2.0 answers with an empty list if it has dropped the first
-    /// body and cannot fetch it. That item is `None` if `source` confirms the drop.
-    pub async fn request_local_bodies(
-        &self,
-        source: Link,
-        realm: RealmId,
-        cursors: &[Cursor],
-    ) -> Result<Vec<Option<Body>>> {
-        let result = self.request_bodies(source, realm, cursors).await;
-        if let (Err(FederationError::InvalidResponse(_)), Some(first)) = (&result, cursors.first())
-        {
-            let page = PageRequest::for_commit(realm, first.commit_number, MAX_PAGE_BYTES);
-            let response = self.call_peer(source, &Request::History(page), CALL_TIMEOUT).await;
-            if matches!(response, Err(FederationError::Dropped)) {
-                return Ok(vec![None]);
-            }
-        }
-        result
     }
 
     fn answer_stored_bodies(

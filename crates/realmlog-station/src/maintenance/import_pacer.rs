@@ -91,7 +91,7 @@ impl Node {
         (limit_bytes / PAGE_BUDGET_DIVISOR).min(MAX_PAGE_BYTES) as usize
     }
 
-    /// Returns `None` for a sibling that is unreachable or has an earlier version.
+    /// Returns `None` for a sibling that is unreachable.
     async fn query_space(&self, index: NodeIndex) -> Option<bool> {
         if index == self.transport.local_node().index {
             let budget = self.ledgers.governed.get_disk_budget();

@@ -5,7 +5,7 @@ use realmlog_protocol::{Action, Body, CommitRun, Cursor, Event, RealmId, Rejecti
 
 use super::importer::{list_entries, list_missing_bodies};
 use crate::errors::convert_ledger_error;
-use crate::machine::{MarkKind, RealmMark, StationState};
+use crate::machine::{MarkKind, RealmMark};
 use crate::node::Node;
 
 fn is_message(event: &Event) -> bool {
@@ -27,9 +27,7 @@ impl Node {
     pub(super) async fn mark_expired_messages(&self, page: &HistoryPage) -> Result<(), Rejection> {
         let run = &page.run;
         // In a recovery, the former station may instead have deleted its copy after a lost takeover.
-        if !self.shared_state.mode.borrow().is_whole()
-            || !self.has_machine_version(StationState::INTEGRITY_VERSION)?
-        {
+        if !self.shared_state.mode.borrow().is_whole() {
             return Ok(());
         }
         let cutoff = self.peers.get().map_or(0, |peers| peers.find_expiry_cutoff(&run.realm));

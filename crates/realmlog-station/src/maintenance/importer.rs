@@ -18,7 +18,7 @@ use super::archive_adoption::split_by_size;
 use super::body_fetcher::{BodyFetcher, BodySource};
 use super::import_pacer::ImportPacer;
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, Proposal, StationState};
+use crate::machine::{Command, Proposal};
 use crate::node::Node;
 use crate::replication::EvidenceCollector;
 
@@ -111,12 +111,8 @@ impl<'a> Importer<'a> {
         }
         let max_bytes = node.compute_import_page_bytes();
         let request = HistoryRequest { first_number, last_number, max_bytes, include_bodies: true };
-        let oversized_run = match node.has_machine_version(StationState::INTEGRITY_VERSION)? {
-            true => OversizedRun::Split,
-            false => OversizedRun::Complete,
-        };
         let mirror = node.ledgers.mirror.clone();
-        let read_page = move || mirror.read_bounded_page(&realm, &request, oversized_run);
+        let read_page = move || mirror.read_bounded_page(&realm, &request, OversizedRun::Split);
         let page = tokio::task::spawn_blocking(move || allow_remote_wait((), read_page)).await;
         let page = page.map_err(|error| reject!(Internal, "{error}"))?;
         page.map_err(convert_ledger_error)?.map(Some).ok_or_else(|| {
