@@ -196,3 +196,26 @@ async fn confirmed_root_refuses_the_conflicting_lineage_and_replaces_its_checkpo
     let code = expect_refusal(fixture.submit_post(&before_revocation).await);
     assert_eq!(code, ErrorCode::GrantRevoked);
 }
+
+#[tokio::test]
+async fn log_of_version_1_is_upgraded_while_a_sibling_is_down() {
+    let mut fixture = Fixture::start(3, build_version_1_config(), false).await;
+    let (genuine, conflicting) =
+        (fixture.first.fork_lineage(3, 2), fixture.first.fork_lineage(4, 3));
+    expect_receipt(fixture.submit_post(&genuine).await);
+    expect_refusal(fixture.submit_post(&conflicting).await);
+
+    let stopped_node = fixture.cluster.nodes.remove(2);
+    stopped_node.station.shutdown().await;
+    stopped_node.transport.shutdown();
+    for index in [0, 1] {
+        fixture.cluster.restart_node(index, StationConfig::default(), false).await;
+    }
+
+    expect_receipt(
+        fixture.get_node().submit_event(&build_post(&fixture.owner, &fixture.head)).await,
+    );
+    // Under version 1, the conflicting admission bans this organization.
+    expect_receipt(fixture.submit_post(&genuine).await);
+    assert!(!fixture.get_node().station.get_status().is_upgrade_complete);
+}
