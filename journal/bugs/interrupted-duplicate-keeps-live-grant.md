@@ -6,3 +6,5 @@
 - **Fix:** The roster marks a grant as confirmed before its publication, so an unmarked one was never published. A repetition revokes that duplicate. A grant that version 0.2.0 issued counts as confirmed.
 - **Cost:** None. The duplicate stays listed until the command is repeated, and nobody has its bundle.
 - **Test:** `tests/cases/persons/interrupted_duplicate_keeps_live_grant.py`.
+
+**Superseded** by [one replicated fact](../person-revocation.md), which closes what is open here and replaces the cases that ran an old program.

@@ -11,3 +11,5 @@
 **Cost.** A lost person who was not offboarded needs `person rotate-key`, or `enrolment remove`. Version 0.2.0 recorded no approvals, so its entries still count as expired (`upgrade/released_offboarding_allows_new_code`, expected to fail). Their roster entry and enrolment equal those of a person who never redeemed. The returned revocation has only a grant id, which depends on the lost key, so only refusing every code that a recovery expired could exclude them.
 
 **Test.** `offboarding/recovery_enrols_offboarded_person`.
+
+**Superseded** by [one replicated fact](../person-revocation.md), which closes what is open here and replaces the cases that ran an old program.

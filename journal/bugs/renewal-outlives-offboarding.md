@@ -20,3 +20,5 @@ A program that signs a person's last revocation and a new grant with one basis m
 (`upgrade/paused_released_renewal_restores_person`, expected to fail). The station gets the same event as for a restoration, so it could refuse one only with the other.
 
 **Tests.** The case, `offboarding/rotation_outlives_offboarding`, which forces eight orders, `offboarding/interrupted_rotation_outlives_offboarding` and `upgrade/released_renewal_outlives_offboarding`.
+
+**Superseded** by [one replicated fact](../person-revocation.md), which closes what is open here and replaces the cases that ran an old program.

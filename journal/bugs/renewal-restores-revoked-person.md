@@ -17,3 +17,5 @@ That also corrects released commands. `renew_credential` now makes the same chec
 
 **No fix.** The station still commits a new grant for a revoked person that their issuer signs without asking. In signed format 1 that is the same object as the one with which `person rotate-key` restores a person,
 and `person offboard` leaves their realms, so refusing it would break both. Persons revoked before every node was upgraded have no record.
+
+**Superseded** by [one replicated fact](../person-revocation.md), which closes what is open here and replaces the cases that ran an old program.

@@ -13,3 +13,5 @@
 **Cost.** One optional field in the roster.
 
 **Test.** `offboarding/skipped_approval_outlives_offboarding`, `upgrade/released_approval_enrols_offboarded_person`. `upgrade/released_offboarding_allows_new_code` is expected to fail.
+
+**Superseded** by [one replicated fact](../person-revocation.md), which closes what is open here and replaces the cases that ran an old program.

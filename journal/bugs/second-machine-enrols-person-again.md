@@ -11,3 +11,5 @@
 **Cost.** One more listing of grants. The station does not enforce unique names, so two approvals of one address that run at the same moment on two machines can both succeed.
 
 **Test.** `persons/second_machine_enrols_person_again`, `persons/two_rosters_enrol_person_twice`.
+
+**Superseded** by [one replicated fact](../person-revocation.md), which closes what is open here and replaces the cases that ran an old program.

@@ -11,3 +11,5 @@
 **Cost.** No signed data tells a late commit from an edit. An agent with such a grant can so add up to 60 s to its lifetime, once, since the renewal signs it. A grant that committed more than 60 s late still needs one renewal with `--lifetime`. `upgrade/released_agent_extends_lifetime` and `upgrade/late_released_grant_shortens_lifetime` show both.
 
 **Test.** `upgrade/upgraded_renewal_shortens_lifetime`, `upgrade/sdk_renewal_shortens_released_lifetime`.
+
+**Superseded** by [one replicated fact](../person-revocation.md), which closes what is open here and replaces the cases that ran an old program.

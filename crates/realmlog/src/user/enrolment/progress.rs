@@ -1,11 +1,11 @@
 //! Determines how far the enrolment of each address has come.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_client::{AddressStatus, Client, EnrolmentView, Invitation, get_current_time};
-use realmlog_protocol::{ErrorCode, Grant, Hash, PersonId, PublicKey, Timestamp, require};
+use realmlog_protocol::{ErrorCode, Grant, Hash, PublicKey, Timestamp, require};
 
 use super::roster::{Roster, RosterEntry, SignedInvitation};
 use crate::output::create_progress_bar;
@@ -58,11 +58,6 @@ pub struct Progress {
 impl Progress {
     pub fn get_status(&self) -> Option<Status> {
         self.current_index.map(|index| self.statuses[index])
-    }
-
-    /// Returns the persons with a live grant who have the address as their name.
-    pub fn list_live_persons(&self) -> BTreeSet<PersonId> {
-        self.live_grants.iter().map(|grant| grant.person).collect()
     }
 }
 

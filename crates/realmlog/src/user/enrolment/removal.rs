@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 use realmlog_client::{RosterAction, RosterChange, derive_code_subject};
-use realmlog_protocol::{reject, require};
+use realmlog_protocol::{Grant, reject, require};
 use serde_json::json;
 
-use super::progress::{Status, fetch_progress};
+use super::progress::fetch_progress;
 use super::roster::Roster;
 use crate::user::Session;
 
@@ -19,9 +19,11 @@ pub async fn remove_address(email: &str, session: &Session) -> Result<()> {
     let has_code = !entry.invitations.is_empty();
     require!(has_code || progress.was_enrolled, NotFound, "{email:?} was not imported");
     let approved_person = entry.approval.map(|(_, person)| person);
-    let is_approved = matches!(progress.get_status(), Some(Status::Approved(_)));
-    let mut live_persons = progress.list_live_persons().into_iter();
-    if let Some(person) = live_persons.find(|id| is_approved || approved_person == Some(*id)) {
+    let is_approved = |grant: &&Grant| {
+        approved_person == Some(grant.person)
+            || entry.invitations.iter().any(|it| it.build_name().compute_hash() == grant.name_hash)
+    };
+    if let Some(Grant { person, .. }) = progress.live_grants.iter().find(is_approved) {
         Err(reject!(
             InvalidRequest,
             "the code of {email:?} is approved, and removing it would not end that person's access; first run `realmlog person offboard {person}`"
