@@ -122,12 +122,7 @@ async function sendBatch(connection: Connection, submissions: Submission[]) {
   ]);
   if (body.length > MAX_BATCH_BYTES && submissions.at(-1)?.action.type === "member.add") {
     const request = { path: "/v1/batch", query: { encoding: "zlib" }, body: deflateSync(body) };
-    try {
-      return await connection.sendOnce(request);
-    } catch (error) {
-      // A node of version 0.2.0 cannot decode it.
-      if (!(error instanceof ApiError && error.code === "malformed")) throw error;
-    }
+    return connection.sendOnce(request);
   }
   return connection.sendOnce({ path: "/v1/batch", body });
 }

@@ -1,11 +1,10 @@
-"""The SDKs' 4,096 additions of one member must pass nginx's default body limit, and reach a node without compression.
+"""The SDKs' 4,096 additions of one member must pass nginx's default body limit.
 
 Promise: WEB-2. Needs nginx. All additions name one circle, so only the first commits. The control connects directly.
 """
 
 from harness import (
     IS_CONTROL,
-    PlainBatchProxy,
     create_organization,
     run_case,
     run_cli,
@@ -42,11 +41,11 @@ def run_scenario():
     run_cli("grant", "issue", "guest", "-o", "guest.json", "--credential", "alpha-admin.json")
     run_cli("context", "add", "guest", "--credential", "guest.json", "--endpoint", node.url)
     results = []
-    for context, url in ("nginx", start_nginx(node.url)), ("plain", PlainBatchProxy(node).url):
-        run_cli("context", "add", context, "--credential", "alpha.json", "--endpoint", node.url if IS_CONTROL else url)
-        for run_client, source in (run_python_client, PYTHON_SOURCE), (run_typescript_client, TYPESCRIPT_SOURCE):
-            results.append(run_client(source, context))
-            run_cli("member", "remove", "project", "guest", "-c", "alpha", check=False)
+    url = node.url if IS_CONTROL else start_nginx(node.url)
+    run_cli("context", "add", "nginx", "--credential", "alpha.json", "--endpoint", url)
+    for run_client, source in (run_python_client, PYTHON_SOURCE), (run_typescript_client, TYPESCRIPT_SOURCE):
+        results.append(run_client(source, "nginx"))
+        run_cli("member", "remove", "project", "guest", "-c", "alpha", check=False)
     return set(results) == {"already_member committed"}, results
 
 

@@ -135,12 +135,7 @@ async def send_batch(connection: Connection, submissions: list[Submission]) -> b
     body = U32.encode(len(submissions)) + b"".join(item.encoded for item in submissions)
     if len(body) > MAX_BATCH_BYTES and submissions[-1].action.get("type") == "member.add":
         request = Request("/v1/batch", {"encoding": "zlib"}, body=zlib.compress(body))
-        try:
-            return await connection.send_once(request)
-        except ApiError as error:
-            # A node of version 0.2.0 cannot decode it.
-            if error.code != "malformed":
-                raise
+        return await connection.send_once(request)
     return await connection.send_once(Request("/v1/batch", body=body))
 
 
