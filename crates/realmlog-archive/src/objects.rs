@@ -13,7 +13,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    ClientOptions, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    ClientConfigKey, MultipartUpload, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     UpdateVersion,
 };
 
@@ -26,6 +26,12 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// Added to [`READ_TIMEOUT`] for a range.
 const MIN_READ_BYTES_PER_SECOND: u64 = 1 << 20;
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(120);
+/// The only `AWS_*` variables that apply with a fixed key.
+const PROXY_VARIABLES: [(&str, ClientConfigKey); 3] = [
+    ("AWS_PROXY_URL", ClientConfigKey::ProxyUrl),
+    ("AWS_PROXY_CA_CERTIFICATE", ClientConfigKey::ProxyCaCertificate),
+    ("AWS_PROXY_EXCLUDES", ClientConfigKey::ProxyExcludes),
+];
 
 /// Where an archive is. All nodes of a station need the same one.
 #[derive(Clone, Debug)]
@@ -54,7 +60,7 @@ pub struct S3Location {
 /// How requests to S3 are signed.
 #[derive(Clone)]
 pub enum S3Credentials {
-    /// With a fixed key. No other server than the store is contacted.
+    /// With a fixed key. No other server than the store, or the environment's proxy, is contacted.
     AccessKey { id: String, secret: String },
     /// As the `AWS_*` environment variables say, or else by the instance metadata service.
     Platform,
@@ -334,24 +340,38 @@ impl Upload {
 impl S3Location {
     fn configure_client(&self) -> AmazonS3Builder {
         // Without a key, the library would ask the instance metadata service for one.
-        let mut builder = match &self.credentials {
+        self.apply_settings(match &self.credentials {
             S3Credentials::AccessKey { id, secret } => {
-                AmazonS3Builder::new().with_access_key_id(id).with_secret_access_key(secret)
+                let builder =
+                    AmazonS3Builder::new().with_access_key_id(id).with_secret_access_key(secret);
+                PROXY_VARIABLES.into_iter().fold(
+                    builder,
+                    |builder, (name, key)| match std::env::var(name) {
+                        Ok(value) => builder.with_config(AmazonS3ConfigKey::Client(key), value),
+                        Err(_) => builder,
+                    },
+                )
             }
             S3Credentials::Platform => AmazonS3Builder::from_env(),
-        };
+        })
+    }
+
+    /// Sets single options, because `with_client_options` would discard those of the environment.
+    fn apply_settings(&self, mut builder: AmazonS3Builder) -> AmazonS3Builder {
         if let Some(endpoint) = &self.endpoint {
             // `AWS_ENDPOINT_URL_S3` would override what `with_endpoint` sets.
             builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+            if endpoint.starts_with("http://") {
+                builder = builder.with_allow_http(true);
+            }
         }
         if let Some(region) = &self.region {
             builder = builder.with_region(region);
         }
-        let is_http = self.endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
-        let options = ClientOptions::new().with_allow_http(is_http).with_timeout(TRANSFER_TIMEOUT);
+        let timeout = format!("{}s", TRANSFER_TIMEOUT.as_secs());
         builder
             .with_bucket_name(&self.bucket)
-            .with_client_options(options)
+            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), timeout)
             // Not every S3-compatible store has the bulk request, which is the default even for one object.
             .with_disable_bulk_delete(true)
             .with_retry(RetryConfig { max_retries: 2, ..RetryConfig::default() })
@@ -448,6 +468,15 @@ mod tests {
         };
 
         let builder = location.configure_client();
+        let client_settings = [
+            (ClientConfigKey::AllowHttp, "true"),
+            (ClientConfigKey::ProxyUrl, "http://127.0.0.1:3128"),
+        ];
+        for (key, value) in client_settings {
+            let key = AmazonS3ConfigKey::Client(key);
+            let builder = location.apply_settings(AmazonS3Builder::new().with_config(key, value));
+            assert_eq!(builder.get_config_value(&key).unwrap(), value, "{key:?} is kept");
+        }
 
         assert_eq!(builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint), location.endpoint);
         assert_eq!(
