@@ -23,6 +23,7 @@ Bodies are over half of the bytes, and are overwritten in place. The manifest ge
 - **A rebuild can serve less than the damaged mirror.** It stops a realm at its first gap, and the read floor then blocks that whole realm. So a running node first lists the gaps with a
   dry run, and rebuilds only if some node offers each of them. The first design rebuilt at once.
 - **Old files must not outlive redactions.** A realm without a source keeps its directory for good. Each pass therefore zeroes the bodies that it has imported, which also returns their space.
+- **Damage that stays must stop no maintenance.** A span with a damaged record stays whole, and dropping and erasure go on around it.
 - **A torn write looks like damage.** Only an item inside which a log ends counts as torn, and a shutdown now writes a checkpoint. A body with a wrong checksum no longer costs its commit.
 - **A realm's last commit has no successor that reveals it.** Its number comes from the heads that the node saves when it sets the files aside, from the last checkpoint, or from the record's unverified header.
 

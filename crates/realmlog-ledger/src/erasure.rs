@@ -133,13 +133,16 @@ impl Content {
     ) -> Result<Vec<BodyLocation>> {
         let mut reader = self.store.create_reader();
         let mut bodies = Vec::new();
-        while *remaining_bytes > 0
-            && let Some(record) = reader.read_next_record(&mut realm.unscanned_locations)?
-        {
+        while *remaining_bytes > 0 && !realm.unscanned_locations.is_empty() {
+            let locations = &mut realm.unscanned_locations;
+            let Some(Some(record)) = self.skip_damage(reader.read_next_record(locations))? else {
+                reader.scan_record(locations)?;
+                continue;
+            };
             *remaining_bytes = remaining_bytes.saturating_sub(record.payload.len() as u64);
             let find_realm = |start| (start == realm.start_location).then_some(realm.id);
-            if let Some((id, record_bodies)) =
-                decode_body_locations(&mut reader, &record, find_realm)?
+            if let Some(Some((id, record_bodies))) =
+                self.skip_damage(decode_body_locations(&mut reader, &record, find_realm))?
                 && id == realm.id
             {
                 bodies.extend(record_bodies.into_iter().map(|(_, body)| body));

@@ -9,7 +9,7 @@ use realmlog_store::StoreError;
 use crate::body_repair::MAX_DAMAGED_BODIES;
 use crate::content::Content;
 use crate::error::Result;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, LedgerKind};
 use crate::salvage::{LogItem, LogScan};
 use crate::side_record::SideRecord;
 
@@ -28,6 +28,17 @@ impl Content {
             tracing::error!(%error, "the mirror is damaged");
             error.to_string()
         });
+    }
+
+    /// Turns a mirror's damage in `result` into `None`, so that maintenance goes on with other items.
+    pub fn skip_damage<T>(&self, result: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
+        match result {
+            Err(error @ StoreError::Corrupt { .. }) if self.kind == LedgerKind::Mirror => {
+                self.record_damage(&error);
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
     }
 
     pub fn record_damaged_body(&self, realm: RealmId, position: Cursor, error: &StoreError) {

@@ -87,7 +87,8 @@ impl Shared {
             span.map(|span| self.sweep_span(content, span, is_short, now)).transpose()?;
             return Ok(true);
         }
-        let is_collecting = self.collect_evidence(content, progress, is_short, now)?;
+        let is_collecting = self.collect_evidence(content, progress, is_short, now);
+        let is_collecting = content.skip_damage(is_collecting)? == Some(true);
         if !is_short {
             return Ok(is_collecting);
         }
@@ -235,7 +236,9 @@ impl Shared {
         }
         plan.keeps_blocking_commits = true;
         plan.keep_unverifiable_commits();
-        plan.scan_span(span)?;
+        if content.skip_damage(plan.scan_span(span))?.is_none() {
+            return Ok(false);
+        }
         let freed_bytes = span.stored_bytes.saturating_sub(plan.kept.count_bytes());
         if freed_bytes > span.stored_bytes / MIN_GAIN_DIVISOR {
             return self.compact_span(plan, span);

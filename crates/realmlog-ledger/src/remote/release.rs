@@ -33,6 +33,8 @@ pub(crate) struct ReleaseProgress {
     blocking_commit: Option<ChunkHeader>,
     /// The same for the commits whose copies the source has not verified.
     unverified_commits: CommitRanges,
+    /// The first locations of a mirror's spans that stay whole, because a record in them is damaged.
+    damaged_spans: Vec<u64>,
     pub(super) sweeps: SweepProgress,
     /// The location from which [`Shared::sweep_dropped_realms`] continues.
     pub(super) dropped_realm_location: u64,
@@ -150,7 +152,11 @@ impl Shared {
         now: u64,
     ) -> Result<bool> {
         let spans = content.store.list_spans();
-        let Some(span) = spans.iter().find(|span| !span.is_compacted()) else { return Ok(false) };
+        let get_start = |span: &Span| span.get_record_locations().start;
+        let is_next = |span: &&Span| {
+            !span.is_compacted() && !progress.damaged_spans.contains(&get_start(span))
+        };
+        let Some(span) = spans.iter().find(is_next) else { return Ok(false) };
         let Some(mut plan) = self.create_plan(content, span, now)? else { return Ok(false) };
         // Until then the span waits for a repair, after which it leaves a smaller pack.
         if self.disk.get_budget().get_level() >= BudgetLevel::Warning {
@@ -162,7 +168,11 @@ impl Shared {
         {
             return Ok(false);
         }
-        progress.blocking_commit = plan.scan_span(span)?;
+        let Some(blocking_commit) = content.skip_damage(plan.scan_span(span))? else {
+            progress.damaged_spans.push(get_start(span));
+            return Ok(true);
+        };
+        progress.blocking_commit = blocking_commit;
         if progress.blocking_commit.is_some() {
             return Ok(false);
         }
@@ -476,7 +486,15 @@ impl SpanPlan<'_> {
 
     /// Keeps `body`, unless an earlier compaction has released it.
     pub fn keep_body(&mut self, body: &BodyLocation) -> Result<()> {
-        if !self.is_span_compacted || filter_local(self.reader.read_body(body))?.is_some() {
+        let is_stored = !self.is_span_compacted
+            || match filter_local(self.reader.read_body(body)) {
+                // Its repair needs the location.
+                Err(error) if error.is_corruption() && self.content.kind == LedgerKind::Mirror => {
+                    true
+                }
+                result => result?.is_some(),
+            };
+        if is_stored {
             self.kept.keep_body(body);
         }
         Ok(())

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use realmlog_ledger::*;
 use realmlog_protocol::*;
 
-use crate::fixture::{Fixture, TestLedger, flip_bit};
+use crate::fixture::{Fixture, TestLedger, flip_bit, wait_until};
+use crate::remote::{MemorySource, reopen_over_budget, reopen_with_source};
 
 const METADATA_NAME: &str = "caller's value";
 
@@ -271,4 +272,37 @@ fn rebuild_revives_no_dropped_realm_and_no_redacted_body() {
     assert_eq!(mirror.list_heads(), kept.governed.list_heads());
     assert_eq!(mirror.read_body(&post), BodyStatus::Redacted);
     assert_eq!(list_damaged_files(&mirror), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn damaged_record_stops_neither_dropping_nor_the_erasure_of_a_dropped_realm() {
+    let [mut fixture, mut dropped] = [1, 2].map(|nonce| Fixture::with_genesis_nonce([nonce; 8]));
+    let mut mirror = fixture.create_mirror(|options| options.span_bytes = 1);
+    dropped.store_evidence(&mirror);
+    dropped.synchronize(&mirror, true);
+    fixture.commit_action(Action::MessagePost, "text of the damaged commit");
+    fixture.synchronize(&mirror, true);
+    mirror.flush().unwrap();
+    let path = mirror.list_files(".records").pop().unwrap();
+    let damaged_offset = path.metadata().unwrap().len() as usize - 1;
+    dropped.commit_action(Action::MessagePost, "text of the dropped realm");
+    dropped.synchronize(&mirror, true);
+    mirror.write_batch(|batch| batch.drop_realm(&dropped.realm.id));
+    for _ in 0..2 {
+        fixture.commit_posts(2, 20);
+        fixture.synchronize(&mirror, true);
+    }
+    let source = Arc::new(MemorySource::default());
+    source.copy_commits(&fixture.governed, &fixture.realm.id);
+    mirror.write_checkpoint("");
+    flip_bit(&path, damaged_offset);
+
+    reopen_with_source(&mut mirror, &source);
+    wait_until("the dropped realm is erased", || !mirror.has_text_on_disk("of the dropped realm"));
+    assert!(mirror.has_text_on_disk("post 3"));
+    reopen_over_budget(&mut mirror, &source);
+    wait_until("later history is dropped", || !mirror.has_text_on_disk("post 3"));
+
+    assert!(mirror.has_text_on_disk("text of the damaged commit"));
+    assert_eq!(mirror.get_failure(), None);
 }
