@@ -74,9 +74,13 @@ impl RealmReader<'_> {
         if self.is_redacted(event)? {
             return Ok(Some(BodyStatus::Redacted));
         }
-        Ok(Some(match self.read_remote_body(entry.position)? {
-            BodyStatus::Redacted if self.is_redaction_lost(event)? => BodyStatus::Gone,
-            status => status,
+        let status = self.read_remote_body(entry.position)?;
+        let block = self.remote_block.as_ref().filter(|_| status == BodyStatus::Redacted);
+        let is_current = block.map(|block| self.content.has_caught_up_since(block.fetched_at));
+        Ok(Some(match is_current {
+            Some(true) if self.is_redaction_lost(event)? => BodyStatus::Gone,
+            Some(false) if self.is_redaction_lost(event)? => BodyStatus::Unavailable,
+            _ => status,
         }))
     }
 
@@ -159,8 +163,13 @@ impl RealmReader<'_> {
         }
         if let Some(location) = self.locate_body(entry)? {
             let may_be_expired = self.content.expiry_cutoffs.may_be_erased(event, entry.timestamp);
-            return Ok((was_stored
-                && (may_be_expired || self.is_erased_without_redaction(event, &location)?))
+            let is_redaction_lost = || {
+                let is_current = self.content.has_caught_up_since(self.content.opened_at);
+                Ok::<_, StoreError>(
+                    self.is_erased_without_redaction(event, &location)? && is_current,
+                )
+            };
+            return Ok((was_stored && (may_be_expired || is_redaction_lost()?))
                 || self.content.store.is_body_expired(&location));
         }
         let (realm, circle) = (&self.view.head.realm, event.get_body_circle(event.compute_id()));

@@ -125,7 +125,9 @@ impl Ledger {
         content.failure.get_or_init(|| LedgerFailure { reason, is_corruption: false });
         replace_files()?;
         let source = content.remote.source.get().cloned();
+        let catch_up_check = content.catch_up_check.clone();
         *content = Content::open(directory, *kind, evidence_cache, disk, options)?;
+        content.catch_up_check = catch_up_check;
         if let Some(source) = source {
             content.remote.source.get_or_init(|| source);
         }

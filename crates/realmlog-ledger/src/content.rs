@@ -73,6 +73,8 @@ pub(crate) struct Content {
     /// Whether the failure handler has been called for `failure`.
     pub is_failure_reported: AtomicBool,
     pub has_read_damage: AtomicBool,
+    pub opened_at: std::time::Instant,
+    pub catch_up_check: OnceLock<crate::CatchUpCheck>,
     /// Stays empty in a governed ledger.
     pub damage: Mutex<MirrorDamage>,
 }

@@ -79,6 +79,8 @@ impl Content {
             is_failure_reported: Default::default(),
             has_read_damage: Default::default(),
             expiry_cutoffs: Default::default(),
+            opened_at: std::time::Instant::now(),
+            catch_up_check: OnceLock::new(),
             damage: Mutex::default(),
         })
     }

@@ -84,6 +84,7 @@ impl Drop for WaitScope {
 pub(crate) struct RemoteBlock {
     numbers: Range<u64>,
     commits: Vec<RemoteCommit>,
+    pub fetched_at: Instant,
 }
 
 impl RemoteBlock {
@@ -310,7 +311,11 @@ impl RemoteReads {
                 if !numbers.contains(&number) {
                     return Err(format!("the source returned commits {numbers:?} for {number}"));
                 }
-                Ok(Answer::Block(Arc::new(RemoteBlock { numbers, commits })))
+                Ok(Answer::Block(Arc::new(RemoteBlock {
+                    numbers,
+                    commits,
+                    fetched_at: Instant::now(),
+                })))
             }
             Query::Index { start_location, first_number, end_number } => {
                 self.index_commits((realm, start_location), first_number..end_number)?;

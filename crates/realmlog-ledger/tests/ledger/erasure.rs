@@ -191,3 +191,30 @@ fn export_without_the_redaction_has_the_body_until_erasure_resumes_and_then_read
     wait_until("the body is erased", || !ledger.has_text_on_disk("checkpointed body"));
     assert_eq!(read_exported_body(), BodyStatus::Gone);
 }
+
+#[test]
+fn erasure_ahead_of_the_log_is_not_gone() {
+    let mut fixture = Fixture::new();
+    let post = fixture.commit_action(Action::MessagePost, "secret");
+    fixture.governed.write_checkpoint("");
+    fixture.governed.options.maintenance_interval = std::time::Duration::from_millis(10);
+    fixture.governed.reopen().unwrap();
+    let message = MessageReference { author: fixture.owner.get_identity(), post: post.event_id };
+    fixture.commit_action(Action::MessageRedact(message), "");
+    wait_until("the body is erased", || !fixture.governed.has_text_on_disk("secret"));
+    let follower = TestLedger::new(LedgerKind::Governed, |_| {});
+    let barrier_start = std::sync::Arc::new(parking_lot::Mutex::new(std::time::Instant::now()));
+    let last_start = barrier_start.clone();
+    follower.set_catch_up_check(std::sync::Arc::new(move |time| *last_start.lock() >= time));
+    let input_directory = follower.root.path().join("incoming");
+    std::fs::create_dir(&input_directory).unwrap();
+    for file in fixture.governed.export_checkpoint().unwrap() {
+        file.copy_to(&input_directory).unwrap();
+    }
+
+    follower.install_checkpoint(&input_directory).unwrap();
+
+    assert_eq!(follower.read_body(&post), BodyStatus::Unavailable);
+    *barrier_start.lock() = std::time::Instant::now();
+    assert_eq!(follower.read_body(&post), BodyStatus::Gone, "a recovery has lost the redaction");
+}

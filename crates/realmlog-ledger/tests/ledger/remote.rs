@@ -466,3 +466,20 @@ fn station_imports_a_commit_with_a_released_basis_without_a_source() {
     assert_eq!(importer.get_head(&realm), fixture.governed.get_head(&realm));
     assert_eq!(source.call_count.load(Ordering::Relaxed), 0);
 }
+
+#[test]
+fn archived_erasure_ahead_of_the_log_is_not_gone() {
+    let (mut fixture, source) = (Fixture::new(), Arc::new(MemorySource::default()));
+    let post = fixture.commit_action(Action::MessagePost, "secret");
+    fixture.commit_posts(1, 1);
+    release_governed(&mut fixture, &source);
+    source.commits.lock()[post.position.commit_number as usize].entries[0].1 = BodyStatus::Redacted;
+    let barrier_start = Arc::new(Mutex::new(std::time::Instant::now()));
+    let last_start = barrier_start.clone();
+    fixture.governed.set_catch_up_check(Arc::new(move |time| *last_start.lock() >= time));
+    let read_body = || allow_remote_wait((), || fixture.governed.read_body(&post));
+
+    assert_eq!(read_body(), BodyStatus::Unavailable);
+    *barrier_start.lock() = std::time::Instant::now();
+    assert_eq!(read_body(), BodyStatus::Gone, "a recovery has lost the redaction");
+}
