@@ -151,7 +151,8 @@ fn create_barrier(replica: &Replica, ballot: Ballot, confirmers: &[RaftId]) -> O
     let is_confirmed = replica.get_leading_ballot() == Some(ballot)
         && replica
             .get_membership()
-            .has_quorum(|id| id == replica.raft_id || confirmers.contains(&id));
+            .has_quorum(|id| id == replica.raft_id || confirmers.contains(&id))
+        && replica.has_passed_rollback_check(ballot);
     is_confirmed.then(|| {
         ReadBarrier::new(
             replica.visible_index.load(Ordering::SeqCst),

@@ -20,6 +20,12 @@ pub fn decode_messages(bytes: &[u8]) {
 /// Reads the write-ahead log in `directory`, which may be damaged.
 pub fn load_log(directory: &Path) {
     let _ = LoadedLog::load(&Disk::new(), directory);
+    for entry in std::fs::read_dir(directory).into_iter().flatten().flatten() {
+        let content = std::fs::read(entry.path()).unwrap_or_default();
+        for (offset, _, payload) in crate::list_unverified_payloads(&content) {
+            assert!(content[offset..].starts_with(&payload));
+        }
+    }
 }
 
 /// Writes a valid log of three entries to the empty `directory`.

@@ -174,6 +174,12 @@ impl Consensus {
             && applied.membership.list_ids_of_node(node_index).next().is_none()
     }
 
+    /// Sets the check that precedes a leadership without a voter that has been silent since a restart.
+    /// Call it once, before the node can reach a sibling.
+    pub fn set_rollback_check(&self, check: crate::RollbackCheck) {
+        self.node.rollback_check.get_or_init(|| check);
+    }
+
     /// Returns the replica's state for operators and metrics.
     pub fn get_status(&self) -> Status {
         let node = &self.node;

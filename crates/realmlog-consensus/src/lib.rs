@@ -32,6 +32,7 @@ mod records;
 mod recovery;
 mod replica;
 mod responses;
+mod rollback_check;
 mod snapshot;
 mod state_machine;
 mod status;
@@ -47,12 +48,13 @@ pub use handle::{Consensus, PendingProposal, Proposer};
 pub use network::{MessageClass, Network};
 pub use proposals::Priority;
 pub use recovery::{begin_move, check_unsealed, finish_move, get_preserved_directory, initialize};
+pub use rollback_check::RollbackCheck;
 pub use state_machine::{
     CheckpointJob, CommittedProposal, ItemStore, Snapshot, SnapshotFile, StateMachine,
     StateMachineError,
 };
 pub use status::{Health, Member, RecoveryReason, Role, Status};
-pub use wal::{is_log_left_open, read_boot_id};
+pub use wal::{is_log_left_open, list_unverified_payloads, read_boot_id};
 
 /// The stable number of a node within its organization. It survives recovery; Raft ids do not.
 pub type NodeIndex = u16;

@@ -58,6 +58,7 @@ pub(crate) struct Node {
     pub needs_forced_recovery: AtomicBool,
     pub jump_filter: Mutex<JumpFilter>,
     pub preservation: Mutex<PreservationState>,
+    pub rollback_check: std::sync::OnceLock<crate::RollbackCheck>,
     /// When a measurement last found free disk space.
     pub last_writable_time: Mutex<Option<Instant>>,
     is_disk_full: AtomicBool,
@@ -72,6 +73,7 @@ impl Node {
     pub fn new(config: ConsensusConfig, network: Arc<dyn Network>, machine: MachineHost) -> Self {
         Self {
             config,
+            rollback_check: Default::default(),
             network,
             machine,
             responses: ResponseRouter::new(),

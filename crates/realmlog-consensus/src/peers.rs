@@ -20,6 +20,8 @@ struct Peer {
     raft_id: RaftId,
     counter: u64,
     received_at: Option<Instant>,
+    /// The end of its skipped counters, which identifies its process, and when that was first heard.
+    start: Option<(u64, Instant)>,
     clock_ms: u64,
     is_disk_full: bool,
     /// Whether it has reported a full file system since it last had free disk space.
@@ -52,6 +54,7 @@ impl PeerTable {
             raft_id: header.sender,
             counter: header.sender_counter,
             received_at: Some(now),
+            start: Some((header.skipped_counters.end, now)),
             clock_ms: header.clock_ms,
             is_disk_full: header.is_disk_full,
             is_file_system_full: false,
@@ -65,7 +68,9 @@ impl PeerTable {
             let writable_at = update.writable_at.or(peer.writable_at);
             let is_file_system_full = peer.is_file_system_full && update.is_disk_full;
             let counter = peer.counter.max(update.counter);
-            *peer = Peer { counter, is_file_system_full, writable_at, ..update };
+            let start = peer.start.filter(|(end, _)| *end == header.skipped_counters.end);
+            let start = start.or(update.start);
+            *peer = Peer { counter, start, is_file_system_full, writable_at, ..update };
         } else if peers.len() < MAX_PEERS {
             peers.push(update);
         } else if let Some(oldest) = peers.iter_mut().min_by_key(|peer| peer.received_at) {
@@ -99,6 +104,17 @@ impl PeerTable {
     /// Returns whether the sibling has sent a message since this replica started.
     pub fn is_contacted(&self, raft_id: RaftId) -> bool {
         self.read_peer(raft_id, |peer| peer.received_at).is_some()
+    }
+
+    /// Returns whether a voter has been silent since this replica or another voter started. Only that
+    /// voter may know that the other's disk has been rolled back.
+    pub fn has_unheard_voter(&self, membership: &Membership, own_id: RaftId) -> bool {
+        let list_siblings = || membership.voter_sets.iter().flatten().filter(|id| **id != own_id);
+        let starts = list_siblings().filter_map(|id| self.read_peer(*id, |peer| peer.start));
+        let last_start = starts.map(|(_, time)| time).max();
+        list_siblings().any(|id| {
+            self.read_peer(*id, |peer| peer.received_at).is_none_or(|time| Some(time) < last_start)
+        })
     }
 
     /// Counts the siblings that have sent a message since this replica started.

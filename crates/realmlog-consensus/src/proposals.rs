@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use realmlog_store::disk::WriteClass;
 use tokio::sync::{Notify, oneshot};
 
@@ -176,7 +176,7 @@ pub(crate) fn enqueue_proposal(
     check_payload_size(&payload)?;
     let byte_count = payload.len();
     // Health is read under the lock, so that `abandon_all` after a change of health misses nothing.
-    let mut state = replica.proposals.state.lock();
+    let state = replica.proposals.state.lock();
     let health = replica.node.get_health();
     let Some(ballot) = replica.get_leading_ballot().filter(|_| health.is_leader()) else {
         return Err(ConsensusError::NotLeader {
@@ -187,19 +187,33 @@ pub(crate) fn enqueue_proposal(
     if !state.has_capacity(priority) {
         return Err(ConsensusError::Overloaded);
     }
+    Ok(push_proposal(replica, state, ballot, payload, Some(context)))
+}
+
+/// Queues `payload` ahead of the application's proposals, which the leader of `ballot` does not take yet.
+pub(crate) fn enqueue_leader_payload(
+    replica: &Replica,
+    ballot: Ballot,
+    payload: Bytes,
+) -> oneshot::Receiver<ProposalResult> {
+    push_proposal(replica, replica.proposals.state.lock(), ballot, payload, None)
+}
+
+fn push_proposal(
+    replica: &Replica,
+    mut state: MutexGuard<'_, State>,
+    ballot: Ballot,
+    payload: Bytes,
+    context: Option<AnyValue>,
+) -> oneshot::Receiver<ProposalResult> {
+    let byte_count = payload.len();
     let (result_sender, result_receiver) = oneshot::channel();
     let proposal_id = state.next_id;
     state.next_id += 1;
     state.pending_bytes += byte_count;
     state.pending.insert(
         proposal_id,
-        Pending {
-            ballot,
-            context: Some(context),
-            result_sender,
-            byte_count,
-            proposed_at: Instant::now(),
-        },
+        Pending { ballot, context, result_sender, byte_count, proposed_at: Instant::now() },
     );
     state.unsubmitted.push((
         ballot,
@@ -207,7 +221,7 @@ pub(crate) fn enqueue_proposal(
     ));
     drop(state);
     replica.proposals.submitter_wakeup.notify_one();
-    Ok(result_receiver)
+    result_receiver
 }
 
 /// Passes queued proposals to Raft in order, until Raft stops.

@@ -24,6 +24,7 @@ use crate::proposals::{self, ProposalQueue};
 use crate::raft::{self, DeferredAppends, LogPins, Raft, RequestQueue};
 use crate::records::{Ballot, Lineage, LogId, Membership, RaftId, get_next_index, get_node_index};
 use crate::recovery::{self, DamageCheck, Doubt, StateVerification};
+use crate::rollback_check::{CheckProgress, run_rollback_checks};
 use crate::snapshot::{self, IncomingStep};
 use crate::wal::{LoadedLog, Wal, WalOptions, Witness};
 use crate::{Health, Role, StateMachineError, compaction};
@@ -59,6 +60,7 @@ pub(crate) struct Replica {
     pub handover_lock: tokio::sync::Mutex<()>,
     pub state_verification: Mutex<StateVerification>,
     pub damage_check: Mutex<DamageCheck>,
+    pub rollback_check: CheckProgress,
     /// Once set, the replica sends, accepts and applies nothing.
     pub is_halted: AtomicBool,
     /// Set once a majority has had the chance to show that this disk is stale.
@@ -104,6 +106,7 @@ impl Replica {
             handover_lock: Default::default(),
             state_verification: Mutex::default(),
             damage_check: Mutex::default(),
+            rollback_check: CheckProgress::default(),
             is_halted: AtomicBool::new(false),
             is_confirmed: AtomicBool::new(false),
             leader_contact: Mutex::new(None),
@@ -295,7 +298,8 @@ impl Replica {
             .is_some_and(|voters| voters.contains(&self.raft_id));
         // A leader that regains its quorum in the same term first decides what it had abandoned.
         let is_undecided = |ballot| self.proposals.has_undecided(ballot);
-        if is_voter && self.is_leading_quorum() && !ballot.is_some_and(is_undecided) {
+        let is_ready = |ballot| !is_undecided(ballot) && self.has_passed_rollback_check(ballot);
+        if is_voter && self.is_leading_quorum() && ballot.is_some_and(is_ready) {
             return Health { role: Role::Leader, leader: Some(self.node.config.node_index), term };
         }
         let contact = self
@@ -365,6 +369,7 @@ impl RunningReplica {
         let snapshot_steps = snapshot::start_receiver(&replica, &raft, &mut tasks);
         tasks.spawn(proposals::submit_proposals(Arc::clone(&replica), raft.clone()));
         tasks.spawn(apply_deferred_entries(Arc::clone(&replica)));
+        tasks.spawn(run_rollback_checks(Arc::clone(&replica)));
         tasks.spawn(barrier::run_rounds(Arc::clone(&replica)));
         tasks.spawn(compaction::run_compaction(Arc::clone(&replica), raft.clone()));
         Ok(Self {

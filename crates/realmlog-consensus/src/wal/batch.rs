@@ -122,6 +122,18 @@ impl BatchHeader {
         Some((state, entries))
     }
 
+    /// Decodes the entries of the batch at the start of `bytes` as far as it can, each with its end.
+    pub fn list_unverified_entries(&self, bytes: &[u8]) -> Vec<(Entry, usize)> {
+        let batch = &bytes[..bytes.len().min(HEADER_BYTES + self.body_bytes as usize)];
+        let (mut remainder, mut entries) = (&batch[HEADER_BYTES..], Vec::new());
+        if HardState::deserialize(&mut remainder).is_ok() {
+            while let Ok(entry) = Entry::deserialize(&mut remainder) {
+                entries.push((entry, batch.len() - remainder.len()));
+            }
+        }
+        entries
+    }
+
     /// Returns whether a sector of the batch at the start of `bytes` was never written. Segments
     /// start as zeros, so an interrupted write leaves whole zero sectors and a bit flip does not.
     pub fn is_torn(&self, bytes: &[u8]) -> bool {

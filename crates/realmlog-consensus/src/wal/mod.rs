@@ -5,6 +5,7 @@ mod batch;
 mod index;
 mod load;
 mod position_marker;
+mod salvage;
 mod segment;
 mod skipped_counters;
 mod state_file;
@@ -29,6 +30,7 @@ use tokio::sync::oneshot;
 
 use self::index::LogIndex;
 pub(crate) use self::load::LoadedLog;
+pub use self::salvage::list_unverified_payloads;
 use self::skipped_counters::SkippedCounters;
 pub use self::state_file::{is_log_left_open, read_boot_id};
 pub(crate) use self::witness::{Witness, WitnessRecord};

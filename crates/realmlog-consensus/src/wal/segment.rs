@@ -113,6 +113,11 @@ impl Segment {
     }
 }
 
+/// Returns the salt in the header of the segment `content`, without verifying it.
+pub(super) fn parse_salt(mut content: &[u8]) -> Option<u32> {
+    Some(SegmentHeader::deserialize(&mut content).ok()?.salt)
+}
+
 pub(super) fn get_path(directory: &Path, number: u64) -> PathBuf {
     directory.join(format!("{number:012}.{EXTENSION}"))
 }

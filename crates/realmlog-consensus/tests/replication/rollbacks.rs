@@ -102,6 +102,54 @@ async fn node_with_a_commit_that_the_station_lost_halts_and_keeps_it() {
     assert!(has_text(&station.read_disk(leader), "raft", "confirmed"));
 }
 
+/// Gives node `index` a check that takes 300 ms and then returns "halt".
+fn set_failing_check(station: &Station, index: NodeIndex) {
+    station.get_node(index).consensus.set_rollback_check(Box::new(|| {
+        Box::pin(async {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            Some("halt".into())
+        })
+    }));
+}
+
+#[tokio::test]
+async fn leader_without_an_unheard_voter_proposes_and_reads_only_after_the_check() {
+    let station = Station::start(3).await;
+    let [_, restored, absent] = roll_back_unseen_commit(&station).await;
+    for index in [restored, absent] {
+        station.start_node(index).await;
+        set_failing_check(&station, index);
+    }
+    let read_after_barrier = async |index| {
+        let node = station.get_node(index);
+        station
+            .wait_for("a barrier", async || node.consensus.wait_for_read_barrier().await.ok())
+            .await;
+        assert!(!node.history.lock().is_empty(), "the check's payload is applied");
+    };
+
+    let (position, ..) = tokio::join!(
+        station.commit_payload("later"),
+        read_after_barrier(restored),
+        read_after_barrier(absent)
+    );
+
+    assert_eq!(position, 1);
+}
+
+#[tokio::test]
+async fn ordinary_failover_needs_no_check() {
+    let station = Station::start(3).await;
+    let [leader, first, second] = station.wait_for_roles().await;
+    // The followers exchange reports at least once per contact timeout.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    [first, second].into_iter().for_each(|index| set_failing_check(&station, index));
+
+    station.kill_node(leader).await;
+
+    assert_eq!(station.commit_payload("later").await, 0);
+}
+
 /// Returns a station that has grown from node 0 to three nodes, and an image of node 0 from before.
 async fn grow_station() -> (Station, DiskImage) {
     let station = Station::start(1).await;
