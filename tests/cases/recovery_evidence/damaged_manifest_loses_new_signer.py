@@ -3,9 +3,7 @@
 With --control all manifests are intact.
 """
 
-import os
-
-from harness import run_case
+from harness import open_fixture, run_case
 from harness.scenarios.damaged_manifest import EXPECTED, recover_posts
 
 
@@ -14,8 +12,6 @@ def damage_signature(path):
 
 
 run_case(
-    lambda: recover_posts(
-        os.environ["REALMLOG_RELEASED_BINARY"], has_new_signer=True, damage_manifest=damage_signature
-    ),
+    lambda: recover_posts(open_fixture("archived_new_signer_0_2_0"), damage_manifest=damage_signature),
     EXPECTED,
 )

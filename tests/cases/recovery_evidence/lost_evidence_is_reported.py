@@ -3,14 +3,12 @@
 With --control all manifests are intact, and it names none.
 """
 
-import os
-
-from harness import run_case
+from harness import open_fixture, run_case
 from harness.scenarios.damaged_manifest import recover_posts
 
 
 def run_scenario():
-    is_recovered, description = recover_posts(os.environ["REALMLOG_RELEASED_BINARY"], has_new_signer=True)
+    is_recovered, description = recover_posts(open_fixture("archived_new_signer_0_2_0"))
     is_reported = all(text in description for text in ("from number 0 on, which are lost", "in a lost manifest"))
     return is_recovered != is_reported, description
 

@@ -3,9 +3,14 @@
 With --control all manifests are intact.
 """
 
-import os
-
-from harness import run_case
+from harness import open_fixture, run_case
 from harness.scenarios.damaged_manifest import EXPECTED, recover_posts
 
-run_case(lambda: recover_posts(os.environ["REALMLOG_RELEASED_BINARY"], has_partner=True), EXPECTED)
+
+def run_scenario():
+    fixture = open_fixture("archived_shared_revocation_0_2_0")
+    fixture.beta.start_servers()
+    return recover_posts(fixture)
+
+
+run_case(run_scenario, EXPECTED)
