@@ -15,9 +15,16 @@
 
 **Cost.** Only after `--skip-archive`, and only if evidence is missing: the later manifests are read once more, with 50 bytes of memory per object, and a missing revocation entry can wait 10 s for the peers.
 
-**Still open, without a possible fix.** `recovery_evidence/missing_manifest_loses_new_signer` deletes the manifests in which version 0.2.0 stored a bundle, after the loss of the station's disks.
-The backup is older than the grant, and the realm has no other member, so no server holds the bundle. A commit names it only by its hash. It cannot be rebuilt, since it contains its issuer's signature.
-Without it the reducer does not know the event's author, and no member or auditor could verify the commit. Only the signer's own credential file may still hold it.
+## A manifest of 0.2.0 that is destroyed
 
-The failure is visible. `station recover` stops at the missing manifest. With `--skip-archive` it prints each realm and its first lost commit (`recovery_evidence/lost_evidence_is_reported`), and the objects stay in the store.
-New manifests [have a copy](manifest-has-no-copy.md), and `archive verify` writes one for the old ones.
+Version 0.2.0 wrote no copy of a manifest, and each evidence object into one manifest only. `archive verify` wrote the copies, but only if an operator ran it.
+
+**Remedy.** Each leader now lists the store once, one request per 1,000 objects, and writes every missing copy. `recovery_evidence/missing_manifest_loses_new_signer` upgrades such an archive, deletes the
+manifests and recovers. Its first version passed with 0.3.0 too: the first round archives every live grant again. The loss needs a signer who is revoked or expired, so the fixture revokes it.
+
+**No fix exists** if the manifest was destroyed before the upgrade, and the station's disks are lost before its next backup. The backup is older than the grant, and the realm has no other member, so no
+server holds the bundle. A commit names it only by its hash. It cannot be rebuilt, since it contains its issuer's signature. Without it the reducer does not know the event's author, and no member or
+auditor could verify the commit. Only the signer's own credential file may still hold it.
+
+The failure is visible twice. While the station runs, `doctor` names the missing manifest (`missing_only_manifest_passes_doctor`), and a backup then saves the bundle. Afterwards `station recover` stops at it,
+and with `--skip-archive` prints each realm and its first lost commit (`lost_evidence_is_reported`). The objects stay in the store.

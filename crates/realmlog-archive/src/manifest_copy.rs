@@ -1,12 +1,44 @@
 //! Stores each manifest as two equal objects, since it can hold the only archived copy of a grant, a
 //! generation or a closed realm's redaction. Version 0.2.0 wrote only the first one.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use bytes::Bytes;
 
-use crate::archive::Session;
+use crate::archive::{Archive, Session};
 use crate::error::{ArchiveError, Result};
 use crate::manifest::Manifest;
-use crate::volume::{Part, VolumeId};
+use crate::volume::{Part, VOLUMES_PER_GROUP, VolumeId};
+
+impl Archive {
+    /// Writes each copy that the store does not list, and reports the volumes that have no intact
+    /// manifest to copy. A backup can then still save what only those manifests held.
+    pub async fn write_missing_manifest_copies(self: &Arc<Self>) -> Result<()> {
+        self.run_job(async |session| {
+            let volume_count = session.catalog.volume_count;
+            session.check_location().await?;
+            for first_number in (0..volume_count).step_by(VOLUMES_PER_GROUP as usize) {
+                let group = VolumeId::format_group_name(first_number);
+                let names =
+                    BTreeSet::from_iter(session.archive.objects.list_objects(&group).await?);
+                for number in first_number..volume_count.min(first_number + VOLUMES_PER_GROUP) {
+                    let id = session.read_volume(number)?.id;
+                    if !names.contains(&id.get_manifest_copy_name()) {
+                        match session.repair_manifest_copy(id).await {
+                            Err(error) if !error.is_transient() => {
+                                session.archive.record_damage(number, &error)
+                            }
+                            result => result?,
+                        }
+                    }
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+}
 
 impl Session {
     /// Writes the copy first, so that every manifest has one.

@@ -43,6 +43,8 @@ impl Station {
             confirm_volumes(&self.node, &archive),
             write_rounds(&self.node, &archive),
             recheck_damaged_volumes(&archive),
+            copy_manifests(&self.node, &archive),
+            self.node.renew_archive_lease(&archive),
             self.repeat_unlisted_erasure(&archive),
             self.node.maintenance.archive_gaps.poll_outage_end(&archive),
         );
@@ -56,6 +58,11 @@ impl Station {
         realms
     }
 
+    /// Fails if the station from before this one's recovery still uses `archive`.
+    pub async fn require_archive_lease(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
+        self.node.require_archive_lease(archive).await
+    }
+
     /// See [`Archive::erase_unlisted_bodies`].
     pub async fn erase_unlisted_bodies(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
         let barrier = self.node.consensus.wait_for_read_barrier().await;
@@ -63,6 +70,7 @@ impl Station {
         // A recovery has yet to list the later volumes.
         let secret = self.node.require_adopted_archive().and(self.node.read_archive_secret());
         let Ok(secret) = secret else { return Ok(()) };
+        self.node.require_archive_lease(archive).await?;
         let key_epoch = self.node.read_state().get_key_epoch().unwrap_or_default();
         let context = ErasureContext {
             key_epoch,
@@ -93,6 +101,17 @@ impl Station {
                 tokio::time::sleep(interval.max(start_time.elapsed() * CHECK_PAUSE_FACTOR)).await;
             }
         }
+    }
+}
+
+/// Ends once this node has written the missing copies as the leader. The rounds report a failing store.
+async fn copy_manifests(node: &Node, archive: &Arc<Archive>) {
+    while !node.is_leader()
+        || node.require_adopted_archive().is_err()
+        || node.require_archive_lease(archive).await.is_err()
+        || archive.write_missing_manifest_copies().await.is_err()
+    {
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 }
 
@@ -181,6 +200,9 @@ impl Node {
     /// Like [`Self::begin_round`], also during an adoption.
     pub async fn create_round(&self) -> Result<Round, Rejection> {
         let secret = self.read_archive_secret()?;
+        if let Some(archive) = self.maintenance.archive.get() {
+            self.require_archive_lease(archive).await?;
+        }
         let barrier =
             self.consensus.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
         let (signing_key, identity, checkpoint) = {

@@ -12,7 +12,9 @@
 //! `read_gate` decides which state of a realm this node may serve, and `generations` how
 //! clients name its positions after a recovery.
 
+mod archive_lease;
 mod archiving;
+mod catch_up_check;
 mod config;
 mod control;
 mod counters;
@@ -27,6 +29,7 @@ mod maintenance;
 mod node;
 mod peers;
 mod pipeline;
+mod preserved_files;
 mod read_gate;
 mod replication;
 mod scheduling;

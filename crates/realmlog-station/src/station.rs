@@ -83,6 +83,7 @@ impl Station {
             governed_corruption,
         )?;
         let (read_gate, gate_files) = ReadGate::load(&consensus)?;
+        let preserved_directory = realmlog_consensus::get_preserved_directory(&consensus.directory);
         let (consensus, proposer) =
             Consensus::start_on_transport(consensus, &transport, machine).await?;
         let node = Arc::new(Node {
@@ -119,6 +120,10 @@ impl Station {
         tasks.spawn(run_dispatcher(node.clone()));
         tasks.spawn(run_notice_sender(node.clone()));
         tasks.spawn(maintain_standby_room(node.clone()));
+        tasks.spawn(crate::preserved_files::repeat_erasure(
+            node.ledgers.clone(),
+            preserved_directory,
+        ));
         start_maintenance(&node, &mut tasks);
         start_generations(&node, &mut tasks);
         start_read_gate(&node, gate_files, &mut tasks);
@@ -330,6 +335,7 @@ fn register_handlers(node: &Arc<Node>) {
     register_leader_handler(node);
     register_intake(node);
     register_notice_handler(node);
+    crate::catch_up_check::register_catch_up_check(node);
     for ledger in [&node.ledgers.governed, &node.ledgers.mirror] {
         let weak_node = Arc::downgrade(node);
         ledger.set_retention_clock(Box::new(move || {

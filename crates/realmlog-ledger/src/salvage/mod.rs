@@ -5,6 +5,7 @@
 //! dropped, and continues once a peer has supplied it. The files are removed only after the ledgers
 //! hold every commit that they held.
 
+mod erasure;
 mod import;
 mod inventory;
 mod scan;

@@ -29,6 +29,7 @@ pub(super) async fn verify_archive(
         archive.ok_or_else(|| reject!(InvalidRequest, "node.toml has no [archive] table"))?;
     // A catalog that is behind would not list the newest volumes.
     node.station.read_authority().await?;
+    node.station.require_archive_lease(archive).await?;
     let key_epoch = node.station.read_control_state(|control| {
         control.get_identity().map(|identity| identity.certificate.key_epoch)
     });

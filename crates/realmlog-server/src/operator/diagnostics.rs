@@ -281,7 +281,7 @@ fn check_preserved_files(node: &Node) -> Option<Finding> {
     std::fs::read_dir(&directory).ok()?.next()?.ok()?;
     let message = format!(
         "{} holds files that a recovery replaced and that no other node is known to hold; \
-         redactions do not reach them, so move or delete them",
+         move or delete them once nothing is missing",
         directory.display()
     );
     Some(Finding::new("files", Warning, message))

@@ -165,7 +165,7 @@ impl Proposal {
     }
 
     /// Returns the proposal, its format and the encoded list of entries after it.
-    pub(super) fn decode(mut payload: &[u8]) -> io::Result<(Self, ProposalFormat, &[u8])> {
+    pub fn decode(mut payload: &[u8]) -> io::Result<(Self, ProposalFormat, &[u8])> {
         let version = u8::deserialize(&mut payload)?;
         let format = borsh::from_slice(&[version]).map_err(|_| {
             io::Error::other(format!(

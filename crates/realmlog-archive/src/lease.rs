@@ -1,0 +1,42 @@
+//! The object by which a running station shows that it uses the archive.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_protocol::{KeyEpoch, Timestamp, decode, encode};
+
+use crate::archive::Archive;
+use crate::error::{ArchiveError, Result};
+
+const LEASE_NAME: &str = "lease";
+
+/// It is not authenticated, since whoever can forge it can also delete the volumes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lease {
+    /// The key epoch of the holder's last recovery, or zero. No two restores have the same.
+    pub holder: KeyEpoch,
+    /// Differs in each renewal.
+    pub time: Timestamp,
+    /// The time between two renewals.
+    pub interval_ms: u32,
+}
+
+impl Archive {
+    /// Returns `None` if the lease is absent or damaged.
+    pub async fn read_lease(self: &Arc<Self>) -> Result<Option<Lease>> {
+        self.run_job(async |session| match session.archive.objects.read_object(LEASE_NAME).await {
+            Err(ArchiveError::Damaged { .. }) => Ok(None),
+            result => Ok(decode(&result?).ok()),
+        })
+        .await
+    }
+
+    /// Replaces the lease, if this node's location is the station's archive.
+    pub async fn write_lease(self: &Arc<Self>, lease: Lease) -> Result<()> {
+        self.run_job(async move |session| {
+            session.prepare_location().await?;
+            session.archive.objects.replace_object(LEASE_NAME, encode(&lease)).await
+        })
+        .await
+    }
+}
