@@ -87,7 +87,8 @@ def run_case(case: Case, case_arguments: list[str], log_directory: Path, keeps_f
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,
-            start_new_session=True,
+            # Not a new session: Linux can share the CPUs equally among sessions, which starves the other suites.
+            process_group=0,
         )
     running_process_groups.add(process.pid)
     timer = threading.Timer(CASE_TIMEOUT_SECONDS, kill_process_group, [process.pid])
