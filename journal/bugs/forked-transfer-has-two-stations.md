@@ -23,7 +23,7 @@ It [sends the proof](second-recovery-hides-fork.md) once it signs.
 
 **A third fix.** It did not stop, because the same check outside a recovery would let a retired station key and a revoked owner's key stop a realm at any later time. The end of a recovery now records who has reported.
 An organization that is not among them, and that the consortium had admitted before the recovery, counts like a skipped one: when it connects, the station asks for its heads and verifies their lost transfers. The transfer must be absent from the own log, and certified by a key of the lost period.
-No conflicting commit is needed. The tests are `forks/unknown_successor_has_two_stations` and `forks/unknown_successor_stops_idle_realm`.
+No conflicting commit is needed. The tests are `forks/unknown_successor_has_two_stations` and `forks/unknown_successor_takes_idle_realm`.
 
 Such an organization keeps that power until the next recovery. Both stations confirm commits until it connects, which nothing can prevent, since the recovered station does not know that it exists (`forks/unknown_successor_forks_until_it_connects`).
 The station only warns if the consortium has renamed or readmitted that organization since the recovery, or if a further recovery has missed it too.

@@ -88,8 +88,13 @@ def test_tokens_of_a_lost_history(adapters: dict[str, Adapter], tmp_path: Path) 
         wait_until(lambda: run_on_node("request-key", "--output", request))
         root_key = str(Path(alpha["key_directory"]) / "root.key")
         certify = ["station", "certify", request, "--root-key", root_key, "--output", key]
-        assert "result" in run_cli(certify)
-        wait_until(lambda: run_on_node("recover", key))
+        certificate_id = run_cli(certify)["result"]["certificate_id"]
+        dev_directory, members = Path(alpha["key_directory"]).parent, str(tmp_path / "members")
+        signing = ["consortium", "sign-members", certificate_id, "--output", members]
+        signing += ["--key-file", str(dev_directory / "consortium.key")]
+        signing += ["--directory-file", str(dev_directory / "consortium.json")]
+        assert "result" in run_cli(signing)
+        wait_until(lambda: run_on_node("recover", key, "--members", members))
         assert "result" in restart.result()
 
     run_steps(STEPS_AFTER_RECOVERY)

@@ -70,7 +70,15 @@ from harness.realms import (
     transfer_realm,
     wait_for_head,
 )
-from harness.recovery import build_recover_arguments, certify_key, recover_station, restore_backup, run_recovery
+from harness.recovery import (
+    build_recover_arguments,
+    certify_key,
+    count_unreported_organizations,
+    recover_station,
+    restore_backup,
+    run_recovery,
+    sign_members,
+)
 from harness.sdk_clients import (
     SteppedClient,
     build_python_command,

@@ -1,10 +1,13 @@
 """The procedure of docs/recovery.md: restore a backup, certify a new key, and run `station recover`."""
 
+import json
 import shutil
 import signal
 import time
+from pathlib import Path
 
 from harness.cli import run_cli
+from harness.environment import BINARY
 from harness.nodes import start_servers, stop_servers
 from harness.waiting import wait_until
 
@@ -30,14 +33,31 @@ def certify_key(node, name, *options, root_key_path=None):
     return key_path
 
 
-def build_recover_arguments(*arguments):
-    """Return the arguments of `station recover`. Every case builds that command here."""
-    return ["station", "recover", *arguments]
+def sign_members(key_path):
+    """Run `consortium sign-members` for the key in `key_path`. Return the path of the member list."""
+    certificate_id = json.loads(Path(key_path).read_text())["certificate_id"]
+    members_path = f"members-{time.monotonic_ns()}.json"
+    run_cli("consortium", "sign-members", certificate_id, "--output", members_path, binary=BINARY)
+    return members_path
+
+
+def build_recover_arguments(key_path, *options):
+    """Return the arguments of `station recover`, with a member list. Every case builds that command here."""
+    # A released binary writes no certificate id, and takes no member list.
+    if "certificate_id" not in json.loads(Path(key_path).read_text()):
+        return ["station", "recover", key_path, *options]
+    return ["station", "recover", key_path, "--members", sign_members(key_path), *options]
 
 
 def run_recovery(node, *arguments, **run_options):
     """Run `station recover` at `node`. The first of `arguments` is the key file."""
     return node.run_command(*build_recover_arguments(*arguments), **run_options)
+
+
+def count_unreported_organizations(node):
+    """Return how many organizations the recovery at `node` waits for, which is 0 after its end."""
+    recovery = node.get_operator_json("/station/status")["recovery"]
+    return len(recovery["unreported_organizations"]) if recovery else 0
 
 
 def recover_station(node, name, *options, counter=None, **run_options):

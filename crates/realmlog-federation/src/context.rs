@@ -62,6 +62,8 @@ pub(crate) struct Context {
     pub realm_added: tokio::sync::Notify,
     /// Shared by recoveries, during which the mirror holds parts of governed realms.
     pub recovery_lock: tokio::sync::RwLock<()>,
+    /// See [`Self::resume_settled_realms`].
+    pub collecting_realms: parking_lot::Mutex<foldhash::HashSet<RealmId>>,
 }
 
 impl Context {

@@ -8,11 +8,12 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::{
-    AppliedBatch, Ledgers, RealmHead, RedactionChain, RepairScope, ThreadPriority,
+    AppliedBatch, CertifiedCommit, CommitId, Fork, Ledgers, RealmHead, RedactionChain, RepairScope,
+    ThreadPriority,
 };
 use realmlog_protocol::{
-    AuthorityCheckpoint, Body, CommitCertificate, Cursor, Entry, ErrorCode, EvidenceId, Hash,
-    KeyEpoch, OrganizationId, RealmId, Rejection, Resume, Signed, Timestamp,
+    Body, CommitCertificate, Cursor, Entry, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
+    RealmId, Rejection, Resume, Signed, Timestamp,
 };
 use realmlog_transport::{Link, NodeId, Transport};
 
@@ -55,23 +56,13 @@ pub trait StationLink: Send + Sync + 'static {
     /// Returns whether commit `number` of `realm` follows a recovery that may have lost commits of it.
     fn may_have_reused_position(&self, realm: &RealmId, number: u64) -> bool;
 
-    /// Returns the key epoch below which the recovery must not copy commits of `realm` yet.
-    fn find_deferral_epoch(&self, realm: &RealmId) -> Option<KeyEpoch>;
+    /// Returns `None` if no recovery concerns `realm`, and otherwise whether its claims are unsettled.
+    /// While they are, only the recovery writes to its mirror.
+    fn is_collecting_claims(&self, realm: &RealmId) -> Option<bool>;
 
-    /// Reports that the head of `realm` at `peer` was not copied, because `key_epoch` is below that epoch.
-    fn record_deferral(&self, peer: OrganizationId, realm: RealmId, key_epoch: KeyEpoch);
-
-    /// Reports the own `checkpoints` in the admissions of the deferred commits below `commit_count`.
-    fn record_deferred_checkpoints(
-        &self,
-        peer: OrganizationId,
-        realm: RealmId,
-        commit_count: u64,
-        checkpoints: Vec<AuthorityCheckpoint>,
-    );
-
-    /// Returns the last `commit_count` of [`Self::record_deferred_checkpoints`], or 0.
-    fn get_scanned_commit_count(&self, peer: OrganizationId, realm: RealmId) -> u64;
+    /// Stores the directory durably, which keeps the earlier keys of each peer retired after a
+    /// restart. Returns `false` if this node must not report to another station's recovery yet.
+    fn prepare_report(&self) -> BoxFuture<'_, bool>;
 
     /// Returns the key epochs that can have signed the commits lost before the last recovery, if that
     /// has ended without a report of `peer` although the consortium had admitted it.
@@ -137,6 +128,7 @@ impl Federation {
             sync_request: Default::default(),
             realm_added: Default::default(),
             recovery_lock: Default::default(),
+            collecting_realms: Default::default(),
         });
         context.load_incidents()?;
         context.load_policy_state();
@@ -223,26 +215,63 @@ impl Federation {
         self.0.topology.list_organizations()
     }
 
-    /// Asks `peer` for its heads of the realms that this organization governs, and copies what is
-    /// beyond the governed ledger into the mirror ledger: commits, evidence and bodies.
-    /// Own keys below `min_key_epoch` count as retired. Only the gateway can call it.
-    /// Returns the last commit number of each realm whose commits `peer` has dropped instead.
-    pub async fn recover_from_peer(
-        &self,
-        peer: OrganizationId,
-        min_key_epoch: KeyEpoch,
-    ) -> Result<Vec<(RealmId, u64)>> {
-        self.0.recover_from_link(Link::Organization(peer), min_key_epoch, None).await
+    /// Returns the number of the last commit of this station's tenures in each realm at `link`.
+    pub async fn fetch_mirrored_heads(&self, link: Link) -> Result<Vec<(RealmId, u64)>> {
+        self.0.fetch_mirrored_heads(link).await
     }
 
-    /// Like [`Self::recover_from_peer`], from `node` instead of its gateway, and only for `realms` if given.
-    pub async fn recover_from_node(
+    /// Returns commit `number` of the log at `link`, with the key that has certified it.
+    pub async fn fetch_certified_commit(
         &self,
-        node: NodeId,
+        link: Link,
+        realm: RealmId,
+        number: u64,
+    ) -> Result<CertifiedCommit> {
+        self.0.fetch_certified_commit(link, realm, number).await
+    }
+
+    /// Returns how the log at `link` that ends with `last` conflicts with this node's, if it does.
+    pub async fn find_fork(
+        &self,
+        link: Link,
+        realm: RealmId,
+        last: CommitId,
+    ) -> Result<Option<Fork>> {
+        self.0.find_fork(link, realm, last).await
+    }
+
+    /// Extends the mirror through commit `number` at `link`, with evidence and bodies. Stops before
+    /// commits that the node has dropped, or that only own keys below `min_key_epoch` certify.
+    pub async fn copy_lost_commits(
+        &self,
+        link: Link,
+        realm: RealmId,
+        number: u64,
         min_key_epoch: KeyEpoch,
-        realms: Option<&[RealmId]>,
-    ) -> Result<Vec<(RealmId, u64)>> {
-        self.0.recover_from_link(Link::Bulk(node), min_key_epoch, realms).await
+    ) -> Result<()> {
+        self.0.copy_lost_commits(link, realm, number, min_key_epoch).await
+    }
+
+    /// Empties the mirror of `realm`, once a dry run has verified the log at `link` through `commit`.
+    pub async fn drop_outranked_mirror(
+        &self,
+        link: Link,
+        realm: RealmId,
+        commit: CommitId,
+    ) -> Result<()> {
+        self.0.drop_outranked_mirror(link, realm, commit).await
+    }
+
+    /// Shows the node at `link` that its log through commit `number` conflicts with this station's,
+    /// if it does, as soon as the station signs.
+    pub async fn answer_conflicting_claim(
+        &self,
+        link: Link,
+        realm: RealmId,
+        number: u64,
+        min_key_epoch: KeyEpoch,
+    ) -> Result<()> {
+        self.0.answer_conflicting_claim(link, realm, number, min_key_epoch).await
     }
 
     /// Returns the valid ones of a page of the redactions that `node` holds of the closed, governed `realm`.

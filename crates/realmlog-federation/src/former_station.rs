@@ -77,7 +77,7 @@ impl Context {
     }
 
     /// Drops each mirror that holds bodies in spite of [`Self::find_final_transfer`], such as one that
-    /// a follower began before it had applied the transfer. The station must not be recovering.
+    /// a follower began before it had applied the transfer. It keeps those that a recovery may need.
     pub fn drop_final_copies(&self, released_realms: &[RealmId]) -> Result<()> {
         let Ok(_no_recovery) = self.recovery_lock.try_write() else { return Ok(()) };
         let mirror = &self.ledgers.mirror;
@@ -93,6 +93,7 @@ impl Context {
             if self.find_final_transfer(&realm).is_some()
                 && self.has_mirrored_bodies(&realm)
                 && self.get_stop_condition(&realm).is_none()
+                && self.is_collecting_claims(&realm).is_none()
             {
                 let mut batch = mirror.begin_batch();
                 batch.drop_realm(&realm)?;

@@ -353,6 +353,9 @@ impl Context {
         request: Request,
         is_large: bool,
     ) -> Vec<u8> {
+        if request == Request::MirroredHeads && !self.prepare_report(caller).await {
+            return encode(&Response::Unavailable);
+        }
         self.intake_queue.apply_received_copies().await;
         if let Request::Evidence(requests) = &request {
             if self.declines_probe(requests) {

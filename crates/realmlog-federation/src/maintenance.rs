@@ -43,6 +43,7 @@ impl Context {
             self.flush_sibling_outbox();
             self.announce_commits_from_siblings();
             self.enforce_byte_quota();
+            self.resume_settled_realms();
             self.resume_after_pause();
             self.resume_paused_stations();
             self.announce_erasures();
@@ -128,9 +129,15 @@ impl Context {
                     head.number == mirrored.number
                         && self.ledgers.governed.read_state(&head.realm, |state| state.is_closed()) == Some(true)
                 };
+                let is_obsolete = || match self.is_collecting_claims(&head.realm) {
+                    Some(true) => false,
+                    // The recovery has imported every commit that counts.
+                    Some(false) if head.number < mirrored.number => true,
+                    _ => head.number > mirrored.number || is_final(),
+                };
                 head.station == self.organization
                     && !self.ledgers.governed.has_incoming_copy(&head.realm)
-                    && (head.number > mirrored.number || is_final() || has_conflict())
+                    && (is_obsolete() || has_conflict())
             }) {
                 let mut batch = self.ledgers.mirror.begin_batch();
                 batch.drop_realm(&mirrored.realm)?;

@@ -47,6 +47,7 @@ pub enum Domain {
     Enrolment = 0x44,
     Annotation = 0x45,
     DirectoryRoot = 0x46,
+    MemberList = 0x47,
     RealmAcceptance = 0x48,
     PersonLabel = 0x49,
     DisplayName = 0x4a,

@@ -2,24 +2,28 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Weak;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
 use realmlog_api::{NodeView, SiblingDenials};
-use realmlog_federation::{Federation, RealmCondition, StationLink, probe_commit_count};
-use realmlog_ledger::{RealmHead, RedactionChain};
-use realmlog_protocol::{
-    AuthorityCheckpoint, Body, CommitCertificate, Cursor, Entry, EvidenceId, GrantId, Hash,
-    KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp,
+use realmlog_federation::{
+    Federation, FederationError, RealmCondition, StationLink, probe_commit_count,
 };
-use realmlog_station::{PeerServices, Station};
+use realmlog_ledger::{CertifiedCommit, CommitId, Fork, RealmHead, RedactionChain};
+use realmlog_protocol::{
+    Body, CommitCertificate, Cursor, Entry, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId,
+    RealmId, Rejection, Timestamp, reject,
+};
+use realmlog_station::{PeerCall, PeerServices, Station};
 use realmlog_transport::{Link, NodeId, Transport};
 
 use crate::node::Node;
 use crate::sibling_denials::fetch_denials;
+use crate::stored_directory::save_directory;
 
 /// The station, as the federation layer sees it.
-pub(crate) struct StationAdapter(pub Station);
+pub(crate) struct StationAdapter(pub Station, pub Weak<Node>);
 
 impl StationLink for StationAdapter {
     fn certify_commits(&self, commit_hashes: &[Hash]) -> Option<Vec<CommitCertificate>> {
@@ -50,26 +54,16 @@ impl StationLink for StationAdapter {
         self.0.find_last_kept_commit(realm)
     }
 
-    fn find_deferral_epoch(&self, realm: &RealmId) -> Option<KeyEpoch> {
-        self.0.find_deferral_epoch(realm)
+    fn is_collecting_claims(&self, realm: &RealmId) -> Option<bool> {
+        self.0.is_collecting_claims(realm)
     }
 
-    fn record_deferral(&self, peer: OrganizationId, realm: RealmId, key_epoch: KeyEpoch) {
-        self.0.record_deferral(peer, realm, key_epoch);
-    }
-
-    fn record_deferred_checkpoints(
-        &self,
-        peer: OrganizationId,
-        realm: RealmId,
-        commit_count: u64,
-        checkpoints: Vec<AuthorityCheckpoint>,
-    ) {
-        self.0.record_deferred_checkpoints(peer, realm, commit_count, checkpoints);
-    }
-
-    fn get_scanned_commit_count(&self, peer: OrganizationId, realm: RealmId) -> u64 {
-        self.0.get_scanned_commit_count(peer, realm)
+    fn prepare_report(&self) -> BoxFuture<'_, bool> {
+        async {
+            let Some(node) = self.1.upgrade() else { return false };
+            self.0.is_ready_to_report() && save_directory(&node).await.is_ok()
+        }
+        .boxed()
     }
 
     fn find_unreported_key_epochs(&self, peer: &OrganizationId) -> Option<Range<KeyEpoch>> {
@@ -87,6 +81,16 @@ impl StationLink for StationAdapter {
 
 /// The federation layer, as the station sees it.
 pub(crate) struct FederationAdapter(pub Federation);
+
+fn convert_call<'a, T>(
+    call: impl Future<Output = Result<T, FederationError>> + Send + 'a,
+) -> PeerCall<'a, T> {
+    let convert_error = |error| match error {
+        FederationError::Transport(_) => reject!(StationUnavailable, "{error}"),
+        _ => reject!(ReplicaBehind, "{error}"),
+    };
+    call.map(move |result| result.map_err(convert_error)).boxed()
+}
 
 impl PeerServices for FederationAdapter {
     fn push_evidence(&self, peer: OrganizationId, ids: &[EvidenceId]) {
@@ -180,34 +184,50 @@ impl PeerServices for FederationAdapter {
         probe_commit_count(transport, head).boxed()
     }
 
-    fn recover_from_peer(
-        &self,
-        peer: OrganizationId,
-        min_key_epoch: KeyEpoch,
-    ) -> BoxFuture<'static, Option<Vec<(RealmId, u64)>>> {
-        let federation = self.0.clone();
-        async move {
-            let recovered = federation.recover_from_peer(peer, min_key_epoch).await;
-            recovered
-                .inspect_err(|error| tracing::warn!(%peer, %error, "cannot recover from a peer"))
-                .ok()
-        }
-        .boxed()
+    fn fetch_mirrored_heads(&self, link: Link) -> PeerCall<'_, Vec<(RealmId, u64)>> {
+        convert_call(self.0.fetch_mirrored_heads(link))
     }
 
-    fn recover_from_node(
+    fn fetch_certified_commit(
         &self,
-        node: NodeId,
+        link: Link,
+        realm: RealmId,
+        number: u64,
+    ) -> PeerCall<'_, CertifiedCommit> {
+        convert_call(self.0.fetch_certified_commit(link, realm, number))
+    }
+
+    fn find_fork(&self, link: Link, realm: RealmId, last: CommitId) -> PeerCall<'_, Option<Fork>> {
+        convert_call(self.0.find_fork(link, realm, last))
+    }
+
+    fn copy_lost_commits(
+        &self,
+        link: Link,
+        realm: RealmId,
+        number: u64,
         min_key_epoch: KeyEpoch,
-        realms: Option<Vec<RealmId>>,
-    ) -> BoxFuture<'static, Option<Vec<(RealmId, u64)>>> {
-        let federation = self.0.clone();
-        async move {
-            let recovered = federation.recover_from_node(node, min_key_epoch, realms.as_deref());
-            let log_error = |error: &_| tracing::info!(%node, %error, "cannot recover from a node");
-            recovered.await.inspect_err(log_error).ok()
-        }
-        .boxed()
+    ) -> PeerCall<'_, ()> {
+        convert_call(self.0.copy_lost_commits(link, realm, number, min_key_epoch))
+    }
+
+    fn drop_outranked_mirror(
+        &self,
+        link: Link,
+        realm: RealmId,
+        commit: CommitId,
+    ) -> PeerCall<'_, ()> {
+        convert_call(self.0.drop_outranked_mirror(link, realm, commit))
+    }
+
+    fn answer_conflicting_claim(
+        &self,
+        link: Link,
+        realm: RealmId,
+        number: u64,
+        min_key_epoch: KeyEpoch,
+    ) -> PeerCall<'_, ()> {
+        convert_call(self.0.answer_conflicting_claim(link, realm, number, min_key_epoch))
     }
 
     fn request_closed_redactions(

@@ -11,7 +11,7 @@ use realmlog_protocol::{
     OrganizationId, PublicKey, Signed, SigningKey, StationIdentity, VerifyingKey, decode, encode,
 };
 use realmlog_station::StationKeys;
-use realmlog_transport::{ConsortiumRoot, DirectoryEntry};
+use realmlog_transport::{ConsortiumRoot, DirectoryEntry, MemberList};
 use serde::{Deserialize, Serialize};
 
 use crate::client_tls::ClientAuthority;
@@ -100,6 +100,14 @@ impl DirectoryFile {
             .find(|entry| entry.addresses.identity.genesis.compute_id() == organization)
             .with_context(|| format!("the directory has no entry of organization {organization}"))
     }
+}
+
+/// The file that `realmlog consortium sign-members` writes for one recovery.
+#[derive(Serialize, Deserialize)]
+pub struct MembersFile {
+    pub list: Signed<MemberList>,
+    /// It has the addresses of the members that the restored station does not know.
+    pub directory: DirectoryFile,
 }
 
 /// A node's `identity_directory`.

@@ -157,9 +157,8 @@ impl Node {
         archive.iter().for_each(|archive| station.set_archive(archive.clone()));
         station.set_transfer_fault(options.faults.as_ref().and_then(|faults| faults.transfer));
         station.set_peer_services(Arc::new(FederationAdapter(federation.clone())));
-        federation.start(Arc::new(StationAdapter(station.clone())));
         let started_at = Instant::now();
-        Ok(Arc::new(Self {
+        let node = Arc::new(Self {
             config,
             faults: Mutex::new(options.faults.clone()),
             mirror_failed,
@@ -176,7 +175,10 @@ impl Node {
             stalls: Stalls::default(),
             expiry_counts: ExpiryCountCache::default(),
             directory_lock: DirectoryLock::default(),
-        }))
+        });
+        node.federation
+            .start(Arc::new(StationAdapter(node.station.clone(), Arc::downgrade(&node))));
+        Ok(node)
     }
 
     pub fn set_faults(&self, faults: Faults) {

@@ -8,15 +8,17 @@ use bytes::Bytes;
 use realmlog_archive::Annotation;
 use realmlog_consensus::Health;
 use realmlog_protocol::{
-    ErrorCode, Hash, KeyEpoch, OrganizationId, RealmId, Rejection, SignedControlEvent, decode,
-    encode, reject, require,
+    ErrorCode, Hash, KeyEpoch, OrganizationId, RealmId, Rejection, Signed, SignedControlEvent,
+    decode, encode, reject, require,
 };
-use realmlog_transport::{Channel, Link, NodeIndex, Priority, TransportError, create_call_handler};
+use realmlog_transport::{
+    Channel, Link, MemberList, NodeIndex, Priority, TransportError, create_call_handler,
+};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::ClientId;
-use crate::generations::{GenerationEntry, Reopening};
-use crate::machine::RecoveryProgress;
+use crate::generations::GenerationEntry;
+use crate::maintenance::Reopening;
 use crate::node::Node;
 
 const LEADER_CHANNEL: Channel = Channel::new(18, Priority::High);
@@ -50,6 +52,7 @@ pub(crate) enum LeaderRequest {
         new_station: OrganizationId,
     },
     WriteAnnotations(Vec<Annotation>),
+    AcceptMemberList(Signed<MemberList>),
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
@@ -123,13 +126,9 @@ impl Node {
             ),
             LeaderRequest::Halt { max_key_epoch } => encode(&self.halt(max_key_epoch).await?),
             LeaderRequest::SkipUnreachableOrganizations => {
-                self.load_earlier_recovery_epoch();
-                encode(
-                    &self
-                        .advance_recovery(RecoveryProgress::UnreachableOrganizationsSkipped)
-                        .await?,
-                )
+                encode(&self.skip_unreported_sources().await?)
             }
+            LeaderRequest::AcceptMemberList(list) => encode(&self.accept_member_list(list).await?),
             LeaderRequest::StoreGenerations(entries) => {
                 encode(&self.store_generations(&entries).await?)
             }
@@ -137,10 +136,7 @@ impl Node {
             LeaderRequest::SkipArchiveFailureWithTimeout { read_timeout_seconds } => {
                 encode(&self.skip_archive_failure(Some(read_timeout_seconds)).await?)
             }
-            LeaderRequest::ReopenRealms(reopening) => {
-                self.dismiss_dropped_claims(&reopening.realms).await?;
-                encode(&self.reopen_with_deferred_commits(reopening).await?)
-            }
+            LeaderRequest::ReopenRealms(reopening) => encode(&self.reopen_realms(reopening).await?),
             LeaderRequest::MarkFork { realm, new_station } => {
                 encode(&self.mark_fork(realm, new_station).await?)
             }

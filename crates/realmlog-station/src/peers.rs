@@ -1,11 +1,14 @@
 //! What the station needs from the federation layer.
 
 use futures::future::BoxFuture;
-use realmlog_ledger::{RealmHead, RedactionChain};
+use realmlog_ledger::{CertifiedCommit, CommitId, Fork, RealmHead, RedactionChain};
 use realmlog_protocol::{
     Body, Cursor, Entry, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp,
 };
 use realmlog_transport::{Link, NodeId, Transport};
+
+/// The result of a call to another node.
+pub type PeerCall<'a, T> = BoxFuture<'a, Result<T, Rejection>>;
 
 /// Exchanges with other organizations. Only the leader calls the methods that send data.
 pub trait PeerServices: Send + Sync + 'static {
@@ -82,23 +85,49 @@ pub trait PeerServices: Send + Sync + 'static {
         head: RealmHead,
     ) -> BoxFuture<'a, Option<u64>>;
 
-    /// Copies the commits of this station's realms that `peer` holds and the governed ledger lacks
-    /// into the mirror ledger, with their evidence and bodies. Own keys below `min_key_epoch` have
-    /// certified none of them. Returns `None` after a failure, and otherwise the last commit number
-    /// of each realm whose commits `peer` has dropped.
-    fn recover_from_peer(
-        &self,
-        peer: OrganizationId,
-        min_key_epoch: KeyEpoch,
-    ) -> BoxFuture<'static, Option<Vec<(RealmId, u64)>>>;
+    /// Returns the number of the last commit of this station's tenures in each realm at `link`. Like
+    /// the next four methods, it fails with `station_unavailable` if that node does not answer, and
+    /// with `replica_behind` for any other cause.
+    fn fetch_mirrored_heads(&self, link: Link) -> PeerCall<'_, Vec<(RealmId, u64)>>;
 
-    /// Like [`Self::recover_from_peer`], from `node` instead of its gateway, and only for `realms` if given.
-    fn recover_from_node(
+    /// Returns commit `number` of the log at `link`, with the key that has certified it.
+    fn fetch_certified_commit(
         &self,
-        node: NodeId,
+        link: Link,
+        realm: RealmId,
+        number: u64,
+    ) -> PeerCall<'_, CertifiedCommit>;
+
+    /// Returns how the log at `link` that ends with `last` conflicts with this node's, if it does.
+    fn find_fork(&self, link: Link, realm: RealmId, last: CommitId) -> PeerCall<'_, Option<Fork>>;
+
+    /// Extends the mirror through commit `number` at `link`, with evidence and bodies. Stops before
+    /// commits that the node has dropped, or that only own keys below `min_key_epoch` certify.
+    fn copy_lost_commits(
+        &self,
+        link: Link,
+        realm: RealmId,
+        number: u64,
         min_key_epoch: KeyEpoch,
-        realms: Option<Vec<RealmId>>,
-    ) -> BoxFuture<'static, Option<Vec<(RealmId, u64)>>>;
+    ) -> PeerCall<'_, ()>;
+
+    /// Empties the mirror of `realm`, once a dry run has verified the log at `link` through `commit`.
+    fn drop_outranked_mirror(
+        &self,
+        link: Link,
+        realm: RealmId,
+        commit: CommitId,
+    ) -> PeerCall<'_, ()>;
+
+    /// Shows the node at `link` that its log through commit `number` conflicts with this station's,
+    /// if it does, as soon as the station signs.
+    fn answer_conflicting_claim(
+        &self,
+        link: Link,
+        realm: RealmId,
+        number: u64,
+        min_key_epoch: KeyEpoch,
+    ) -> PeerCall<'_, ()>;
 
     /// Returns the valid ones of the redactions that `node` holds of the closed, governed `realm`,
     /// from `first_index` on and up to a page. Their evidence is then in a ledger. Returns `None` after a failure.

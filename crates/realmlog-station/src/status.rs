@@ -40,7 +40,10 @@ pub struct StationStatus {
     pub is_halted: bool,
     /// Present while the station fetches lost data from its peers.
     pub recovery: Option<RecoveryStatus>,
-    /// The realms that take no commits, because a member has dropped commits that the station lost.
+    /// The realms that a recovery keeps closed, also after its end.
+    #[serde(default)]
+    pub closed_realms: Vec<ClosedRealm>,
+    /// Those of `closed_realms` whose state is [`ClosedRealmState::MissingCommits`].
     #[serde(default)]
     pub realms_awaiting_commits: Vec<RealmId>,
     /// What this node, as the leader, has given up of the archive in the current key epoch.
@@ -51,8 +54,11 @@ pub struct StationStatus {
 /// The progress of a recovery.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryStatus {
-    /// The organizations whose copies are not yet imported. Their realms take no commits.
+    /// The organizations with a node whose claims are not yet collected.
     pub unreported_organizations: Vec<OrganizationId>,
+    /// Whether the consortium's list of members is missing, so that further organizations may exist.
+    #[serde(default)]
+    pub is_member_list_awaited: bool,
     /// Present until the archive has been read, which comes first.
     #[serde(default)]
     pub archive: Option<AdoptionStatus>,
@@ -74,6 +80,33 @@ pub struct RecoveryStatus {
     pub lost_revocation_count: u64,
 }
 
+/// A realm that takes no commits and serves no reads because of a recovery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClosedRealm {
+    /// The realm's id.
+    pub realm: RealmId,
+    /// Only the leader knows a state other than `Importing`.
+    pub state: ClosedRealmState,
+    /// The cause, and the operator's remedy if there is one.
+    pub reason: String,
+}
+
+/// Why a realm is closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClosedRealmState {
+    /// The leader has every claimed commit, and a source has not reported.
+    AwaitingSources,
+    /// No node has sent the commits of a claim.
+    MissingCommits,
+    /// Two claims conflict.
+    Stopped,
+    /// The leader is selecting or importing its history.
+    Importing,
+    /// The last attempt at that failed.
+    Failing,
+}
+
 /// How far a recovery has read the archive. Only the leader knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdoptionStatus {
@@ -90,7 +123,10 @@ impl Node {
         let station_time = self.consensus.get_status().time_ms;
         let is_upgrade_complete =
             self.has_machine_version(StationState::LATEST_VERSION) == Ok(true);
-        let realms_awaiting_commits = self.list_realms_awaiting_commits();
+        let closed_realms = self.describe_closed_realms();
+        let awaiting =
+            closed_realms.iter().filter(|it| it.state == ClosedRealmState::MissingCommits);
+        let realms_awaiting_commits = awaiting.map(|closed| closed.realm).collect();
         let skipped_archive_errors = self.get_skipped_errors().list_errors();
         let state = self.read_state();
         StationStatus {
@@ -111,6 +147,7 @@ impl Node {
             queued_bytes: self.queue.get_unanswered_bytes(),
             is_halted: state.is_halted,
             recovery,
+            closed_realms,
             realms_awaiting_commits,
             skipped_archive_errors,
         }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::RwLock;
+use realmlog_client::files::{save_key, write_public_json_file};
 use realmlog_protocol::SigningKey;
 use realmlog_server::identity::DirectoryFile;
 use realmlog_server::operator::Faults;
@@ -128,6 +129,16 @@ impl LocalFederation {
             consortium_key: Some(self.derive_consortium_key().public_key()),
             entries: organizations.iter().map(|member| member.directory_entry().clone()).collect(),
         }
+    }
+
+    /// Writes `consortium.key` and `consortium.json` for the commands of `realmlog consortium`.
+    pub fn save_consortium_files(&self, output_directory: &Path) -> Result<()> {
+        let key_path = output_directory.join("consortium.key");
+        if !key_path.exists() {
+            save_key(key_path, &self.derive_consortium_key())?;
+        }
+        let path = output_directory.join("consortium.json");
+        Ok(write_public_json_file(&path, &self.build_directory_file())?)
     }
 
     /// Removes every rule that blocks a link from every local node. Other faults stay.

@@ -49,7 +49,7 @@ pub use io_threads::IoThreads;
 pub use link::{Link, NodeId, NodeIndex};
 pub use pacer::Pacer;
 pub use records::{
-    AddressRecord, ConsortiumMembership, ConsortiumRoot, DirectoryEntry, NodeAddress,
+    AddressRecord, ConsortiumMembership, ConsortiumRoot, DirectoryEntry, MemberList, NodeAddress,
     OrganizationRecord, check_organization_name,
 };
 pub use release_probe::UPGRADE_MESSAGE;

@@ -63,6 +63,18 @@ impl Signable for ConsortiumRoot {
     const DOMAIN: Domain = Domain::DirectoryRoot;
 }
 
+/// The consortium's statement of all its members, for the recovery under one station key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct MemberList {
+    /// The certificate of the recovery's key. It shows that the list was signed after the loss.
+    pub station_certificate: EvidenceId,
+    pub organizations: Vec<OrganizationId>,
+}
+
+impl Signable for MemberList {
+    const DOMAIN: Domain = Domain::MemberList;
+}
+
 /// Where one node listens.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct NodeAddress {

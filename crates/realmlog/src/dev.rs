@@ -165,6 +165,7 @@ async fn create_federation(directory: &Path, specs: Vec<OrganizationSpec>) -> Re
         ..FederationOptions::new(std::env::current_exe()?)
     };
     let federation = LocalFederation::provision(options, specs)?;
+    federation.save_consortium_files(federation.directory())?;
     let members: Vec<_> =
         federation.list_organizations().into_iter().zip(PERSON_NAMES.into_iter().cycle()).collect();
     let described =
@@ -342,6 +343,10 @@ fn remove_files(directory: &Path, state: &DevState) -> Result<()> {
         .filter(|path| path.exists())
     {
         fs::remove_dir_all(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    for name in ["consortium.key", "consortium.json"] {
+        // An earlier version wrote neither.
+        let _ = fs::remove_file(directory.join(name));
     }
     fs::remove_file(directory.join(STATE_FILE_NAME))?;
     // The directory stays if the user has put other files in it.

@@ -5,13 +5,13 @@ recovery beta's commits wait for gamma, which is down until the end. With `--con
 """
 
 import time
-from pathlib import Path
 
 from harness import (
     IS_CONTROL,
     add_person,
     build_recover_arguments,
     certify_key,
+    count_unreported_organizations,
     create_organization,
     create_realm,
     invite_person,
@@ -55,9 +55,7 @@ def run_scenario():
     beta.start_server()
     if IS_CONTROL:
         gamma.start_server()
-    wait_until(
-        lambda: IS_CONTROL or "wait for the other organizations" in Path(f"{node.directory}.log").read_text(), 60
-    )
+    wait_until(lambda: IS_CONTROL or count_unreported_organizations(node) == 1, 60)
 
     def is_key_denied():
         name = f"other-{time.monotonic_ns()}"
@@ -65,7 +63,7 @@ def run_scenario():
 
     wait_until(is_key_denied, 60, "the revoked key is denied")
     if not IS_CONTROL:
-        # The import shows that gamma is a member, so the realm stays closed.
+        # The claimed commits show that gamma is a member, so the realm stays closed.
         reopening = node.run_command(*command, "--reopen", realm, check=False)
         assert "stays closed" in reopening.stderr, summarize_result(reopening)
         gamma.start_server()

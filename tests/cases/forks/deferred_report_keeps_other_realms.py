@@ -5,12 +5,12 @@ has joined another realm after the backup. With `--control` gamma runs.
 """
 
 import json
-from pathlib import Path
 
 from harness import (
     IS_CONTROL,
     build_recover_arguments,
     certify_key,
+    count_unreported_organizations,
     create_organization,
     create_realm,
     invite_person,
@@ -52,8 +52,7 @@ def run_scenario():
     command = build_recover_arguments(certify_key(node, "alpha"))
     node.run_command(*command, "--wait", 1, check=False)
     # The skip must not precede beta's answer.
-    answer = "a report is complete except for deferred commits"
-    wait_until(lambda: IS_CONTROL or answer in Path(f"{node.directory}.log").read_text(), 60)
+    wait_until(lambda: IS_CONTROL or count_unreported_organizations(node) == 1, 60)
     result = node.run_command(*command, "--wait", 1, "--skip-unreachable", "--reopen-all", "--json")
     closed_realms = json.loads(result.stdout)["closed_realms"]
     other_status = read_body_status(other_realm, other_id, "alpha")

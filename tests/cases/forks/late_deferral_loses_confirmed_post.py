@@ -9,12 +9,12 @@ With `--rotate` a key rotation while beta is down replaces the higher counter.
 import json
 import sys
 import time
-from pathlib import Path
 
 from harness import (
     IS_CONTROL,
     build_recover_arguments,
     certify_key,
+    count_unreported_organizations,
     create_organization,
     create_realm,
     get_doctor_line,
@@ -54,13 +54,7 @@ def run_scenario():
     retry_cli(*command, "--config", node.directory)
     beta.start_server()
 
-    def has_beta_answered():
-        is_deferred = "complete except for deferred commits" in Path(f"{node.directory}.log").read_text()
-        return (
-            is_deferred or len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1
-        )
-
-    wait_until(has_beta_answered, 60, "beta's answer")
+    wait_until(lambda: count_unreported_organizations(node) == 1, 60, "beta's answer")
     time.sleep(3)
     if "--restart" in sys.argv:
         node.restart_server()

@@ -6,12 +6,12 @@
 import json
 import sys
 import time
-from pathlib import Path
 
 from harness import (
     IS_CONTROL,
     build_recover_arguments,
     certify_key,
+    count_unreported_organizations,
     create_organization,
     create_realm,
     invite_person,
@@ -45,7 +45,7 @@ def run_scenario():
     node.run_command(*command, "--wait", 1, check=False)
     if "--late" not in sys.argv:
         beta.start_server()
-        wait_until(lambda: "wait for the other organizations" in Path(f"{node.directory}.log").read_text(), 60)
+        wait_until(lambda: count_unreported_organizations(node) == 1, 60)
     node.run_command(*command, "--wait", 1, "--skip-unreachable")
     if "--rotate" in sys.argv:
         command[2] = certify_key(node, "alpha")

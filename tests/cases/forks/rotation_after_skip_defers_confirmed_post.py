@@ -8,12 +8,12 @@ stops before `--reopen`. `--control` leaves out the rotation. With `--restart` b
 import json
 import sys
 import time
-from pathlib import Path
 
 from harness import (
     IS_CONTROL,
     build_recover_arguments,
     certify_key,
+    count_unreported_organizations,
     create_organization,
     create_realm,
     get_doctor_line,
@@ -50,15 +50,7 @@ def run_scenario():
         node.run_command("station", "install-key", key_path)
     beta.start_server()
 
-    def is_deferred():
-        return "complete except for deferred commits" in Path(f"{node.directory}.log").read_text()
-
-    def has_beta_answered():
-        return (
-            is_deferred() or len(node.get_operator_json("/station/status")["recovery"]["unreported_organizations"]) == 1
-        )
-
-    wait_until(has_beta_answered, 60, "beta's answer")
+    wait_until(lambda: count_unreported_organizations(node) == 1, 60, "beta's answer")
     time.sleep(3)
     if "--restart" in sys.argv:
         node.restart_server()
@@ -73,7 +65,7 @@ def run_scenario():
     node.run_command(*command, "--wait", 20, check=False)
     body_status = read_body_status(realm, event_id, "alpha")
     return body_status == "available", (
-        f"deferred: {is_deferred()}; --reopen: {summarize_result(reopening, 500)}; the post: {body_status}; "
+        f"--reopen: {summarize_result(reopening, 500)}; the post: {body_status}; "
         f"beta: {get_doctor_line(beta, 'realms')}"
     )
 

@@ -5,12 +5,12 @@ report must return the confirmed post. With `--control` beta is down during the 
 """
 
 import json
-from pathlib import Path
 
 from harness import (
     IS_CONTROL,
     build_recover_arguments,
     certify_key,
+    count_unreported_organizations,
     create_organization,
     create_realm,
     invite_person,
@@ -44,7 +44,7 @@ def run_scenario():
     node.run_command(*command, "--wait", 1, check=False)
     if not IS_CONTROL:
         beta.start_server()
-        wait_until(lambda: "wait for the other organizations" in Path(f"{node.directory}.log").read_text(), 60)
+        wait_until(lambda: count_unreported_organizations(node) == 1, 60)
     skip = node.run_command(*command, "--wait", 1, "--skip-unreachable", "--json")
     assert json.loads(skip.stdout)["closed_realms"] == [realm], skip.stdout
     gamma.start_server()

@@ -1,4 +1,4 @@
-"""A recovered station confirms commits of a realm that an organization unknown to its recovery has taken over.
+"""A recovered station must not confirm commits of a realm that an organization unknown to its backup has taken over.
 
 B-3. The backup and the copy of `identity/` precede beta's admission. The two stations never run at the same time after
 the loss, so neither can learn of the other. `--control` leaves out the transfer.
@@ -9,14 +9,15 @@ import shutil
 
 from harness import (
     IS_CONTROL,
+    certify_key,
     create_organization,
     create_realm,
     invite_person,
-    recover_station,
     restore_backup,
     retry_cli,
     run_case,
     run_cli,
+    run_recovery,
     summarize_result,
     transfer_realm,
 )
@@ -39,7 +40,12 @@ def run_scenario():
     shutil.rmtree(node.directory / "identity")
     os.rename("alpha-identity", node.directory / "identity")
     restore_backup(node, "alpha.backup")
-    recover_station(node, "alpha")
+    key_path = certify_key(node, "alpha")
+    without_list = node.run_command("station", "recover", key_path, "--wait", 2, check=False)
+    assert "sign-members" in without_list.stderr, summarize_result(without_list)
+    with_list = run_recovery(node, key_path, "--wait", 2, check=False)
+    assert "have reported: beta" in with_list.stderr, summarize_result(with_list)
+    run_recovery(node, key_path, "--wait", 0, "--skip-unreachable")
     recovered_post = run_cli("post", realm, "at alpha", "-c", "alpha", "--retry-timeout", "60s", check=False)
     is_forked = successor_post.returncode == 0 and recovered_post.returncode == 0
     return (

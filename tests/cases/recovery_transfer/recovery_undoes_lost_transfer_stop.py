@@ -48,7 +48,8 @@ def run_scenario():
     restore_backup(node, "stopped.backup" if IS_CONTROL else "reopened.backup")
     if "--unreported" in sys.argv:
         member.start_server()
-    recover_station(node, "alpha")
+    recovery = recover_station(node, "alpha", check=False)
+    assert recovery.returncode and "stays closed" in recovery.stderr, summarize_result(recovery)
     wait_until(lambda: post_message("alpha").returncode, 15, interval_seconds=1)
     stopped, continued = posts = [post_message(context) for context in ("alpha", "beta")]
     has_failure = wait_until(lambda: "had transferred it" in get_doctor_line(node, "realms"), 60, interval_seconds=1)

@@ -55,7 +55,8 @@ def run_scenario():
     shutil.rmtree(station.directory / "data")
     station.run_command("station", "restore", "station.backup")
     station.start_server()
-    is_named = realm in recover_station(station, "alpha").stdout
+    recovery = recover_station(station, "alpha", "--wait", 10, check=False)
+    is_named = recovery.returncode != 0 and realm in recovery.stderr
     post = run_cli("post", realm, "after the recovery", "-c", "beta", "--retry-timeout", "5s", check=False)
     if post.returncode == 0:
         return True, "the realm takes a post"

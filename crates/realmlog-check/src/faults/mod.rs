@@ -246,6 +246,10 @@ impl<'a> FaultInjector<'a> {
     fn get_scratch_path(&self, name: &str) -> PathBuf {
         self.federation.directory().join("scratch").join(name)
     }
+
+    fn save_consortium_files(&self) -> Result<()> {
+        self.federation.save_consortium_files(&self.get_scratch_path(""))
+    }
 }
 
 /// Returns the first node of `target` that can be affected without exceeding a minority.

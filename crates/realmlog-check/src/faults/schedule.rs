@@ -71,6 +71,7 @@ impl<'a> Schedule<'a> {
         duration: Duration,
     ) -> Result<()> {
         self.operator.save_root_keys()?;
+        self.injector.lock().await.save_consortium_files()?;
         for node in &self.workload.api.nodes {
             self.injector.lock().await.copy_disk(node).await?;
         }

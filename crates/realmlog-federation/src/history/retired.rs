@@ -14,7 +14,7 @@ use std::sync::Arc;
 use realmlog_core::{
     CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit, WindowHistory,
 };
-use realmlog_ledger::TransferCommit;
+use realmlog_ledger::{CommitId, Ledger, TransferCommit};
 use realmlog_protocol::{Action, CommitHeader, EventId, EvidenceId, Hash, OrganizationId, RealmId};
 
 use super::Refusal;
@@ -23,9 +23,10 @@ use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route, VerifiedDelivery};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest};
 
-/// The mirror's commits before `first_number`, followed by commits that are only in memory.
+/// The commits of `ledger` before `first_number`, followed by commits that are only in memory.
 struct DryRun {
     context: Arc<Context>,
+    ledger: Arc<Ledger>,
     realm: RealmId,
     first_number: u64,
     is_recovery: bool,
@@ -64,6 +65,7 @@ impl DryRun {
     fn new(context: &Arc<Context>, realm: RealmId, first_number: u64, is_recovery: bool) -> Self {
         Self {
             context: context.clone(),
+            ledger: context.ledgers.mirror.clone(),
             realm,
             first_number,
             is_recovery,
@@ -151,7 +153,7 @@ impl History for DryRun {
     fn get_commit_summary(&self, commit_number: u64) -> Result<CommitSummary, Pending> {
         match commit_number.checked_sub(self.first_number) {
             Some(index) => self.window.get_commit_summary(index),
-            None => (self.context.ledgers.mirror)
+            None => (self.ledger)
                 .read_state_with_history(&self.realm, |_, history| {
                     history.get_commit_summary(commit_number)
                 })
@@ -165,8 +167,7 @@ impl History for DryRun {
             return Ok(is_in_window);
         }
         // Another pull can advance the mirror into the commits of this run.
-        let position =
-            self.context.ledgers.mirror.find_event_after(&self.realm, event_id, basis_number);
+        let position = self.ledger.find_event_after(&self.realm, event_id, basis_number);
         let position = position.map_err(|error| Pending::HistoryUnavailable(error.to_string()))?;
         Ok(position.is_some_and(|position| position.commit_number < self.first_number))
     }
@@ -227,6 +228,37 @@ impl Context {
         }
         let is_valid = has_ancestor && dry_run.unreduced_head.is_none();
         Ok(state.get_settings().filter(|_| is_valid).map(|settings| settings.station))
+    }
+
+    /// Fails unless the log at `source` validly continues the governed one through `commit`.
+    pub async fn verify_continuation(
+        self: &Arc<Self>,
+        realm: RealmId,
+        source: Origin,
+        commit: CommitId,
+    ) -> Result<()> {
+        let (ledger, governed) = (self.ledgers.governed.clone(), self.ledgers.governed.clone());
+        let copy_state = move || governed.read_state(&realm, RealmState::clone);
+        let state = self.workers.run_job(true, copy_state).await;
+        let mut state = state.unwrap_or_else(|| RealmState::new(realm));
+        let first_number = state.get_head().map_or(0, |head| head.header.number + 1);
+        let mut dry_run = DryRun { ledger, ..DryRun::new(self, realm, first_number, false) };
+        let (last_number, max_bytes) = (commit.number, MAX_PAGE_BYTES / 2);
+        let mut request = PageRequest { realm, first_number, last_number, max_bytes };
+        while request.first_number <= last_number {
+            let page = self.clone().fetch_page(source, request).await?;
+            request.first_number = page.get_last_number() + 1;
+            let mut commits = page.run.commits;
+            commits.retain(|commit| commit.get_header().number <= last_number);
+            (dry_run, state) = dry_run.apply_commits(state, commits).await?;
+        }
+        match state.get_head().is_some_and(|head| head.hash == commit.hash) {
+            true => Ok(()),
+            false => Err(FederationError::InvalidResponse(format!(
+                "its log of realm {realm} does not end with commit {}",
+                commit.hash
+            ))),
+        }
     }
 
     async fn require_confirmations(

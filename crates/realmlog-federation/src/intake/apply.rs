@@ -52,7 +52,9 @@ impl Context {
         if origin.route.is_recovery()
             || self.get_link_organization(origin.link) == self.organization
         {
-            return self.policy.get_condition(realm).is_none() && !self.is_paused_for_space(realm);
+            return self.policy.get_condition(realm).is_none()
+                && !self.is_paused_for_space(realm)
+                && (origin.route.is_recovery() || self.is_collecting_claims(realm) != Some(true));
         }
         self.is_accepting_peer_commits(realm)
     }
@@ -61,6 +63,7 @@ impl Context {
     pub fn is_accepting_peer_commits(&self, realm: &RealmId) -> bool {
         self.get_stop_condition(realm).is_none()
             && !self.is_paused_for_space(realm)
+            && self.is_collecting_claims(realm) != Some(true)
             && self.ledgers.governed.get_head(realm).is_none_or(|head| {
                 head.station != self.organization || self.ledgers.governed.has_incoming_copy(realm)
             })
@@ -140,7 +143,10 @@ impl Context {
         let has_siblings = !group.deliveries.is_empty() && !self.list_sibling_links().is_empty();
         let inputs = group.deliveries.iter_mut().map(|((realm, ..), _, delivery)| RunInput {
             realm: *realm,
-            is_for_siblings: has_siblings && self.is_foreign(delivery) && !self.is_replay(delivery),
+            is_for_siblings: has_siblings
+                && self.is_foreign(delivery)
+                && !delivery.origin.route.is_recovery()
+                && !self.is_replay(delivery),
             commits: std::mem::take(&mut delivery.run.commits),
             bodies: std::mem::take(&mut delivery.bodies),
             certificate: Some(delivery.run.certificate.clone()),

@@ -63,7 +63,7 @@ pub(crate) struct Incidents {
     /// The realm of each proof whose sync has not ended, oldest first.
     unsynced_realms: Mutex<Vec<RealmId>>,
     /// The source and commit number of each conflict that the station has found while it did not sign.
-    pub(super) unproven_forks: Mutex<HashMap<(RealmId, Link), (Origin, u64)>>,
+    pub unproven_forks: Mutex<HashMap<(RealmId, Link), (Origin, u64)>>,
 }
 
 impl Incidents {

@@ -8,12 +8,12 @@ use realmlog_federation::wire::{
 use realmlog_federation::{FederationError, RealmCondition};
 use realmlog_ledger::EvidenceClosure;
 use realmlog_protocol::{
-    Action, CertifiedRun, Commit, EvidenceId, GrantKind, KeyEpoch, RULES_VERSION, RealmId,
-    Signable, Transfer, decode, encode,
+    Action, CertifiedRun, Commit, EvidenceId, GrantKind, KeyEpoch, RULES_VERSION, Signable,
+    Transfer, decode, encode,
 };
 use realmlog_transport::Link;
 
-use crate::support::{Consortium, Node, TIMEOUT, wait_until};
+use crate::support::{Consortium, Node, TIMEOUT, copy_from_peer, recover_from_peer, wait_until};
 use crate::tenures::{append_transfer, import_runs, rotate_key};
 
 const STATION: usize = 0;
@@ -254,9 +254,7 @@ async fn recovery_takes_no_commit_of_a_key_that_its_own_log_has_retired() {
 
     let station = consortium.get_gateway(STATION);
     for peer in [FORGER, MEMBER] {
-        station
-            .federation
-            .recover_from_peer(consortium.get_keys(peer).id, Default::default())
+        recover_from_peer(&station.federation, consortium.get_keys(peer).id, Default::default())
             .await
             .unwrap();
     }
@@ -286,7 +284,7 @@ async fn recovery_takes_no_commit_of_a_key_that_a_recovered_commit_has_retired()
     for peer in [MEMBER, FORGER] {
         consortium.connect_all(&[STATION, peer]).await;
         let peer = consortium.get_keys(peer).id;
-        station.federation.recover_from_peer(peer, Default::default()).await.unwrap();
+        recover_from_peer(&station.federation, peer, Default::default()).await.unwrap();
     }
 
     assert_eq!(station.get_head_hash(realm), Some(realm.get_head().hash));
@@ -302,9 +300,7 @@ async fn recovery_takes_no_commit_of_another_stations_retired_key() {
     consortium.connect_all(&[MEMBER, FORGER]).await;
 
     let member = fixture.get_member();
-    member
-        .federation
-        .recover_from_peer(consortium.get_keys(FORGER).id, Default::default())
+    recover_from_peer(&member.federation, consortium.get_keys(FORGER).id, Default::default())
         .await
         .unwrap();
 
@@ -328,7 +324,7 @@ async fn recovery_takes_no_commit_of_a_key_retired_before_the_loss_in_an_idle_re
 
     let station = consortium.get_gateway(STATION);
     for peer in [FORGER, MEMBER].map(|index| consortium.get_keys(index).id) {
-        station.federation.recover_from_peer(peer, min_key_epoch).await.unwrap();
+        recover_from_peer(&station.federation, peer, min_key_epoch).await.unwrap();
     }
 
     let recovered = station.ledgers.mirror.get_head(&realm.id).unwrap();
@@ -359,7 +355,7 @@ async fn recovery_extends_a_quarantined_realm_only_up_to_an_own_commit() {
     append_to_mirror(forger, transfer_run);
     let recover_head_hash = async || {
         let peer = consortium.get_keys(FORGER).id;
-        member.federation.recover_from_peer(peer, Default::default()).await.unwrap();
+        recover_from_peer(&member.federation, peer, Default::default()).await.unwrap();
         member.ledgers.mirror.get_head(&invalid.id).unwrap().commit_hash
     };
 
@@ -403,9 +399,9 @@ async fn dry_run_finds_no_duplicate_in_commits_that_the_mirror_applies_meanwhile
     };
 
     let min_key_epoch = KeyEpoch { root_generation: 0, counter: 1 };
-    let recovery = node.federation.recover_from_peer(peer.local_node().organization, min_key_epoch);
+    let recovery = copy_from_peer(&node.federation, peer.local_node().organization, min_key_epoch);
     tokio::select! {
-        result = recovery => assert!(result.unwrap().is_empty()),
+        result = recovery => result.unwrap(),
         () = answer_requests => panic!("the mock peer has stopped"),
     }
 
@@ -474,7 +470,7 @@ async fn recover_page_with_forged_end(transfers: &[(usize, usize)]) {
     consortium.connect_all(&[STATION, FORGER]).await;
 
     let (station, peer) = (consortium.get_gateway(STATION), consortium.get_keys(FORGER).id);
-    station.federation.recover_from_peer(peer, min_key_epoch).await.unwrap();
+    recover_from_peer(&station.federation, peer, min_key_epoch).await.unwrap();
 
     let recovered = station.ledgers.mirror.get_head(&realm.id).unwrap();
     assert_eq!(recovered.commit_hash, realm.get_head().hash);
@@ -514,7 +510,7 @@ async fn recover_with_diverged_member(is_transfer_lost: bool) {
     for peer in [MEMBER, FORGER] {
         consortium.connect_all(&[STATION, peer]).await;
         let (peer, key_epoch) = (consortium.get_keys(peer).id, keys.identity.certificate.key_epoch);
-        station.federation.recover_from_peer(peer, key_epoch).await.unwrap();
+        recover_from_peer(&station.federation, peer, key_epoch).await.unwrap();
     }
 
     let recovered = station.ledgers.mirror.get_head(&realm.id).unwrap();
@@ -541,13 +537,6 @@ async fn expect_failed_recovery(fixture: &Fixture, pages: &[&CertifiedRun]) -> S
                 Request::MirroredHeads => {
                     Response::MirroredHeads(vec![(realm.id, realm.get_head().header.number)])
                 }
-                // The station first compares its own head with the peer's log.
-                Request::History(request)
-                    if request.first_number
-                        < station.ledgers.governed.get_commit_count(&realm.id) =>
-                {
-                    Response::NotFound
-                }
                 Request::History(_) if let Some(run) = pages.next() => {
                     let (certified, bodies) = ((*run).clone(), vec![None; run.run.commits.len()]);
                     Response::History(encode_page(&RunWithBodies { certified, bodies }))
@@ -559,7 +548,7 @@ async fn expect_failed_recovery(fixture: &Fixture, pages: &[&CertifiedRun]) -> S
     };
     let (peer, key_epoch) = (peer.local_node().organization, keys.identity.certificate.key_epoch);
     tokio::select! {
-        result = station.federation.recover_from_peer(peer, key_epoch) => {
+        result = copy_from_peer(&station.federation, peer, key_epoch) => {
             result.unwrap_err().to_string()
         }
         () = answer_requests => panic!("the mock peer has stopped"),
@@ -675,7 +664,7 @@ async fn report_dropped_commits(
     fixture: &Fixture,
     keys: &TestOrganization,
     min_key_epoch: KeyEpoch,
-) -> Result<Vec<(RealmId, u64)>, FederationError> {
+) -> Result<(), FederationError> {
     let (station, realm) = (fixture.consortium.get_gateway(STATION), fixture.realm.id);
     station.store_evidence(&keys.evidence);
     let mut run = fixture.log.run.clone();
@@ -697,7 +686,7 @@ async fn report_dropped_commits(
     };
     let peer = peer.local_node().organization;
     tokio::select! {
-        result = station.federation.recover_from_peer(peer, min_key_epoch) => result,
+        result = recover_from_peer(&station.federation, peer, min_key_epoch) => result,
         () = answer_requests => panic!("the mock peer has stopped"),
     }
 }
@@ -706,20 +695,19 @@ async fn report_dropped_commits(
 async fn report_of_dropped_commits_needs_a_key_that_the_recovery_accepts() {
     for case_index in 0..4 {
         let fixture = Fixture::start().await;
-        let Fixture { consortium, realm, retired_keys, .. } = &fixture;
+        let Fixture { consortium, retired_keys, .. } = &fixture;
         let keys = consortium.get_keys(STATION);
         let conflicting = retired_keys.fork_lineage(9, 1);
         let (keys, min_key_epoch, is_accepted) = [
-            (retired_keys, keys.identity.certificate.key_epoch, false),
+            // The peer has reported. The station makes no claim of this key's commit.
+            (retired_keys, keys.identity.certificate.key_epoch, true),
             (&conflicting, KeyEpoch::default(), false),
             (consortium.get_keys(FORGER), KeyEpoch::default(), false),
             (retired_keys, KeyEpoch::default(), true),
         ][case_index];
 
         match report_dropped_commits(&fixture, keys, min_key_epoch).await {
-            // The peer has reported, and its claim closes nothing.
-            Ok(heads) if case_index == 0 => assert_eq!(heads, []),
-            Ok(heads) => assert!(is_accepted && heads == [(realm.id, 1_000)], "{case_index}"),
+            Ok(()) => assert!(is_accepted, "{case_index}"),
             Err(error) => assert!(
                 !is_accepted && error.to_string().contains("shows no valid certificate"),
                 "{case_index}: {error}"
@@ -782,8 +770,12 @@ async fn is_stopped_by_reported_transfer(defect: Option<TransferDefect>) -> bool
     };
     // The first session can be replaced, and a recovery repeats a failed report.
     let receive_report = async {
-        let peer = mock.local_node().organization;
-        while let Err(error) = station.federation.recover_from_peer(peer, min_key_epoch).await {
+        let link = Link::Organization(mock.local_node().organization);
+        let answer_claim = async || {
+            station.federation.fetch_mirrored_heads(link).await?;
+            station.federation.answer_conflicting_claim(link, realm.id, number, min_key_epoch).await
+        };
+        while let Err(error) = answer_claim().await {
             assert!(matches!(error, FederationError::Transport(_)), "{error}");
         }
     };

@@ -6,7 +6,7 @@ use realmlog_federation::wire::{CertifiedHeaders, Message};
 use realmlog_protocol::{CommitHeader, CommitRun, Hash, Resume, Signable, Signed};
 use realmlog_transport::Link;
 
-use crate::support::{Consortium, wait_until};
+use crate::support::{Consortium, recover_from_peer, wait_until};
 use crate::tenures::{append_transfer, import_runs};
 
 /// Rotates the root of organization 0, and gives every node its new entry.
@@ -142,7 +142,7 @@ async fn recovery_takes_no_commit_of_a_conflicting_lineage() {
 
     let station = consortium.get_gateway(0);
     let peer = consortium.get_keys(1).id;
-    station.federation.recover_from_peer(peer, Default::default()).await.unwrap();
+    recover_from_peer(&station.federation, peer, Default::default()).await.unwrap();
 
     for ledger in [&station.ledgers.governed, &station.ledgers.mirror] {
         assert_eq!(ledger.get_head(&realm.id).unwrap().commit_hash, genuine_hash);

@@ -12,15 +12,15 @@ use realmlog_federation::wire::{
     Message, REQUEST_CHANNEL, Request, Response, RunWithBodies, STREAM_CHANNEL,
 };
 use realmlog_federation::{
-    Federation, FederationConfig, FederationCounters, RealmCondition, StationLink,
+    Federation, FederationConfig, FederationCounters, FederationError, RealmCondition, StationLink,
 };
 use realmlog_ledger::{
     BodyStatus, Ledger, LedgerKind, LedgerOptions, Ledgers, RemoteCommit, RemoteHistory, RemoteKey,
 };
 use realmlog_protocol::{
-    Action, AuthorityCheckpoint, Body, CertifiedRun, CircleId, CommitCertificate, Cursor,
-    EvidenceObject, Hash, KeyEpoch, OrganizationId, RealmId, Rejection, Role, Signable, SigningKey,
-    decode, encode, limits::MAX_BODY_BYTES,
+    Action, Body, CertifiedRun, CircleId, CommitCertificate, Cursor, EvidenceObject, Hash,
+    KeyEpoch, OrganizationId, RealmId, Rejection, Role, Signable, SigningKey, decode, encode,
+    limits::MAX_BODY_BYTES,
 };
 use realmlog_store::disk::Disk;
 use realmlog_transport::testing::TestNetwork;
@@ -101,23 +101,12 @@ impl StationLink for TestStation {
         *self.last_kept_commit.lock()
     }
 
-    fn find_deferral_epoch(&self, _: &RealmId) -> Option<KeyEpoch> {
+    fn is_collecting_claims(&self, _: &RealmId) -> Option<bool> {
         None
     }
 
-    fn record_deferral(&self, _: OrganizationId, _: RealmId, _: KeyEpoch) {}
-
-    fn record_deferred_checkpoints(
-        &self,
-        _: OrganizationId,
-        _: RealmId,
-        _: u64,
-        _: Vec<AuthorityCheckpoint>,
-    ) {
-    }
-
-    fn get_scanned_commit_count(&self, _: OrganizationId, _: RealmId) -> u64 {
-        0
+    fn prepare_report(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { true })
     }
 
     fn find_unreported_key_epochs(&self, _: &OrganizationId) -> Option<std::ops::Range<KeyEpoch>> {
@@ -535,4 +524,36 @@ impl Consortium {
     fn get_link(&self, index: usize) -> Link {
         Link::Organization(self.get_keys(index).id)
     }
+}
+
+/// Makes the calls of a recovering station for the report of `peer`, without replacing a mirror.
+pub async fn recover_from_peer(
+    federation: &Federation,
+    peer: OrganizationId,
+    min_key_epoch: KeyEpoch,
+) -> Result<(), FederationError> {
+    let link = Link::Organization(peer);
+    for (realm, number) in federation.fetch_mirrored_heads(link).await? {
+        let head = federation.fetch_certified_commit(link, realm, number).await?;
+        match federation.find_fork(link, realm, head.id).await? {
+            Some(_) => {
+                federation.answer_conflicting_claim(link, realm, number, min_key_epoch).await?
+            }
+            None => federation.copy_lost_commits(link, realm, number, min_key_epoch).await?,
+        }
+    }
+    Ok(())
+}
+
+/// Like [`recover_from_peer`], for a peer whose log is known not to conflict with the mirror.
+pub async fn copy_from_peer(
+    federation: &Federation,
+    peer: OrganizationId,
+    min_key_epoch: KeyEpoch,
+) -> Result<(), FederationError> {
+    let link = Link::Organization(peer);
+    for (realm, number) in federation.fetch_mirrored_heads(link).await? {
+        federation.copy_lost_commits(link, realm, number, min_key_epoch).await?;
+    }
+    Ok(())
 }

@@ -11,7 +11,9 @@ use realmlog_ledger::BodyStatus;
 use realmlog_protocol::{Action, CertifiedRun, CircleId, Event, Signable, Transfer};
 use realmlog_transport::{LinkFaults, LinkRule};
 
-use crate::support::{Consortium, Organization, build_large_body, wait_until};
+use crate::support::{
+    Consortium, Organization, build_large_body, copy_from_peer, recover_from_peer, wait_until,
+};
 
 pub fn import_runs(consortium: &Consortium, station: usize, runs: Vec<CertifiedRun>) {
     let node = consortium.get_gateway(station);
@@ -183,7 +185,9 @@ async fn a_restored_station_is_warned_and_recovers_from_a_member() {
     wait_until("the station is warned", || commits_ahead.lock().contains(&(realm.id, 11))).await;
     consortium.connect_all(&[0, 1]).await;
     let node = consortium.get_gateway(0);
-    node.federation.recover_from_peer(consortium.get_keys(1).id, Default::default()).await.unwrap();
+    recover_from_peer(&node.federation, consortium.get_keys(1).id, Default::default())
+        .await
+        .unwrap();
     let revocation_hash = consortium.get_keys(0).control.get_checkpoint().revocation_hash;
 
     assert_eq!(node.get_head_hash(&realm), Some(realm.get_head().hash));
@@ -221,7 +225,7 @@ async fn recovery_from_a_slow_member_succeeds_when_another_member_overtakes_it()
     let rules = vec![LinkRule { delay_ms: 400.0, ..LinkRule::default() }];
     slow_member.transport.set_faults(LinkFaults { rules, ..LinkFaults::default() });
     let recover_from = |index, min_key_epoch| {
-        node.federation.recover_from_peer(consortium.get_keys(index).id, min_key_epoch)
+        copy_from_peer(&node.federation, consortium.get_keys(index).id, min_key_epoch)
     };
 
     // A first page below `min_key_epoch` starts a dry run, which then waits for its own page.

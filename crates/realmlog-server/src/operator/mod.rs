@@ -17,7 +17,9 @@ pub use client::{Feed, OperatorClient};
 pub(crate) use diagnostics::CLOCK_CHANNEL;
 pub use disk::{DiskUsage, RealmDiskUsage};
 pub use realmlog_archive::ArchiveReport;
-pub use realmlog_station::{RecoveryStatus, Reopening, StationStatus, TransferFault};
+pub use realmlog_station::{
+    ClosedRealm, ClosedRealmState, RecoveryStatus, Reopening, StationStatus, TransferFault,
+};
 pub(crate) use routes::build_router;
 pub use types::*;
 

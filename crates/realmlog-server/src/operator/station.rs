@@ -15,6 +15,7 @@ use realmlog_protocol::{
     KeyEpoch, RealmId, Resume, Signed, StationIdentity, Transfer, encode, reject,
 };
 use realmlog_station::Reopening;
+use realmlog_transport::MemberList;
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -43,6 +44,7 @@ pub(super) fn build_routes() -> Router<Arc<Node>> {
         .route("/backup", get(stream_backup))
         .route("/data-loss", post(declare_data_loss))
         .route("/archive-skip", post(skip_archive_failure))
+        .route("/member-list", post(accept_member_list))
         .route("/recovery-skip", post(skip_unreachable_organizations))
         .route("/reopening", post(reopen_realms))
 }
@@ -139,6 +141,13 @@ async fn skip_archive_failure(
 ) -> RouteResult<()> {
     tracing::warn!("an operator has given up what the recovery cannot read from the archive");
     Ok(Json(node.station.skip_archive_failure(query.read_timeout_seconds).await?))
+}
+
+async fn accept_member_list(
+    State(node): NodeState,
+    Json(list): Json<Signed<MemberList>>,
+) -> RouteResult<()> {
+    Ok(Json(node.station.accept_member_list(list).await?))
 }
 
 async fn skip_unreachable_organizations(State(node): NodeState) -> RouteResult<()> {

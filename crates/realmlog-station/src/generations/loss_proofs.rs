@@ -19,8 +19,8 @@ const HEAD_LOG_CHANNEL: Channel = Channel::new(28, Priority::Normal);
 /// An empty request to a sibling, which answers with [`HeadLog::list_keys`].
 const LOGGED_REALMS_CHANNEL: Channel = Channel::new(29, Priority::Normal);
 const MAX_REALMS_PER_CALL: usize = 1 << 16;
-pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-pub(super) const RETRY_DELAY: Duration = Duration::from_millis(100);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) fn register_head_log_handlers(node: &Arc<Node>) {
     let handler = create_call_handler(node, |node, _, realms: Vec<RealmId>, responder| {
@@ -51,7 +51,7 @@ pub(super) async fn complete_head_log(node: Arc<Node>) {
 /// Each proof takes the complete head log of every node, which has until `deadline` to answer.
 impl Node {
     /// Removes the realms of which no node has ever applied more commits than `commit_counts` gives.
-    pub(super) async fn remove_intact_realms(
+    pub async fn remove_intact_realms(
         &self,
         commit_counts: &mut HashMap<RealmId, u64>,
         deadline: Instant,
@@ -66,7 +66,7 @@ impl Node {
     }
 
     /// Returns how many revocations a node has applied beyond the recovered ones, if that is known.
-    pub(super) async fn count_lost_revocations(&self, deadline: Instant) -> Option<u64> {
+    pub async fn count_lost_revocations(&self, deadline: Instant) -> Option<u64> {
         let control_realm = self.organization.derive_control_realm();
         let logged_count = *self.find_highest_counts(&[control_realm], deadline).await?.first()?;
         let kept_count = self.read_state().control.get_checkpoint().revocation_count;
@@ -74,7 +74,7 @@ impl Node {
     }
 
     /// Lists the truncated ids of the realms that a node has had and the station lacks, if known.
-    pub(super) async fn list_lost_realms(&self, deadline: Instant) -> Option<Vec<RealmId>> {
+    pub async fn list_lost_realms(&self, deadline: Instant) -> Option<Vec<RealmId>> {
         let mut realms = BTreeSet::new();
         for index in self.list_node_indexes() {
             let keys = match index == self.transport.local_node().index {

@@ -22,7 +22,6 @@ use tokio::task::JoinSet;
 
 pub(crate) use self::exchange::GenerationEntry;
 pub(crate) use self::head_log::HeadLog;
-pub use self::resumption::Reopening;
 use crate::Station;
 use crate::machine::read_generation;
 use crate::node::Node;
@@ -31,18 +30,11 @@ pub(crate) struct Generations {
     pub head_log: Arc<HeadLog>,
     confirmations: confirmation::Confirmations,
     callers: exchange::CallCounts,
-    /// Held while the leader advances a recovery.
-    resumption_lock: tokio::sync::Mutex<()>,
 }
 
 impl Generations {
     pub fn new(head_log: Arc<HeadLog>) -> Self {
-        Self {
-            head_log,
-            confirmations: Default::default(),
-            callers: Default::default(),
-            resumption_lock: Default::default(),
-        }
+        Self { head_log, confirmations: Default::default(), callers: Default::default() }
     }
 }
 

@@ -13,7 +13,6 @@ mod grouping;
 mod import;
 mod incoming_copies;
 mod last_admins;
-#[expect(dead_code)]
 mod openings;
 mod proposal;
 mod realm_marks;
@@ -36,7 +35,6 @@ pub(crate) use entry_list::{ProposalFormat, decode_parts};
 pub(crate) use generations::{read_assumed_generation, read_generation};
 pub(crate) use grouping::GroupedEntries;
 pub(crate) use incoming_copies::IncomingCopy;
-#[expect(unused_imports)]
 pub(crate) use openings::{
     Claim, Opening, OpeningUpdate, Openings, RealmPhase, read_halt_key_epoch,
 };

@@ -217,6 +217,7 @@ impl StationState {
     ) -> Result<Vec<(RealmId, Claim)>, LedgerError> {
         let mut realms = BTreeSet::from_iter(MarkKind::Awaited.list_realms(governed));
         realms.extend(self.incomplete_realms.keys().filter(|id| governed.get_head(id).is_some()));
+        realms.retain(|realm| !governed.has_incoming_copy(realm));
         let mut claims = Vec::new();
         for realm in realms.into_iter().filter(|id| !self.openings.realms.contains_key(id)) {
             let (mark, head) =
@@ -359,7 +360,9 @@ impl Machine {
             let was_open = recovery.is_authority_restored
                 && recovery.check_realm_open(&self.ledger, &control_realm, &head.realm).is_ok();
             opening.is_reopened = was_open;
-            if state.covers_own_tenures(&head.realm, head.number) {
+            if self.ledger.has_incoming_copy(&head.realm) {
+                opening.phase = RealmPhase::Departed;
+            } else if state.covers_own_tenures(&head.realm, head.number) {
                 if head.station != self.organization {
                     opening.phase = RealmPhase::Departed;
                 } else if was_open {
@@ -417,7 +420,8 @@ impl Machine {
             // The operator may have dropped a commit that an earlier version has awaited.
             self.lower_awaited_commit(batch, realm, head.number)?;
         }
-        let is_own = head.is_some_and(|head| head.station == self.organization);
+        let is_own = head.is_some_and(|head| head.station == self.organization)
+            && !self.ledger.has_incoming_copy(&realm);
         // A takeover completes its import itself, after a round of archiving.
         if is_own && !self.shared.state.read().handoffs.contains_key(&realm) {
             self.complete_import(batch, &realm)?;

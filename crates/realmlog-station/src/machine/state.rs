@@ -60,7 +60,7 @@ pub(crate) enum RecoveryProgress {
     OrganizationReported(OrganizationId),
     UnreachableOrganizationsSkipped,
     Completed,
-    /// The organization has reported, but has not stored the new generations of its realms.
+    /// The organization has reported, and has then failed to send content that it may hold.
     OrganizationLost(OrganizationId),
 }
 
@@ -119,9 +119,8 @@ impl StationState {
     /// The version that has `Command::PutGenerations` and `RecoveryProgress::OrganizationLost`, and
     /// that stores the redactions of closed realms.
     pub const GENERATION_VERSION: u32 = 3;
-    /// The version that has `Command::UpdateArchive` and the commands after it.
-    pub const ARCHIVE_VERSION: u32 = 4;
-    /// The version that has the commands after `Command::CompleteImport`, and the checks that 0.2.0 lacks.
+    /// The version that has the commands after `Command::CompleteImport`, and the checks that 0.2.0
+    /// lacks. Version 4 added the commands from `Command::UpdateArchive` on, and no rule.
     pub const INTEGRITY_VERSION: u32 = 5;
     /// The version that has the commands after `Command::DiscardPartialImport`, and the rules that
     /// 0.3.0 lacks.
@@ -173,7 +172,9 @@ impl StationState {
     /// Fails while a recovery keeps `realm` closed.
     pub fn check_recovery_allows(&self, ledger: &Ledger, realm: &RealmId) -> Result<(), Rejection> {
         if let Some(opening) = self.openings.realms.get(realm) {
-            return opening.check_open(realm);
+            // The mark stops the realm too, with a final error.
+            let is_stopped = || MarkKind::LostTransfer.has_mark(ledger, realm);
+            return opening.check_open(realm).or_else(|it| is_stopped().then_some(()).ok_or(it));
         }
         let Some(recovery) = &self.recovery else { return Ok(()) };
         if !self.openings.has_begun {
@@ -302,6 +303,7 @@ pub(crate) struct Mode {
     pub is_halted: bool,
     pub is_recovering: bool,
     pub is_operational: bool,
+    pub has_openings: bool,
 }
 
 impl Mode {
@@ -328,6 +330,7 @@ impl SharedState {
             is_halted: state.is_halted,
             is_recovering: state.recovery.is_some(),
             is_operational: state.check_operational().is_ok(),
+            has_openings: !state.openings.realms.is_empty(),
         };
         drop(state);
         publish_if_changed(&self.revocation_count, revocation_count);

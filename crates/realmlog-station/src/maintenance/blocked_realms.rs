@@ -2,16 +2,19 @@
 
 use realmlog_protocol::{RealmId, Rejection, reject};
 
-use crate::Station;
 use crate::machine::RealmMark;
+use crate::{ClosedRealm, Station};
 
 impl Station {
     /// Lists the realms of this station that take no commits, each with the reason.
     pub fn list_blocked_realms(&self) -> Vec<(RealmId, Rejection)> {
         let node = &self.node;
         let (governed, mut blocked) = (&node.ledgers.governed, Vec::new());
+        let closed_realms = node.describe_closed_realms();
         for head in node.ledgers.list_heads() {
-            if head.station != node.organization {
+            if head.station != node.organization
+                || closed_realms.binary_search_by_key(&head.realm, |closed| closed.realm).is_ok()
+            {
                 continue;
             }
             let realm = head.realm;
@@ -34,14 +37,10 @@ impl Station {
             });
             blocked.extend(result.err().map(|rejection| (realm, rejection)));
         }
-        for realm in node.list_realms_awaiting_commits() {
-            if blocked.iter().all(|(id, _)| *id != realm) {
-                let rejection = reject!(
-                    StationUnavailable,
-                    "this station awaits lost commits that its members have dropped"
-                );
-                blocked.push((realm, rejection));
-            }
+        for ClosedRealm { realm, reason, .. } in closed_realms {
+            let closure = reject!(StationUnavailable, "the recovery has not opened it: {reason}");
+            let stop = RealmMark::check_lost_transfer(governed, &realm).err();
+            blocked.push((realm, stop.unwrap_or(closure)));
         }
         blocked
     }

@@ -132,9 +132,6 @@ impl<'a> Importer<'a> {
         let node = self.node;
         match policy {
             BodyPolicy::Omit => {
-                let missing = list_missing_bodies(&node.ledgers.mirror, page);
-                let first_missing = missing.first().map(|body| body.position.commit_number);
-                node.invalidate_reports(mirror_head, first_missing).await?;
                 node.remove_expired_bodies(&page.run, &mut page.bodies);
                 Ok(())
             }

@@ -25,7 +25,7 @@ use super::transfer_messages::{
     COPY_CHANNEL, CopyProgress, CopyRequest, CopyStatus, SourceResponse,
 };
 use crate::TransferFault;
-use crate::machine::{Command, IncomingCopy, StationState};
+use crate::machine::{Command, IncomingCopy, Opening, StationState};
 use crate::node::Node;
 
 const MAX_CONCURRENT_REQUESTS: usize = 256;
@@ -184,6 +184,8 @@ impl Node {
             }
             self.require_leadership()?;
             self.read_state().check_operational()?;
+            let opening = self.read_state().openings.realms.get(&realm).cloned();
+            opening.filter(Opening::is_closed).map_or(Ok(()), |it| it.check_open(&realm))?;
             let leaf = Transfer::hash_acceptance(realm, self.organization, tenure);
             if !self.has_acceptance_record(leaf)? {
                 return Ok(Some(CopyStatus::Refused(reject!(

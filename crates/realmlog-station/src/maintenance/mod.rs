@@ -5,13 +5,10 @@ mod archive_adoption;
 mod archived_annotations;
 mod archived_bodies;
 mod archived_grants;
-mod awaited_commits;
 mod blocked_realms;
 mod body_fetcher;
 mod body_skip;
 mod copy_source;
-mod deferred_commits;
-mod dropped_claims;
 mod forked_transfers;
 mod import_pacer;
 mod import_retention;
@@ -20,20 +17,13 @@ mod incoming_transfers;
 mod jobs;
 mod key_epochs;
 mod outgoing_transfers;
-mod pending_transfers;
-mod recovered_releases;
 mod recovery;
-mod recovery_order;
-mod recovery_progress;
-mod redaction_recovery;
-mod repeated_takeover;
 mod transfer_faults;
 mod transfer_messages;
 mod transfer_records;
 mod transfer_size;
 mod transfers;
 mod uncopied_transfers;
-mod used_keys;
 mod versions;
 
 use std::sync::{Arc, OnceLock};
@@ -46,6 +36,7 @@ use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::JoinSet;
 
 pub(crate) use self::archived_annotations::AnnotationListing;
+pub use self::recovery::Reopening;
 pub use self::transfer_faults::TransferFault;
 use crate::node::Node;
 
@@ -75,7 +66,7 @@ pub(crate) struct Maintenance {
     transfer_fault: parking_lot::Mutex<Option<TransferFault>>,
     head_checks: Arc<Semaphore>,
     size_measurements: Arc<Semaphore>,
-    observations: recovery_progress::RecoveryObservations,
+    recovery: recovery::RecoveryTasks,
 }
 
 impl Default for Maintenance {
@@ -99,7 +90,7 @@ impl Default for Maintenance {
             size_measurements: Arc::new(Semaphore::new(
                 uncopied_transfers::MAX_CONCURRENT_MEASUREMENTS,
             )),
-            observations: Default::default(),
+            recovery: Default::default(),
         }
     }
 }
@@ -111,14 +102,12 @@ impl Maintenance {
 }
 
 pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
-    recovery::register_checkpoint_handler(node);
-    used_keys::register_used_keys_handler(node);
+    recovery::start_recovery(node, tasks);
     versions::register_version_handlers(node);
     transfers::register_mirror_listener(node);
     uncopied_transfers::register_transfer_handlers(node);
     incoming_transfers::register_copy_handler(node);
     copy_source::register_source_handler(node);
-    pending_transfers::register_pending_transfer_handler(node);
     import_pacer::register_space_handler(node);
     archive_access::register_access_handler(node);
     tasks.spawn(archive_access::poll_archive_access(node.clone()));
@@ -131,13 +120,6 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     ));
     tasks.spawn(transfers::run_transfers(node.clone()));
     tasks.spawn(incoming_transfers::poll_abandoned_copies(node.clone()));
-    tasks.spawn(recovery::run_recoveries(node.clone()));
-    tasks.spawn(repeat_on_change(
-        node.clone(),
-        "realm release",
-        recovered_releases::release_recovered_realms,
-    ));
-    tasks.spawn(awaited_commits::poll_awaited_commits(node.clone()));
 }
 
 /// Runs the idempotent `step` after each change of leader, mode or requested work, until it succeeds.

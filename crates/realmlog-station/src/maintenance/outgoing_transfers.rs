@@ -13,8 +13,7 @@ use realmlog_consensus::Priority;
 use realmlog_core::VerifiedEntry;
 use realmlog_ledger::{LedgerError, RealmHead};
 use realmlog_protocol::{
-    ErrorCode, Hash, KeyStanding, OrganizationId, RealmId, Rejection, Transfer, decode, encode,
-    reject, require,
+    ErrorCode, Hash, OrganizationId, RealmId, Rejection, Transfer, decode, encode, reject, require,
 };
 use realmlog_transport::{Link, ProtocolVersion, Session};
 use tokio::sync::Semaphore;
@@ -395,10 +394,6 @@ impl Node {
             "organization {next_station} is not in the consortium's directory"
         );
         self.check_acceptance_key(&event.action, true)?;
-        if let Ok(Some((_, KeyStanding::Retired))) = self.judge_acceptance_key(&event.action) {
-            let leaf = Transfer::hash_acceptance(realm, next_station, transfer.tenure);
-            self.announce_pending_transfer(realm, next_station, leaf).await;
-        }
         self.check_station_rules(entry).await
     }
 

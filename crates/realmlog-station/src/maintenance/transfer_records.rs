@@ -49,7 +49,7 @@ impl Node {
         Ok(is_new)
     }
 
-    fn has_signature_record(&self, leaf: SignedLeaf) -> Result<bool, Rejection> {
+    pub(super) fn has_signature_record(&self, leaf: SignedLeaf) -> Result<bool, Rejection> {
         self.is_recorded(leaf.to_record_key())
     }
 

@@ -18,7 +18,7 @@ use super::repeat_on_change;
 use super::transfer_messages::SourceResponse;
 use super::transfer_records::SignedLeaf;
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, IncomingCopy, MarkKind, StationState};
+use crate::machine::{Command, IncomingCopy, StationState};
 use crate::node::Node;
 
 const MAX_CONCURRENT_TRANSFERS: usize = 16;
@@ -48,18 +48,18 @@ pub(super) async fn run_transfers(node: Arc<Node>) {
 
 /// Releases the transferred realms whose mirror cannot reach the next station's first commit.
 async fn poll_releases(node: &Node) {
-    let is_whole = || node.shared_state.mode.borrow().is_whole();
-    // A recovery may need the governed copy for a later own tenure, unless it has opened the realm and
-    // the station has then built the transfer. An imported transfer has an entry in `handoffs`.
-    // A realm with a generation may have lost commits, and a late report of them needs the copy too.
-    let is_transfer_new = |realm: &RealmId| {
-        MarkKind::Open.has_mark(&node.ledgers.governed, realm)
-            && !node.read_state().handoffs.contains_key(realm)
-            && node.get_generation(realm).is_original()
+    // A recovery may need the copies of a realm for a later own tenure.
+    let may_release = |realm: &RealmId| {
+        let state = node.read_state();
+        state.check_operational().is_ok()
+            && state.check_recovery_allows(&node.ledgers.governed, realm).is_ok()
     };
     let awaits_release = |head: &RealmHead| {
         head.station != node.organization
-            && (is_whole() || is_transfer_new(&head.realm))
+            && may_release(&head.realm)
+            // A late report of lost commits is compared with the governed copy.
+            && (node.shared_state.mode.borrow().is_whole()
+                || node.get_generation(&head.realm).is_original())
             && node.ledgers.governed.get_head(&head.realm) == Some(*head)
             && node.ledgers.get_head(&head.realm) == Some(*head)
             && node.read_state().covers_own_tenures(&head.realm, head.number)
@@ -78,10 +78,12 @@ async fn poll_releases(node: &Node) {
     loop {
         tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
         if let Some(peers) = node.peers.get()
-            && is_whole()
+            && node.shared_state.mode.borrow().is_operational
         {
             let mut realms = Vec::from_iter(node.read_state().incomplete_realms.keys().copied());
-            realms.retain(|realm| node.ledgers.governed.get_head(realm).is_none());
+            realms.retain(|realm| {
+                node.ledgers.governed.get_head(realm).is_none() && may_release(realm)
+            });
             peers.drop_final_copies(&realms);
         }
         if node.is_leader() {
@@ -118,20 +120,22 @@ async fn complete_transfers(node: Arc<Node>, jobs: &JobSet<RealmId>) -> Result<(
     for realm in &released_realms {
         node.record_own_transfers(realm).await?;
     }
-    let result = node.open_returned_realms(&released_realms).await;
-    result.and(node.open_later_takeovers().await)?;
+    node.open_returned_realms(&released_realms).await?;
     first_failure.map_or(Ok(()), |(_, rejection)| Err(rejection))
 }
 
 async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Rejection> {
     let realm = mirror_head.realm;
+    if node.read_state().check_recovery_allows(&node.ledgers.governed, &realm).is_err() {
+        return Ok(());
+    }
     if mirror_head.station != node.organization {
         // The next station has certified a commit, so it holds the log and the bodies.
         return node.release_realm(realm).await;
     }
     let Some(peers) = node.peers.get() else { return Ok(()) };
     // Without a handoff these are the station's own lost commits, which recovery imports.
-    if node.ledgers.mirror.read_state(&realm, |state| state.needs_handoff()) != Some(true) {
+    if !node.is_incoming_transfer(&mirror_head) || node.is_left_to_recovery(&mirror_head)? {
         return Ok(());
     }
     node.check_own_acceptance(realm, mirror_head.number)?;
@@ -141,7 +145,7 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
             "the former station has not sent all bodies of realm {realm}"
         ));
     }
-    node.import_realm(mirror_head).await?;
+    node.take_over_realm(mirror_head).await?;
     tracing::info!(%realm, commit_number = mirror_head.number, "this station has taken over a realm");
     Ok(())
 }
@@ -181,12 +185,9 @@ impl Node {
         heads
     }
 
-    /// Returns whether the mirror of the realm of `mirror_head` ends in a transfer to this station,
-    /// after which no commit is known. The former station deletes its copy at such a commit.
+    /// Returns whether the mirror of the realm of `mirror_head` ends in a transfer to this station.
     pub(super) fn is_incoming_transfer(&self, mirror_head: &RealmHead) -> bool {
-        let is_later = |number: Option<u64>| number > Some(mirror_head.number);
         mirror_head.station == self.organization
-            && !self.find_awaited_number(mirror_head.realm).is_ok_and(is_later)
             && self.ledgers.mirror.read_state(&mirror_head.realm, RealmState::needs_handoff)
                 == Some(true)
     }
@@ -220,10 +221,7 @@ impl Node {
     /// station deletes its copy at the first commit, and the realm's departure has erased the bodies
     /// that earlier backups list.
     async fn open_returned_realms(&self, realms: &[RealmId]) -> Result<(), Rejection> {
-        let mut realms =
-            Vec::from_iter(realms.iter().filter(|realm| self.is_awaiting_archive(realm)));
-        // The import of awaited commits removes the mark once it has started a generation.
-        realms.retain(|realm| !MarkKind::Awaited.has_mark(&self.ledgers.governed, realm));
+        let realms = Vec::from_iter(realms.iter().filter(|realm| self.is_awaiting_archive(realm)));
         if let Some(archive) = self.maintenance.archive.get().filter(|_| !realms.is_empty())
             && let Err(Rejection { message, .. }) = self.write_round(archive).await
         {
@@ -235,51 +233,10 @@ impl Node {
             self.maintenance.transfer_failures.lock().extend(failures);
             return Err(failure);
         }
-        let mut result = Ok(());
         for realm in realms {
-            if let Err(failure) = self.start_takeover_generation(*realm).await {
-                self.maintenance.transfer_failures.lock().insert(*realm, failure.clone());
-                result = Err(failure);
-                continue;
-            }
             self.replicate_command(Command::CompleteImport(*realm), Priority::High).await?;
         }
-        result
-    }
-
-    /// Replicates the mirror's commits up to `mirror_head`, with their evidence and bodies. A realm
-    /// that returns to this station or needs a generation stays closed until [`Self::open_returned_realms`].
-    pub(super) async fn import_realm(&self, mirror_head: RealmHead) -> Result<(), Rejection> {
-        if !self.is_incoming_transfer(&mirror_head) {
-            return self.import_commits(mirror_head).await;
-        }
-        if self.shared_state.mode.borrow().is_operational {
-            return self.take_over_realm(mirror_head).await;
-        }
-        // The restore may have lost the record, which a takeover after the recovery needs.
-        let RealmHead { realm, number: last_number, .. } = mirror_head;
-        let (leaf, _) = self.read_acceptance(realm, last_number)?;
-        self.record_signature(SignedLeaf::Acceptance(leaf)).await?;
-        let Err(failure) = self.take_over_realm(mirror_head).await else { return Ok(()) };
-        if self
-            .ledgers
-            .governed
-            .get_head(&realm)
-            .is_some_and(|head| head.station == self.organization)
-        {
-            // The restored log ends in an earlier own tenure, which must not continue.
-            if self.has_machine_version(StationState::ARCHIVE_VERSION)? {
-                self.replicate_command(
-                    Command::AwaitCommits { realm, last_number },
-                    Priority::High,
-                )
-                .await?;
-            }
-        } else if failure.code == ErrorCode::StationUnavailable {
-            // The former station may be recovering too, so the transfer continues once this one signs.
-            return Ok(());
-        }
-        Err(failure)
+        Ok(())
     }
 
     /// Imports the log of `mirror_head`, which ends in a transfer to this station, with all its bodies.
@@ -300,13 +257,8 @@ impl Node {
         let awaits_archive = !is_copied
             && self.maintenance.archive.get().is_some()
             && self.count_commits_before_departure(&realm) > 0;
-        // Before the station signs, its recovery starts the generation.
-        let is_operational = self.shared_state.mode.borrow().is_operational;
-        let needs_generation =
-            is_operational && self.may_have_lost_tenure(&self.ledgers.mirror, &realm)?;
-        let (policy, opens_realm) =
-            (self.select_body_policy(&mirror_head)?, !awaits_archive && !needs_generation);
-        Importer::new(self).import_from_mirror(mirror_head, policy, opens_realm).await
+        let policy = self.select_body_policy(&mirror_head)?;
+        Importer::new(self).import_from_mirror(mirror_head, policy, !awaits_archive).await
     }
 
     pub(super) fn select_body_policy(

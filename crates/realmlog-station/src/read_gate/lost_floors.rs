@@ -250,8 +250,9 @@ impl Node {
     }
 
     /// Such a realm gets no floor, because Raft keeps it from going back.
-    fn is_governed_by_own_station(&self, realm: &RealmId) -> bool {
+    pub(crate) fn is_governed_by_own_station(&self, realm: &RealmId) -> bool {
         self.ledgers.governed.get_head(realm).is_some_and(|head| head.station == self.organization)
+            && !self.ledgers.governed.has_incoming_copy(realm)
     }
 
     fn is_refused_by_policy(&self, realm: &RealmId) -> bool {

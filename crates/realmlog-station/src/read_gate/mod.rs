@@ -32,6 +32,7 @@ use self::head_requests::HeadRequests;
 use self::lost_floors::StationReports;
 use self::tenures::PendingTenures;
 use crate::Station;
+use crate::machine::RealmPhase;
 use crate::node::Node;
 
 /// How long a read waits for its realm to pass the gate.
@@ -153,8 +154,11 @@ impl Node {
             result.map_err(|rejection| reject!(ReplicaBehind, "{}", rejection.message))?;
             return Ok(head.map(|head| ReadableState { ledger, head, needs_floor: false }));
         }
+        // The mirror may hold commits that the recovery will not choose.
+        let opening = state.openings.realms.get(realm);
         require!(
-            state.recovery.is_none() || (head.is_some() && !is_own),
+            opening.is_none_or(|opening| opening.phase == RealmPhase::Departed)
+                && (state.recovery.is_none() || (head.is_some() && !is_own)),
             ReplicaBehind,
             "the station is recovering, and realm {realm} may be among those that it has lost"
         );
@@ -322,7 +326,7 @@ impl Station {
         let node = &self.node;
         let is_recovering = node.read_state().recovery.is_some();
         is_recovering
-            || node.is_awaiting_released_realm()
+            || !node.list_closed_realms().is_empty()
             || !node.has_reached_all_floors(&node.read_gate.state.read())
     }
 
@@ -341,9 +345,8 @@ impl Station {
     pub fn has_all_known_realms(&self) -> bool {
         let node = &self.node;
         let is_recovering = node.read_state().recovery.is_some();
-        let has_closed_realm = is_recovering
-            && !(self.list_unreadable_realms().is_empty()
-                && node.list_realms_awaiting_commits().is_empty());
+        let has_closed_realm = !node.list_closed_realms().is_empty()
+            || (is_recovering && !self.list_unreadable_realms().is_empty());
         let state = node.read_gate.state.read();
         !has_closed_realm
             && (state.floors.get_header().is_complete || state.reports.has_all_known_realms)

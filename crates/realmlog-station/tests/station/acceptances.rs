@@ -7,7 +7,7 @@ use std::time::Duration;
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_protocol::*;
-use realmlog_station::{ClientId, TransferFault};
+use realmlog_station::TransferFault;
 use realmlog_transport::{Channel, Frame, Link, Priority, Session, Transport};
 
 use crate::harness::*;
@@ -15,7 +15,6 @@ use crate::notices::UnreachablePeers;
 use crate::recovery::commit_key;
 
 const ACCEPTANCE_CHANNEL: Channel = Channel::new(24, Priority::Normal);
-const PENDING_TRANSFER_CHANNEL: Channel = Channel::new(49, Priority::Normal);
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn store_evidence(node: &TestNode, objects: &[EvidenceObject]) {
@@ -181,43 +180,4 @@ async fn retired_key_makes_its_station_take_over_only_what_the_operator_has_acce
     wait_for_cause(forged, "the acceptance's key 0.0 is a retired key epoch").await;
     node.station.accept_transfer(forged).await.unwrap();
     wait_for_cause(forged, "has not sent all bodies").await;
-}
-
-#[tokio::test]
-async fn station_announces_only_a_transfer_that_has_not_committed() {
-    let cluster = Cluster::start(1).await;
-    let (node, retired) = (&cluster.nodes[0], TestOrganization::new(1, &Arc::default()));
-    let (current, target) = add_rotated_target(&cluster, &retired);
-    let calls = Arc::new(parking_lot::Mutex::new(Vec::new()));
-    for channel in [ACCEPTANCE_CHANNEL, PENDING_TRANSFER_CHANNEL] {
-        let calls = calls.clone();
-        let confirm_calls = move |_: &Session, frames: Vec<Frame>| {
-            for Frame { payload, responder } in frames {
-                calls.lock().push((channel, decode::<Hash>(&payload).unwrap()));
-                responder.unwrap().respond(&encode(&true));
-            }
-        };
-        target.register(channel, Arc::new(confirm_calls));
-    }
-    connect_target(&cluster, &target).await;
-
-    for has_committed in [true, false] {
-        // A call can fail while the two gateways' sessions replace each other.
-        let channels = wait_for("the calls about a transfer", async || {
-            let (owner, head) = cluster.create_realm().await;
-            let leaf = Transfer::hash_acceptance(head.realm, current.id, 1);
-            if has_committed {
-                expect_receipt(node.submit_event(&build_transfer(&owner, &head, &current)).await);
-            }
-            // The target answers no event that is forwarded to it.
-            let events = vec![build_transfer(&owner, &head, &retired)];
-            let submission = node.station.submit(ClientId::generate(), events);
-            _ = tokio::time::timeout(Duration::from_secs(2), submission).await;
-            let calls = calls.lock().clone().into_iter().filter(|(_, hash)| *hash == leaf);
-            let channels = Vec::from_iter(calls.map(|(channel, _)| channel));
-            (has_committed || channels.len() > 1).then_some(channels)
-        })
-        .await;
-        assert_eq!(channels.contains(&PENDING_TRANSFER_CHANNEL), !has_committed);
-    }
 }

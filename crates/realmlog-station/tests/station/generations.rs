@@ -7,6 +7,7 @@ use realmlog_station::{ClientId, StationKeys};
 
 use crate::harness::*;
 use crate::notices::UnreachablePeers;
+use crate::recovery::send_member_list;
 
 /// Returns a key `counter` whose certificate id, as a seed, gives an offset that passes `is_suitable`.
 fn certify_key_with_offset(
@@ -40,7 +41,9 @@ async fn recovery_draws_again_if_its_offset_is_near_an_earlier_one() {
     let recover_station = async |keys: StationKeys| {
         let key_epoch = keys.identity.certificate.key_epoch;
         station.declare_data_loss(&[0], key_epoch).await.unwrap();
-        station.install_keys(keys).unwrap();
+        station.install_keys(keys.clone()).unwrap();
+        wait_for("the recovery", async || station.get_status().recovery).await;
+        send_member_list(&cluster, &keys, Vec::new()).await.unwrap();
         let has_recovered = || {
             let is_current = station.get_status().key_epoch == Some(key_epoch);
             is_current && station.get_status().recovery.is_none()

@@ -7,6 +7,6 @@ mod generations;
 mod harness;
 mod lineages;
 mod notices;
+mod recovered_content;
 mod recovery;
-mod repeated_reports;
 mod submissions;

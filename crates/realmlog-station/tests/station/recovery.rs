@@ -1,17 +1,18 @@
-//! Which of its own keys a recovering station trusts.
+//! Which keys and sources a recovering station trusts, and what it does about missing commits.
 
 use std::sync::Arc;
 
 use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_protocol::*;
-use realmlog_station::{ClientId, StationKeys};
-use realmlog_transport::{Channel, Frame, Priority, Session, Transport};
+use realmlog_station::{ClientId, ClosedRealmState, Reopening, StationKeys};
+use realmlog_transport::{Channel, Frame, MemberList, Priority, Session, Transport};
 
 use crate::acceptances::{mirror_commits, mirror_commits_with_bodies, transfer_to_cluster};
 use crate::harness::*;
 use crate::notices::UnreachablePeers;
 
 const CHECKPOINT_CHANNEL: Channel = Channel::new(21, Priority::Normal);
+const USED_KEYS_CHANNEL: Channel = Channel::new(53, Priority::Normal);
 
 fn certify_key(cluster: &Cluster, counter: u32) -> StationKeys {
     let (station, mut identity) = (&cluster.nodes[0].station, cluster.keys.identity.clone());
@@ -39,7 +40,33 @@ pub async fn commit_key(cluster: &Cluster, counter: u32, declares_loss: bool) ->
     station.install_keys(keys.clone()).unwrap();
     let is_committed = || station.get_status().key_epoch == Some(key_epoch);
     wait_for("the new key epoch", async || is_committed().then_some(())).await;
+    if declares_loss {
+        send_member_list(cluster, &keys, Vec::new()).await.unwrap();
+    }
     keys
+}
+
+/// Sends the consortium's report for the recovery under `keys`.
+pub async fn send_member_list(
+    cluster: &Cluster,
+    keys: &StationKeys,
+    organizations: Vec<OrganizationId>,
+) -> Result<(), Rejection> {
+    let station_certificate = keys.identity.verify().unwrap().certificate_id;
+    let list = MemberList { station_certificate, organizations };
+    cluster.nodes[0]
+        .station
+        .accept_member_list(list.sign(cluster.network.get_consortium_key()))
+        .await
+}
+
+/// Returns peers whose reported heads `keys` have certified. The station must have committed `keys`.
+pub fn create_peers(cluster: &Cluster, keys: &StationKeys) -> Arc<UnreachablePeers> {
+    let (cache, peers) =
+        (cluster.nodes[0].ledgers.governed.get_evidence_cache(), UnreachablePeers::default());
+    let certifier = cache.get_station(&keys.identity.verify().unwrap().certificate_id).unwrap();
+    *peers.certifier.lock().unwrap() = Some(certifier);
+    Arc::new(peers)
 }
 
 /// Signs a revocation log that holds only `grant`, and gives `node` its evidence.
@@ -73,6 +100,12 @@ pub fn start_partner(cluster: &Cluster, seed: u64, response: Vec<u8>) -> Transpo
         }
     };
     partner.register(CHECKPOINT_CHANNEL, Arc::new(return_checkpoints));
+    let return_no_keys = |_: &Session, frames: Vec<Frame>| {
+        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
+            responder.respond(&encode(&Some(Vec::<EvidenceId>::new())));
+        }
+    };
+    partner.register(USED_KEYS_CHANNEL, Arc::new(return_no_keys));
     cluster.nodes[0].transport.set_gateway(Some(0), 1);
     partner.set_gateway(Some(0), 1);
     cluster.network.start(&partner);
@@ -81,7 +114,7 @@ pub fn start_partner(cluster: &Cluster, seed: u64, response: Vec<u8>) -> Transpo
 
 #[tokio::test]
 async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
-    let (cluster, peers) = (Cluster::start(1).await, Arc::<UnreachablePeers>::default());
+    let cluster = Cluster::start(1).await;
     let node = cluster.wait_for_leader().await;
     let (old_epoch_signer, lost_epoch_signer) =
         (cluster.add_signer(None).await, cluster.add_signer(None).await);
@@ -90,7 +123,10 @@ async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
         sign_revocation(node, &cluster.keys, old_epoch_signer.grant_id),
         sign_revocation(node, &lost_keys, lost_epoch_signer.grant_id),
     ]);
-    let _partner = start_partner(&cluster, 1, response);
+    let (partner, peers) =
+        (start_partner(&cluster, 1, response), create_peers(&cluster, &lost_keys));
+    let heads = vec![(RealmId::default(), 9)];
+    peers.reports.lock().unwrap().insert(partner.local_node().organization, heads);
 
     // Neither recovery can ask a peer before the station has its peer services.
     for counter in [2, 3] {
@@ -109,28 +145,49 @@ async fn repeated_recovery_trusts_the_key_of_the_loss_and_no_earlier_one() {
 }
 
 #[tokio::test]
-async fn recovery_asks_for_the_commits_of_the_latest_key_before_those_of_the_backups_key() {
-    let (cluster, peers) = (Cluster::start(1).await, Arc::<UnreachablePeers>::default());
-    let (node, lost_epoch_signer) =
-        (cluster.wait_for_leader().await, cluster.add_signer(None).await);
-    let lost_keys = certify_key(&cluster, 1);
-    let evidence = lost_keys.identity.list_evidence();
-    node.ledgers.mirror.get_evidence_cache().verify_and_insert(&evidence);
-    let mut batch = node.ledgers.mirror.begin_batch();
-    batch.put_evidence(&evidence).unwrap();
-    batch.finish().unwrap();
-    let response = encode(&vec![sign_revocation(node, &lost_keys, lost_epoch_signer.grant_id)]);
-    let _partner = start_partner(&cluster, 1, response);
-
+async fn head_under_a_key_that_was_retired_before_the_loss_closes_no_realm() {
+    let cluster = Cluster::start(1).await;
+    let (node, peers) = (cluster.wait_for_leader().await, create_peers(&cluster, &cluster.keys));
+    let partner = start_partner(&cluster, 1, encode(&Vec::<u8>::new()));
+    let entry = partner.directory().get_own_organization().entry.clone();
+    node.transport.directory().insert_entry(entry).unwrap();
+    let heads = vec![(RealmId::default(), 9)];
+    peers.reports.lock().unwrap().insert(partner.local_node().organization, heads);
+    commit_key(&cluster, 1, false).await;
     commit_key(&cluster, 2, true).await;
-    node.station.set_peer_services(peers.clone());
 
-    let list_requests = async || {
-        let epochs = peers.min_key_epochs.lock().unwrap().clone();
-        epochs.contains(&KeyEpoch::default()).then_some(epochs)
-    };
-    let min_key_epochs = wait_for("a request under the backup's key", list_requests).await;
-    assert_eq!(min_key_epochs[0], lost_keys.identity.certificate.key_epoch);
+    node.station.set_peer_services(peers);
+
+    let has_ended = || node.station.get_status().recovery.is_none();
+    wait_for("the end of the recovery", async || has_ended().then_some(())).await;
+    assert_eq!(node.station.get_status().closed_realms, []);
+}
+
+#[tokio::test]
+async fn recovery_waits_for_the_member_list_of_its_own_key_and_for_each_listed_member() {
+    let cluster = Cluster::start(1).await;
+    let station = &cluster.wait_for_leader().await.station;
+    station.set_peer_services(Arc::<UnreachablePeers>::default());
+    let (keys, member) = (certify_key(&cluster, 1), OrganizationId(Hash([7; 32])));
+    station.declare_data_loss(&[0], keys.identity.certificate.key_epoch).await.unwrap();
+    station.install_keys(keys.clone()).unwrap();
+    wait_for("the recovery", async || station.get_status().recovery).await;
+    let station_certificate = keys.identity.verify().unwrap().certificate_id;
+    let forged_list = MemberList { station_certificate, organizations: Vec::new() };
+
+    let forged = station.accept_member_list(forged_list.sign(&cluster.root_key)).await;
+    let outdated = send_member_list(&cluster, &cluster.keys, Vec::new()).await;
+
+    for result in [forged, outdated] {
+        assert_eq!(result.unwrap_err().code, ErrorCode::InvalidRequest);
+    }
+    assert!(station.get_status().recovery.unwrap().is_member_list_awaited);
+    send_member_list(&cluster, &keys, vec![member]).await.unwrap();
+    let recovery = station.get_status().recovery.unwrap();
+    assert_eq!(
+        (recovery.is_member_list_awaited, recovery.unreported_organizations),
+        (false, vec![member])
+    );
 }
 
 #[tokio::test]
@@ -141,6 +198,8 @@ async fn certificate_of_a_commit_that_a_recovery_has_yet_to_import_halts_nothing
     let owner = signer.add_person();
     let mut realm = TestRealm::create(&signer, &owner, &signer);
     let key_epoch = commit_key(&cluster, 1, true).await.identity.certificate.key_epoch;
+    send_member_list(&cluster, &cluster.keys, vec![signer.id]).await.unwrap();
+    node.station.set_peer_services(Arc::<UnreachablePeers>::default());
     node.station.skip_unreachable_organizations().await.unwrap();
     // A peer has returned commit 0, and withholds the rest of its report.
     mirror_commits(node, &mut realm, &signer);
@@ -159,7 +218,7 @@ async fn certificate_of_a_commit_that_a_recovery_has_yet_to_import_halts_nothing
 /// Recovers from a peer that has dropped commits 0 to 9 of `realm`, and then, after
 /// `return_commits`, from another.
 async fn recover_dropped_realm(cluster: &Cluster, realm: RealmId, return_commits: impl FnOnce()) {
-    let (node, peers) = (&cluster.nodes[0], Arc::<UnreachablePeers>::default());
+    let (node, peers) = (&cluster.nodes[0], create_peers(cluster, &cluster.keys));
     let partners = [1, 2].map(|seed| start_partner(cluster, seed, encode(&Vec::<u8>::new())));
     for partner in &partners {
         let entry = partner.directory().get_own_organization().entry.clone();
@@ -180,8 +239,7 @@ async fn recover_dropped_realm(cluster: &Cluster, realm: RealmId, return_commits
 #[tokio::test]
 async fn later_peer_opens_no_dropped_realm_with_a_prefix_of_its_log() {
     let cluster = Cluster::start(1).await;
-    let (node, station) =
-        (cluster.wait_for_leader().await, cluster.keys.identity.verify().unwrap());
+    let node = cluster.wait_for_leader().await;
     let mut former = TestOrganization::new(3, &Arc::default());
     former.publish_evidence(cluster.keys.identity.list_evidence());
     let owner = former.add_person();
@@ -191,8 +249,11 @@ async fn later_peer_opens_no_dropped_realm_with_a_prefix_of_its_log() {
 
     recover_dropped_realm(&cluster, id, || mirror_commits(node, &mut realm, &former)).await;
 
-    let head = node.ledgers.governed.get_head(&id).unwrap();
-    assert_eq!((head.number, head.station), (1, station.organization));
+    assert_eq!(node.ledgers.governed.get_head(&id), None);
+    assert_eq!(
+        node.station.select_readable_ledger(&id).err().unwrap().code,
+        ErrorCode::ReplicaBehind
+    );
     assert_eq!(node.station.get_status().realms_awaiting_commits, [id]);
 }
 
@@ -206,33 +267,40 @@ async fn genesis_of_a_dropped_realm_does_not_commit_again() {
     recover_dropped_realm(&cluster, realm, || {}).await;
 
     let outcome = node.station.submit(ClientId::generate(), vec![genesis]).await;
-    assert!(format!("{outcome:?}").contains("has dropped"), "{outcome:?}");
+    assert!(format!("{outcome:?}").contains("may have lost commits"), "{outcome:?}");
     assert!(node.ledgers.governed.get_head(&realm).is_none());
 }
 
 #[tokio::test]
-#[should_panic = "known issue: the list omits the awaited realm"]
 async fn recovered_station_lacks_an_awaited_realm_without_a_head() {
     let cluster = Cluster::start(1).await;
-    let node = cluster.wait_for_leader().await;
-    let genesis = build_genesis(&cluster.add_signer(None).await, RULES_VERSION);
+    let station = &cluster.wait_for_leader().await.station;
+    let realm = RealmId(Hash([5; 32]));
+    let reopen = |realms, kept_counts| {
+        station.reopen_realms(Reopening { realms, includes_all_reported: true, kept_counts })
+    };
 
-    recover_dropped_realm(&cluster, RealmId(genesis.event.compute_id().0), || {}).await;
+    recover_dropped_realm(&cluster, realm, || {}).await;
+    reopen(vec![realm], Vec::new()).await.unwrap();
 
     // The gate reopens in the background.
-    for _ in 0..600 {
-        assert!(
-            !node.station.has_all_known_realms(),
-            "known issue: the list omits the awaited realm"
-        );
+    for _ in 0..100 {
+        assert!(!station.has_all_known_realms(), "the list omits the awaited realm");
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
+    assert_eq!(station.get_status().closed_realms[0].state, ClosedRealmState::MissingCommits);
+    let refusal = reopen(Vec::new(), vec![(realm, 4)]).await.unwrap_err();
+    assert!(refusal.message.contains("{0, 10}"), "{refusal}");
+    reopen(Vec::new(), vec![(realm, 0)]).await.unwrap();
+    let is_given_up =
+        || station.get_status().closed_realms.is_empty() && station.has_all_known_realms();
+    wait_for("the end of the opening", async || is_given_up().then_some(())).await;
 }
 
 #[tokio::test]
 async fn recovering_station_lacks_an_awaited_realm_without_a_head() {
     let cluster = Cluster::start(1).await;
-    let (node, peers) = (cluster.wait_for_leader().await, Arc::<UnreachablePeers>::default());
+    let (node, peers) = (cluster.wait_for_leader().await, create_peers(&cluster, &cluster.keys));
     let genesis = build_genesis(&cluster.add_signer(None).await, RULES_VERSION);
     let (station, realm) = (&node.station, RealmId(genesis.event.compute_id().0));
     let partners = [1, 2].map(|seed| start_partner(&cluster, seed, encode(&Vec::<u8>::new())));

@@ -7,12 +7,12 @@ use clap::{Args, Subcommand};
 use realmlog_client::files::{lock_file, read_json_file, write_public_json_file};
 use realmlog_client::get_current_time;
 use realmlog_protocol::{
-    KeyStanding, Signable, Signed, SigningKey, StationIdentity, judge_key, reject,
+    EvidenceId, KeyStanding, Signable, Signed, SigningKey, StationIdentity, judge_key, reject,
 };
-use realmlog_server::identity::DirectoryFile;
+use realmlog_server::identity::{DirectoryFile, MembersFile};
 use realmlog_server::operator::{MemberView, OperatorClient};
 use realmlog_transport::{
-    ConsortiumMembership, ConsortiumRoot, DirectoryEntry, check_organization_name,
+    ConsortiumMembership, ConsortiumRoot, DirectoryEntry, MemberList, check_organization_name,
 };
 use serde_json::json;
 
@@ -60,6 +60,16 @@ pub enum Command {
         #[command(flatten)]
         files: ConsortiumFiles,
     },
+    /// Sign the list of all members, which a member's `station recover` waits for
+    SignMembers {
+        /// The id of the recovery's station certificate, which `realmlog station certify` prints
+        certificate_id: EvidenceId,
+        /// Receives the list and the members' addresses, which hold no secret
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        files: ConsortiumFiles,
+    },
     /// Give a running node the directory file that admits its organization, or a later one, and
     /// write the organization's own addresses to the file if they have changed
     #[command(visible_alias = "update")]
@@ -90,13 +100,18 @@ impl ConsortiumFiles {
     ) -> Result<T> {
         let key = load_offline_key(&self.key_file)?;
         update_directory_file(&self.directory_file, |directory| {
-            ensure!(
-                directory.consortium_key == Some(key.public_key()),
-                "{} belongs to another consortium key",
-                self.directory_file.display()
-            );
+            self.check_key(directory, &key)?;
             change(directory, &key)
         })
+    }
+
+    fn check_key(&self, directory: &DirectoryFile, key: &SigningKey) -> Result<()> {
+        ensure!(
+            directory.consortium_key == Some(key.public_key()),
+            "{} belongs to another consortium key",
+            self.directory_file.display()
+        );
+        Ok(())
     }
 }
 
@@ -126,6 +141,9 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         }
         Command::ConfirmRoot { request_file, replace, files } => {
             return confirm_root(&request_file, replace, &files, json);
+        }
+        Command::SignMembers { certificate_id, output, files } => {
+            return sign_members(certificate_id, &output, &files, json);
         }
         Command::Join { directory_file, config } => {
             let directory: DirectoryFile = read_json_file(&directory_file)?;
@@ -244,6 +262,30 @@ fn withdraw_organization(reference: &str, files: &ConsortiumFiles, json: bool) -
         "Withdrew {organization}.\nSend {directory_path} to any other member for `realmlog consortium update`."
     );
     Output { json }.print(&json!({ "organization": organization }), text)
+}
+
+fn sign_members(
+    station_certificate: EvidenceId,
+    path: &Path,
+    files: &ConsortiumFiles,
+    json: bool,
+) -> Result<()> {
+    check_json_output_is_replaceable::<MembersFile>(path)?;
+    let key = load_offline_key(&files.key_file)?;
+    let directory: DirectoryFile = read_json_file(&files.directory_file)?;
+    files.check_key(&directory, &key)?;
+    let memberships = directory.entries.iter().filter_map(|entry| entry.membership.as_ref());
+    let members = memberships.filter(|membership| !membership.is_withdrawal());
+    let organizations = Vec::from_iter(members.map(|membership| membership.organization));
+    let result = json!({ "organizations": organizations });
+    let text = format!(
+        "Listed {} members.\nSend {} to the station's operator for `realmlog station recover --members`.",
+        organizations.len(),
+        path.display()
+    );
+    let list = MemberList { station_certificate, organizations }.sign(&key);
+    write_public_json_file(path, &MembersFile { list, directory })?;
+    Output { json }.print(&result, text)
 }
 
 async fn write_root_request(path: &Path, config: &ConfigArgument, json: bool) -> Result<()> {

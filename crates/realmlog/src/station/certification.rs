@@ -7,8 +7,8 @@ use clap::Args;
 use realmlog_client::files::{make_file_public, read_json_file, write_json_file};
 use realmlog_client::get_current_time;
 use realmlog_protocol::{
-    AuthorityCheckpoint, KeyEpoch, PublicKey, RealmId, Resume, RootRotation, Signable, Signed,
-    SigningKey, StationCertificate, StationIdentity, Timestamp, hash_root_key,
+    AuthorityCheckpoint, EvidenceId, KeyEpoch, PublicKey, RealmId, Resume, RootRotation, Signable,
+    Signed, SigningKey, StationCertificate, StationIdentity, Timestamp, hash_root_key,
 };
 use realmlog_server::config::NodeConfig;
 use realmlog_server::identity::StationSecret;
@@ -85,6 +85,9 @@ struct KeyRequest {
 #[derive(Serialize, Deserialize)]
 pub struct CertifiedKey {
     pub station: StationSecret,
+    /// What `consortium sign-members` takes. No command reads it from here.
+    #[serde(skip_deserializing)]
+    certificate_id: EvidenceId,
     pub resumes: Vec<Signed<Resume>>,
     /// The time from which the counter was taken. `None` after `--counter`.
     time: Option<Timestamp>,
@@ -240,6 +243,7 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
     };
     let key = CertifiedKey {
         station: StationSecret::new(identity, &station_key),
+        certificate_id: station_certificate,
         resumes: resumed_heads.iter().map(sign_resume).collect(),
         time: arguments.counter.is_none().then_some(time),
     };
@@ -257,12 +261,16 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
         .iter()
         .map(|head| format!("resumes realm {} after commit {}\n", head.realm, head.commit_number))
         .collect();
+    let recovery = format!(
+        "recover {path} --members members.json\nwith the file of the consortium's operator: \
+         realmlog consortium sign-members {station_certificate} --output members.json"
+    );
     let command = match needs_recovery {
         _ if is_key_lost => format!("install-key {path} --local\nand the same on every other node"),
-        Some(true) => format!("recover {path}"),
+        Some(true) => recovery,
         Some(false) => format!("install-key {path}"),
         None => format!(
-            "install-key {path}\nor, if the station has lost data: realmlog station recover {path}"
+            "install-key {path}\nor, if the station has lost data: realmlog station {recovery}"
         ),
     };
     let confirmation = match arguments.rotate_root {
@@ -272,7 +280,7 @@ pub fn certify_new_key(arguments: CertifyArguments, output: Output) -> Result<()
         None => "",
     };
     output.print(
-        &json!({ "organization": organization, "key_epoch": key_epoch, "revocation_count": revocation_count, "resumed_heads": resumed_heads }),
+        &json!({ "organization": organization, "key_epoch": key_epoch, "certificate_id": station_certificate, "revocation_count": revocation_count, "resumed_heads": resumed_heads }),
         format!("certified key epoch {key_epoch} of organization {organization} with {revocation_count} revocations\n{resumed}on a node, run: realmlog station {command}{confirmation}"),
     )
 }

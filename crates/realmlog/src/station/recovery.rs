@@ -4,10 +4,15 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use realmlog_client::files::read_json_file;
 use realmlog_protocol::{OrganizationId, RealmId};
-use realmlog_server::operator::{MemberView, OperatorClient, RecoveryStatus, Reopening};
+use realmlog_server::identity::MembersFile;
+use realmlog_server::operator::{
+    ClosedRealm, ClosedRealmState, MemberView, OperatorClient, RecoveryStatus, Reopening,
+    StationStatus,
+};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -19,23 +24,28 @@ use crate::setup::ConfigArgument;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_LISTED_REALMS: usize = 20;
 /// Longer than the station's delay between two attempts.
-const MIN_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Arguments {
     /// A new key from `station certify`
     key: PathBuf,
-    /// How long to wait for the other organizations, and for an archive that fails
+    /// The file that `consortium sign-members` wrote for this key. Without it the consortium counts
+    /// as unreachable
+    #[arg(long, value_name = "FILE")]
+    members: Option<PathBuf>,
+    /// How long to wait for the other organizations, and for an archive or an import that fails
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     wait: u32,
     /// Then sign without those that have not reported. Realms of which they may hold later commits
     /// stay closed, and revocations known only to them are not in force, until they do
     #[arg(long)]
     skip_unreachable: bool,
-    /// Open this realm although a skipped node or a non-member may have later commits of it, and would then diverge
-    #[arg(long, value_name = "REALM_ID", requires = "skip_unreachable")]
-    reopen: Vec<RealmId>,
-    /// Like --reopen, for every realm all of whose known members have reported
+    /// Open this realm although a skipped node may have later commits of it, and would then diverge.
+    /// With @COUNT, keep that many commits and give up all others that were reported
+    #[arg(long, value_name = "REALM_ID[@COUNT]", value_parser = parse_reopened_realm)]
+    reopen: Vec<(RealmId, Option<u64>)>,
+    /// Like --reopen without a count, for every realm all of whose known members have reported
     #[arg(long, requires = "skip_unreachable")]
     reopen_all: bool,
     /// Sign although revocations are known to be lost. Repeat them at once
@@ -48,8 +58,16 @@ pub struct Arguments {
     config: ConfigArgument,
 }
 
+fn parse_reopened_realm(text: &str) -> Result<(RealmId, Option<u64>)> {
+    let (realm, count) = text.split_once('@').map_or((text, None), |(id, count)| (id, Some(count)));
+    let count = count.map(str::parse).transpose().context("COUNT must be a number of commits")?;
+    Ok((realm.parse()?, count))
+}
+
 pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()> {
     let key = CertifiedKey::load(&arguments.key)?;
+    let members: Option<MembersFile> =
+        arguments.members.as_deref().map(read_json_file).transpose()?;
     let config = arguments.config.load()?;
     if config.archive.is_none() {
         eprintln!(
@@ -75,6 +93,10 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         nodes.distribute_key(&key).await?;
     }
     nodes.wait_until_key_is_current(&key).await?;
+    if let Some(MembersFile { list, directory }) = &members {
+        node.post::<Vec<MemberView>>("/operator/directory", directory).await?;
+        node.post::<()>("/operator/station/member-list", list).await?;
+    }
 
     let timeout = Duration::from_secs(arguments.wait.into());
     let skip_path =
@@ -95,7 +117,7 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
     }
     let mut text = format!("the station signs again in key epoch {key_epoch}");
     let (mut lost_revocation_count, mut may_skip_store) = (0, arguments.skip_archive);
-    while let Some(recovery) =
+    while let Some((recovery, closed_realms)) =
         wait_for_reports(&nodes, timeout, arguments.skip_archive, &mut printer).await?
     {
         // The whole store may have failed since the import.
@@ -104,70 +126,82 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
             continue;
         }
         lost_revocation_count = recovery.lost_revocation_count;
-        if !recovery.unreported_organizations.is_empty() {
-            let mut names = format_unreported(node, &recovery).await?;
-            if let Some(error) = &recovery.body_search_error {
-                names += &format!(
-                    " (a report waits for the archive: {}; repair it, or add --skip-archive if an object is damaged)",
-                    escape_text(error)
-                );
-            }
-            let advice = match recovery.is_disk_full {
-                true => {
-                    "but its leader has no room for a report: raise storage.disk_budget or free space"
-                }
-                false => "or add --skip-unreachable",
-            };
+        let Some(mut cause) = describe_wait(node, &recovery, &closed_realms, &key).await? else {
             ensure!(
-                arguments.skip_unreachable,
-                "the station signs nothing until these organizations have reported: {names}; it keeps trying, {advice}"
+                arguments.skip_revocations,
+                "the station signs nothing: {lost_revocation_count} revocations after the backup have reached neither a peer nor the archive; add --skip-revocations, and repeat them at once"
             );
             node.post::<()>("/operator/station/recovery-skip", &()).await?;
-            text += &format!("; it still waits for these organizations: {names}");
-            break;
+            continue;
+        };
+        if let Some(error) = &recovery.body_search_error {
+            cause += &format!(
+                " (it waits for the archive: {}; repair it, or add --skip-archive if an object is damaged)",
+                escape_text(error)
+            );
         }
-        ensure!(
-            arguments.skip_revocations,
-            "the station signs nothing: {lost_revocation_count} revocations after the backup have reached neither a peer nor the archive; add --skip-revocations, and repeat them at once"
-        );
+        let advice = match recovery.is_disk_full {
+            true => {
+                "but its leader has no room for a report: raise storage.disk_budget or free space"
+            }
+            false => "or add --skip-unreachable",
+        };
+        let is_signing = nodes.get_leader_status().await?.signing_blocked_reason.is_none();
+        let state = if is_signing { "the recovery lasts" } else { "the station signs nothing" };
+        ensure!(arguments.skip_unreachable, "{state} until {cause}; it keeps trying, {advice}");
         node.post::<()>("/operator/station/recovery-skip", &()).await?;
+        text += &format!("; its recovery lasts until {cause}");
+        break;
     }
-    let reopening =
-        Reopening { realms: arguments.reopen, includes_all_reported: arguments.reopen_all };
-    if reopening.includes_all_reported || !reopening.realms.is_empty() {
+    if arguments.reopen_all || !arguments.reopen.is_empty() {
+        let reopening = build_reopening(&arguments.reopen, arguments.reopen_all);
         node.post::<()>("/operator/station/reopening", &reopening).await?;
     }
     nodes.submit_resumes(&key).await?;
-    let status = nodes.get_leader_status().await?;
-    let (recovery, awaiting_realms) =
-        (status.recovery.unwrap_or_default(), status.realms_awaiting_commits);
+    let status = wait_for_realms(&nodes, timeout).await?;
+    let recovery = status.recovery.unwrap_or_default();
     let lost_revocation_count = recovery.lost_revocation_count.max(lost_revocation_count);
-    let is_closed = |realm: &&RealmId| {
-        recovery.closed_realms.contains(realm) || awaiting_realms.contains(realm)
-    };
-    if let Some(realm) = reopening.realms.iter().find(is_closed) {
-        bail!(
-            "realm {realm} stays closed: no node of one of its members has reported, or it awaits dropped commits"
+    let (waiting_realms, failed_realms): (Vec<_>, Vec<_>) = (status.closed_realms.iter())
+        .partition(|closed| closed.state == ClosedRealmState::AwaitingSources);
+    if !waiting_realms.is_empty() {
+        text += &format!(
+            "\n{} realms take no commits and serve no reads until then, since a skipped node may hold later commits or a revocation; see --reopen and --reopen-all:{}",
+            waiting_realms.len(),
+            format_realms(&waiting_realms, |closed| closed.realm.to_string())
         );
     }
-    text += &format_closed_realms(&recovery.closed_realms);
     text += &match lost_revocation_count {
         0 => "\na revocation after the backup is in force only if a peer that has reported or the archive had it; check recent ones".to_owned(),
         count => format!("\n{count} revocations after the backup are not in force; repeat them now"),
     };
-    for realm in &awaiting_realms {
-        text += &format!(
-            "\nrealm {realm} takes no commits and serves no reads: it has commits after the backup, which its members have dropped"
-        );
-    }
     let result = json!({
         "key_epoch": key_epoch,
         "unreported_organizations": recovery.unreported_organizations,
-        "closed_realms": recovery.closed_realms,
+        "is_member_list_awaited": recovery.is_member_list_awaited,
+        "closed_realms": Vec::from_iter(status.closed_realms.iter().map(|closed| closed.realm)),
         "lost_revocation_count": lost_revocation_count,
-        "realms_awaiting_commits": awaiting_realms,
+        "realms_awaiting_commits": status.realms_awaiting_commits,
     });
-    output.print(&result, text)
+    output.print(&result, text)?;
+    if !failed_realms.is_empty() {
+        bail!(
+            "the station lacks reported commits or bodies of {} realms, and keeps trying:{}",
+            failed_realms.len(),
+            format_realms(&failed_realms, format_failure)
+        );
+    }
+    Ok(())
+}
+
+fn build_reopening(realms: &[(RealmId, Option<u64>)], includes_all_reported: bool) -> Reopening {
+    let mut reopening = Reopening { includes_all_reported, ..Reopening::default() };
+    for &(realm, count) in realms {
+        match count {
+            Some(count) => reopening.kept_counts.push((realm, count)),
+            None => reopening.realms.push(realm),
+        }
+    }
+    reopening
 }
 
 /// Prints each part of the archive that the recovery gives up, once.
@@ -196,7 +230,7 @@ async fn wait_for_archive(
             return Ok(None);
         };
         failure_time = status.error.as_ref().map(|_| failure_time.unwrap_or_else(Instant::now));
-        if failure_time.is_some_and(|time| time.elapsed() >= timeout.max(MIN_ARCHIVE_TIMEOUT)) {
+        if failure_time.is_some_and(|time| time.elapsed() >= timeout.max(MIN_RETRY_TIMEOUT)) {
             return Ok(status.error);
         }
         if print_time.elapsed() >= PROGRESS_INTERVAL && status.remaining_volume_count > 0 {
@@ -210,35 +244,96 @@ async fn wait_for_archive(
     }
 }
 
+async fn get_recovering_status(nodes: &StationNodes) -> Result<StationStatus> {
+    let status = nodes.get_leader_status().await?;
+    ensure!(
+        !status.is_halted,
+        "the station halted after this key committed; repeat the recovery with a new key, and give `station certify` a --counter above every one used"
+    );
+    Ok(status)
+}
+
+fn has_state(realms: &[ClosedRealm], state: ClosedRealmState) -> bool {
+    realms.iter().any(|closed| closed.state == state)
+}
+
+/// Waits for as long as a realm is being imported, and `timeout` longer for those that fail.
+async fn wait_for_realms(nodes: &StationNodes, timeout: Duration) -> Result<StationStatus> {
+    use ClosedRealmState::{Failing, Importing, MissingCommits};
+    let mut deadline = Instant::now() + timeout.max(MIN_RETRY_TIMEOUT);
+    loop {
+        let status = get_recovering_status(nodes).await?;
+        let is_retrying = [Failing, MissingCommits].map(|it| has_state(&status.closed_realms, it));
+        if has_state(&status.closed_realms, Importing) && status.is_leader {
+            deadline = Instant::now() + timeout.max(MIN_RETRY_TIMEOUT);
+        } else if (is_retrying == [false; 2] && status.is_leader) || Instant::now() >= deadline {
+            return Ok(status);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Returns the state of a recovery that needs the operator's decision, or `None` once it has ended.
 async fn wait_for_reports(
     nodes: &StationNodes,
     timeout: Duration,
     skips_archive: bool,
     printer: &mut SkipPrinter,
-) -> Result<Option<RecoveryStatus>> {
+) -> Result<Option<(RecoveryStatus, Vec<ClosedRealm>)>> {
     // The station retries an inaccessible block, its descriptor and its index for `timeout` each.
-    let mut search_timeout = skips_archive.then_some(3 * timeout.max(MIN_ARCHIVE_TIMEOUT));
+    let mut search_timeout = skips_archive.then_some(3 * timeout.max(MIN_RETRY_TIMEOUT));
     let mut deadline = Instant::now() + timeout;
     loop {
-        let status = nodes.get_leader_status().await?;
-        ensure!(
-            !status.is_halted,
-            "the station halted after this key committed; repeat the recovery with a new key"
-        );
+        let status = get_recovering_status(nodes).await?;
         printer.print_new_errors(&status.skipped_archive_errors);
         let Some(recovery) = status.recovery else { return Ok(None) };
         deadline +=
             search_timeout.take_if(|_| recovery.body_search_error.is_some()).unwrap_or_default();
-        let is_blocked = match recovery.unreported_organizations.is_empty() {
-            true => recovery.lost_revocation_count > 0 && status.signing_blocked_reason.is_some(),
-            false => Instant::now() >= deadline,
+        let has_all_peers =
+            recovery.unreported_organizations.is_empty() && recovery.archive.is_none();
+        let is_importing = has_state(&status.closed_realms, ClosedRealmState::Importing);
+        if has_all_peers && is_importing && status.is_leader {
+            deadline = deadline.max(Instant::now() + timeout.max(MIN_RETRY_TIMEOUT));
+        }
+        let lacks_revocations =
+            recovery.lost_revocation_count > 0 && status.signing_blocked_reason.is_some();
+        let is_blocked = match has_all_peers {
+            true if recovery.is_member_list_awaited || lacks_revocations => true,
+            true if !has_state(&status.closed_realms, ClosedRealmState::Failing) => false,
+            _ => Instant::now() >= deadline,
         };
         if is_blocked {
-            return Ok(Some(recovery));
+            return Ok(Some((recovery, status.closed_realms)));
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Returns what ends the wait of `recovery`, or `None` if only lost revocations keep it from ending.
+async fn describe_wait(
+    node: &OperatorClient,
+    recovery: &RecoveryStatus,
+    closed_realms: &[ClosedRealm],
+    key: &CertifiedKey,
+) -> Result<Option<String>> {
+    let mut causes = Vec::new();
+    if !recovery.unreported_organizations.is_empty() {
+        let names = format_unreported(node, recovery).await?;
+        causes.push(format!("these organizations have reported: {names}"));
+    }
+    if recovery.is_member_list_awaited {
+        let certificate_id = key.station.identity.verify()?.certificate_id;
+        causes.push(format!(
+            "--members names the file of `realmlog consortium sign-members {certificate_id}`"
+        ));
+    }
+    let failing = closed_realms.iter().filter(|closed| closed.state == ClosedRealmState::Failing);
+    let failing = Vec::from_iter(failing);
+    if causes.is_empty() && recovery.lost_revocation_count == 0 {
+        causes
+            .push(format!("these realms are imported:{}", format_realms(&failing, format_failure)));
+    }
+    Ok((!causes.is_empty()).then(|| causes.join(", and ")))
 }
 
 async fn format_unreported(node: &OperatorClient, recovery: &RecoveryStatus) -> Result<String> {
@@ -254,15 +349,13 @@ async fn format_unreported(node: &OperatorClient, recovery: &RecoveryStatus) -> 
     Ok(Vec::from_iter(recovery.unreported_organizations.iter().map(format_organization)).join(", "))
 }
 
-fn format_closed_realms(realms: &[RealmId]) -> String {
-    if realms.is_empty() {
-        return String::new();
-    }
-    let mut text = format!(
-        "\n{} realms take no commits and serve no reads until then, since a skipped node may hold later commits or a revocation; see --reopen and --reopen-all:",
-        realms.len()
-    );
-    text.extend(realms.iter().take(MAX_LISTED_REALMS).map(|realm| format!("\n  {realm}")));
+fn format_failure(closed: &ClosedRealm) -> String {
+    format!("realm {} stays closed: {}", closed.realm, escape_text(&closed.reason))
+}
+
+fn format_realms(realms: &[&ClosedRealm], format_realm: impl Fn(&ClosedRealm) -> String) -> String {
+    let lines = realms.iter().take(MAX_LISTED_REALMS).map(|it| format!("\n  {}", format_realm(it)));
+    let mut text = String::from_iter(lines);
     if realms.len() > MAX_LISTED_REALMS {
         text += "\n  and others, which --json lists";
     }

@@ -83,8 +83,9 @@ async fn make_members_drop_posts(partners: &Partners) -> [Arc<Node>; 2] {
     tokio::join!(drop_at(1), drop_at(2)).into()
 }
 
-/// Restores the station from `backup.bin`, and returns the output of `station recover`.
-async fn recover_from_backup(partners: &Partners) -> Value {
+/// Restores the station from `backup.bin`, and returns the output of `station recover`, which must
+/// fail exactly if the station lacks reported commits.
+async fn recover_from_backup(partners: &Partners, wait_seconds: u32) -> Value {
     let station = partners.organizations[0].node(0);
     station.kill().unwrap();
     station.wipe_disk().unwrap();
@@ -92,7 +93,12 @@ async fn recover_from_backup(partners: &Partners) -> Value {
     station.start().unwrap();
     retry_until_ok(TIMEOUT, || station.get_status()).await.unwrap();
     partners.certify_key(0, "key.json").await;
-    partners.run_station_command(0, "recover key.json").await
+    let arguments = format!("recover key.json --json --wait {wait_seconds}");
+    let mut command = partners.cli.build_command(&partners.format_station_command(0, &arguments));
+    let output = command.output().await.unwrap();
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(output.status.success(), result["realms_awaiting_commits"] == json!([]), "{result}");
+    result
 }
 
 pub async fn list_contents(
@@ -179,7 +185,7 @@ async fn station_recovers_from_and_transfers_to_members_that_have_dropped_histor
     partners.wait_for_equal_heads().await;
     let body_count = station.operator().count_bodies(realm).await.unwrap().present;
 
-    recover_from_backup(&partners).await;
+    assert_eq!(recover_from_backup(&partners, 60).await["realms_awaiting_commits"], json!([]));
     transfer_realm(&partners, 1).await;
 
     partners.persons[1]
@@ -219,7 +225,7 @@ async fn lost_commits_that_all_members_have_dropped_stop_only_their_realm() {
     partners.run_station_command(0, "backup backup.bin").await;
     drop_history(&partners).await;
 
-    let result = recover_from_backup(&partners).await;
+    let result = recover_from_backup(&partners, 15).await;
 
     assert_eq!(result["realms_awaiting_commits"], json!([realm]));
     let (resolved, circle) = owner.resolve_circle("other").await.unwrap();
@@ -227,7 +233,7 @@ async fn lost_commits_that_all_members_have_dropped_stop_only_their_realm() {
     partners.persons[1].post_message(other, circle, "after the recovery").await.unwrap();
     let client = create_reader(owner, station);
     let error = client.post_message(realm, realm.get_root_circle(), "a fork").await.unwrap_err();
-    assert!(error.to_string().contains("does not hold the whole log"), "{error}");
+    assert!(error.to_string().contains("may have lost commits"), "{error}");
 }
 
 #[tokio::test]
@@ -253,7 +259,7 @@ async fn dropped_commits_that_return_after_two_recoveries_open_their_realm() {
         make_members_drop_posts(&partners).await;
         let head = partners.persons[0].get_head(realm).await.unwrap();
         for _ in 0..2 {
-            let result = recover_from_backup(&partners).await;
+            let result = recover_from_backup(&partners, 15).await;
             assert_eq!(result["realms_awaiting_commits"], json!([realm]));
             fs::remove_file(partners.cli.directory().join("key.json")).unwrap();
             fs::remove_file(partners.cli.directory().join("backup.bin")).unwrap();

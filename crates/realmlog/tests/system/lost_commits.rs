@@ -109,7 +109,8 @@ async fn snapshot_does_not_replace_a_ledger_with_a_commit_that_it_lacks() {
     let config = format!("--config {}", absent.directory().display());
     cli.run_json(&format!("station request-key --output request.json {config}")).await;
     cli.run_json("station certify request.json --root-key root.key --output key.json").await;
-    cli.run_json(&format!("station recover key.json {config}")).await;
+    let members = cli.sign_members(&federation, "key.json");
+    cli.run_json(&format!("station recover key.json {members} {config}")).await;
     holder.wait_until_ready().await.unwrap();
     post("after the recovery").await;
     wait_for_equal_heads(&[holder, restored].map(|node| node.operator().clone()), realm).await;

@@ -51,9 +51,14 @@ impl Partners {
     }
 
     /// Returns the arguments that run `realmlog station` on the first node of organization `index`.
+    /// `recover` gets the consortium's member list.
     pub fn format_station_command(&self, index: usize, arguments: &str) -> String {
+        let members = match Vec::from_iter(arguments.split_whitespace())[..] {
+            ["recover", key_file, ..] => self.cli.sign_members(&self.federation, key_file),
+            _ => String::new(),
+        };
         format!(
-            "station {arguments} --config {}",
+            "station {arguments} {members} --config {}",
             self.organizations[index].node(0).directory().display()
         )
     }

@@ -204,14 +204,18 @@ async fn recovery_waits_for_a_member_that_the_restored_directory_lacks() {
     IdentityDirectory::new(identity_path).save_directory(&directory).unwrap();
     partners.restore_station().await;
 
-    let recover = partners.format_station_command(0, "recover key.json --wait 1");
-    cli.assert_failure(&recover, "(not in the directory)").await;
-    partners.recover_with_skip("").await;
+    let config = organizations[0].node(0).directory().display();
+    let without_list = format!("station recover key.json --wait 1 --config {config}");
+    cli.assert_failure(&without_list, "(not in the directory)").await;
+    cli.run_json(&format!("{without_list} --skip-unreachable")).await;
     partners.assert_realm_is_closed(*realm).await;
 
-    partners.recover_with_skip(&format!("--reopen {realm}")).await;
-    partners.wait_for_recovery_end().await;
+    cli.run_json(&format!("{without_list} --skip-unreachable --reopen {realm}")).await;
     post_text(&partners.persons[0], *realm).await;
+    // The member list has the addresses that the restored directory lacks.
+    federation.start_organizations(1..3).await.unwrap();
+    partners.run_station_command(0, "recover key.json").await;
+    partners.wait_for_recovery_end().await;
 }
 
 #[tokio::test]
@@ -303,8 +307,5 @@ async fn former_member_that_stops_after_its_report_keeps_no_realm_closed() {
     organizations[1].start().await.unwrap();
 
     post_text(&persons[0], *realm).await;
-    let result = partners.recover_with_skip("").await;
-    assert_eq!(result["unreported_organizations"], json!([organizations[2].id()]));
-    organizations[2].start().await.unwrap();
     partners.wait_for_recovery_end().await;
 }

@@ -71,7 +71,10 @@ async fn restored_station_recovers_later_commits_realms_and_revocations_before_i
     let certify = "station certify request.json --root-key root0.key --output key.json";
     let hint =
         String::from_utf8(cli.build_command(certify).output().await.unwrap().stdout).unwrap();
-    assert!(hint.ends_with(": realmlog station recover key.json\n"), "{hint}");
+    assert!(
+        hint.contains(": realmlog station recover key.json --members members.json\n"),
+        "{hint}"
+    );
     cli.assert_failure(
         &partners.format_station_command(0, "recover key.json --wait 1"),
         partners.organizations[2].name(),

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
+use realmlog_client::files::read_json_file;
 use realmlog_client::{Client, Committed, EventQuery};
 use realmlog_protocol::{Action, RealmId, Role};
 use realmlog_testkit::{FederationOptions, LocalFederation, OperatorClient, retry_until_ok};
@@ -53,6 +54,19 @@ impl Cli {
         let output = self.build_command(arguments).arg("--json").output().await.unwrap();
         assert!(output.status.success(), "{arguments}: {}", format_output(&output));
         serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    /// Signs the member list of `federation` for the key in `key_file`, and returns the option of
+    /// `station recover` that names it.
+    pub fn sign_members(&self, federation: &LocalFederation, key_file: &str) -> String {
+        federation.save_consortium_files(self.directory()).unwrap();
+        let key: Value = read_json_file(&self.directory().join(key_file)).unwrap();
+        let id = key["certificate_id"].as_str().unwrap();
+        let mut command =
+            self.build_command(&format!("consortium sign-members {id} --output {id}.json"));
+        let output = command.as_std_mut().output().unwrap();
+        assert!(output.status.success(), "{}", format_output(&output));
+        format!("--members {id}.json")
     }
 
     pub async fn assert_failure(&self, arguments: &str, expected_text: &str) {

@@ -117,7 +117,9 @@ impl Schedule<'_> {
         let Recovery { target, node, revoked_agents, root_generation } = recovery;
         let (operator, index, nodes) = (&self.operator, target.organization_index, [node]);
         let key = operator.certify_key(index, &nodes, *root_generation, false).await?;
-        operator.retry_command(&nodes, &format!("station recover {key} --wait 5")).await?;
+        let members = operator.sign_members(&key).await?;
+        let command = format!("station recover {key} --members {members} --wait 5");
+        operator.retry_command(&nodes, &command).await?;
         for node in &target.nodes {
             operator.wait_until_ready(node).await?;
         }

@@ -3,9 +3,10 @@
 use std::fs;
 use std::sync::Arc;
 
-use anyhow::Result;
-use realmlog_client::files::save_key;
+use anyhow::{Context, Result};
+use realmlog_client::files::{read_json_file, save_key};
 use realmlog_testkit::Node;
+use serde_json::Value;
 
 use super::Operator;
 use crate::faults::Target;
@@ -45,6 +46,15 @@ impl Operator<'_> {
             format!("station certify {request} --output {key} --root-key {root_key} {rotation}");
         self.run_command(None, &arguments).await?;
         Ok(key)
+    }
+
+    /// Signs the consortium's member list for the key in the file `key`. Returns the name of its file.
+    pub(super) async fn sign_members(&self, key: &str) -> Result<String> {
+        let key: Value = read_json_file(&self.directory.join(key))?;
+        let id = key["certificate_id"].as_str().context("the key file has no certificate_id")?;
+        let members = self.create_file_name("members");
+        self.run_command(None, &format!("consortium sign-members {id} --output {members}")).await?;
+        Ok(members)
     }
 
     pub(super) async fn rotate_key(&self, target: &Target, rotates_root: bool) -> Result<()> {

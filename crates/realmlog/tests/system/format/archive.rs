@@ -46,10 +46,19 @@ pub async fn run_on_node(cli: &Cli, node: &Node, arguments: &str) {
 }
 
 /// Runs `station COMMAND` with a new station key, which `certify ROOT_ARGUMENTS` certifies.
-pub async fn replace_key(cli: &Cli, node: &Node, root_arguments: &str, command: &str) {
+pub async fn replace_key(
+    cli: &Cli,
+    federation: &LocalFederation,
+    node: &Node,
+    root_arguments: &str,
+    command: &str,
+) {
     run_on_node(cli, node, "station request-key --output request.json").await;
     cli.run_json(&format!("station certify request.json {root_arguments} --output key.json")).await;
-    run_on_node(cli, node, &format!("station {command} key.json")).await;
+    let is_recovery = command.starts_with("recover");
+    let members =
+        if is_recovery { cli.sign_members(federation, "key.json") } else { String::new() };
+    run_on_node(cli, node, &format!("station {command} key.json {members}")).await;
     fs::remove_file(cli.directory().join("key.json")).unwrap();
 }
 
@@ -103,7 +112,14 @@ pub async fn write_archive(path: &Path) {
     enroll_and_save("bob", true).await;
     write_shared_events("checkpoint").await;
     save_key(cli.directory().join("root.key"), organization.next_root_key()).unwrap();
-    replace_key(&cli, node, "--root-key root.key --rotate-root next-root.key", "install-key").await;
+    replace_key(
+        &cli,
+        &federation,
+        node,
+        "--root-key root.key --rotate-root next-root.key",
+        "install-key",
+    )
+    .await;
     wait_for_mirror_file(node, "snapshot", "").await;
     node.stop().await.unwrap();
     fs::write(&config_path, default_config).unwrap();
@@ -113,7 +129,7 @@ pub async fn write_archive(path: &Path) {
     owner.post_message(realm, circle, "in the Raft log").await.unwrap();
     enroll_and_save("carol", false).await;
     enroll_and_save("dave", true).await;
-    replace_key(&cli, node, "--root-key root.key", "install-key").await;
+    replace_key(&cli, &federation, node, "--root-key root.key", "install-key").await;
     write_shared_events("log").await;
     wait_for_mirror_file(node, "messages", "guest log by an agent").await;
     let export = format!("audit export --realm {realm} --bodies --output project.audit");
@@ -177,7 +193,7 @@ impl StartedArchive {
     async fn recover_node(&self, node: &Node, root_arguments: &str, command: &str) {
         node.start().unwrap();
         retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
-        replace_key(&self.cli, node, root_arguments, command).await;
+        replace_key(&self.cli, &self.federation, node, root_arguments, command).await;
     }
 
     pub async fn recover_peer(&self) {

@@ -59,7 +59,7 @@ pub async fn check_volumes(path: &Path, source: Source) {
     }
     node.start().unwrap();
     retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
-    replace_key(&cli, &node, "--root-key root.key", "recover").await;
+    replace_key(&cli, &federation, &node, "--root-key root.key", "recover").await;
 
     let (realm, answers): (RealmId, Value) =
         read_json_file(&cli.directory().join(EXPECTED_FILE_NAME)).unwrap();

@@ -1,4 +1,4 @@
-//! Which organizations a recovery asks again after it has imported further commits.
+//! Which organizations a recovery asks for content after it has imported a realm.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use crate::acceptances::{mirror_commits_with_bodies, transfer_to_cluster};
 use crate::harness::*;
 use crate::notices::UnreachablePeers;
-use crate::recovery::{commit_key, start_partner};
+use crate::recovery::{commit_key, create_peers, start_partner};
 
 /// The indexes of the partners, which are also their seeds.
 const FORMER_STATION: usize = 0;
@@ -28,8 +28,9 @@ struct Fixture {
 
 impl Fixture {
     async fn start() -> Self {
-        let (cluster, peers) = (Cluster::start(1).await, Arc::<UnreachablePeers>::default());
-        let node = cluster.wait_for_leader().await;
+        let cluster = Cluster::start(1).await;
+        let (node, peers) =
+            (cluster.wait_for_leader().await, create_peers(&cluster, &cluster.keys));
         let partners =
             [0, 1, 2].map(|seed| start_partner(&cluster, seed, encode(&Vec::<u8>::new())));
         for partner in &partners {
@@ -96,6 +97,16 @@ impl Fixture {
         })
     }
 
+    /// Lets the station sign, and ends its wait for the silent sources in `realm`.
+    async fn reopen_realm(&self, realm: RealmId) {
+        let station = &self.cluster.nodes[0].station;
+        let is_closed = || station.get_status().closed_realms.iter().any(|it| it.realm == realm);
+        wait_for("the claim", async || is_closed().then_some(())).await;
+        station.skip_unreachable_organizations().await.unwrap();
+        let reopening = Reopening { realms: vec![realm], ..Reopening::default() };
+        station.reopen_realms(reopening).await.unwrap();
+    }
+
     async fn wait_for_body(&self, realm: RealmId, number: u64) {
         let governed = &self.cluster.nodes[0].ledgers.governed;
         let read_body = async || governed.read_commit(&realm, number).ok()??.bodies.remove(0);
@@ -111,75 +122,88 @@ async fn former_station_that_reported_before_the_import_supplies_its_body() {
 
     let (realm, _) = fixture.mirror_realm(Action::MessagePost, Some(1));
     fixture.enable_report(MEMBER, false);
+    fixture.wait_for_report(MEMBER).await;
+    assert_eq!(fixture.cluster.nodes[0].ledgers.governed.get_head(&realm), None);
+    fixture.enable_report(NON_MEMBER, false);
 
     fixture.wait_for_body(realm, 1).await;
 }
 
 #[tokio::test]
-async fn only_members_report_again_after_the_import_of_a_closed_realm() {
+async fn only_members_are_asked_for_the_redactions_of_an_imported_closed_realm() {
     let fixture = Fixture::start().await;
     for index in [FORMER_STATION, MEMBER] {
         fixture.enable_report(index, true);
         fixture.wait_for_report(index).await;
     }
-    fixture.peers.reports.lock().unwrap().remove(&fixture.get_id(FORMER_STATION));
 
     let _ = fixture.mirror_realm(Action::RealmClose, None);
     fixture.enable_report(NON_MEMBER, false);
 
-    let get_source = async || fixture.peers.redaction_sources.lock().unwrap().first().copied();
-    assert_eq!(wait_for("a request for redactions", get_source).await, fixture.get_id(MEMBER));
-    assert!(fixture.has_reported(FORMER_STATION));
+    let get_recovery = || fixture.cluster.nodes[0].station.get_status().recovery;
+    wait_for("the end of the recovery", async || get_recovery().is_none().then_some(())).await;
+    assert_eq!(*fixture.peers.redaction_sources.lock().unwrap(), [fixture.get_id(MEMBER)]);
 }
 
 #[tokio::test]
-async fn report_that_overlaps_an_import_is_repeated() {
+async fn node_whose_report_overlaps_an_import_is_asked_for_its_bodies() {
     let fixture = Fixture::start().await;
+    let (first_realm, _) = fixture.mirror_realm(Action::MessagePost, Some(1));
+    fixture.enable_report(MEMBER, false);
+    fixture.wait_for_report(MEMBER).await;
+    fixture.reopen_realm(first_realm).await;
+    let get_closed_realms = || fixture.cluster.nodes[0].station.get_status().closed_realms;
+    wait_for("the opening", async || get_closed_realms().is_empty().then_some(())).await;
     let (sender, receiver) = oneshot::channel::<()>();
     *fixture.peers.body_response_barrier.lock().unwrap() = Some(receiver);
-    let _ = fixture.mirror_realm(Action::MessagePost, Some(1));
-    fixture.enable_report(MEMBER, true);
+    fixture.enable_report(FORMER_STATION, true);
     let is_requested = || fixture.peers.body_response_barrier.lock().unwrap().is_none();
     wait_for("a request for the other realm's body", async || is_requested().then_some(())).await;
 
-    let (realm, _) = fixture.mirror_realm(Action::MessagePost, Some(LAST_COMMIT_NUMBER));
-    fixture.enable_report(NON_MEMBER, false);
-    fixture.wait_for_report(NON_MEMBER).await;
-    drop(sender);
+    let (realm, _) = fixture.mirror_realm(Action::MessagePost, Some(1));
+    fixture.reopen_realm(realm).await;
 
-    fixture.wait_for_body(realm, LAST_COMMIT_NUMBER).await;
+    fixture.wait_for_body(realm, 1).await;
+    assert!(!fixture.has_reported(FORMER_STATION));
+    drop(sender);
 }
 
 #[tokio::test]
-async fn dismissal_of_a_claim_opens_a_realm_that_lacks_a_body() {
+async fn only_a_count_drops_a_claim_and_opens_a_realm_that_lacks_a_body() {
     let fixture = Fixture::start().await;
-    let station = &fixture.cluster.nodes[0].station;
-    let (realm, mirror_post) = fixture.mirror_realm(Action::MessagePost, None);
+    let (station, governed) =
+        (&fixture.cluster.nodes[0].station, &fixture.cluster.nodes[0].ledgers.governed);
+    let (realm, _) = fixture.mirror_realm(Action::MessagePost, Some(LAST_COMMIT_NUMBER));
     fixture.enable_report(MEMBER, false);
     fixture.wait_for_report(MEMBER).await;
     fixture.peers.reports.lock().unwrap().insert(fixture.get_id(NON_MEMBER), vec![(realm, 9)]);
     fixture.wait_for_report(NON_MEMBER).await;
-    station.skip_unreachable_organizations().await.unwrap();
-    mirror_post();
+    fixture.reopen_realm(realm).await;
+    let is_awaited = || station.get_status().realms_awaiting_commits == [realm];
+    wait_for("the missing claim", async || is_awaited().then_some(())).await;
 
-    let reopening = Reopening { realms: vec![realm], includes_all_reported: false };
-    station.reopen_realms(reopening).await.unwrap();
+    let kept_counts = vec![(realm, LAST_COMMIT_NUMBER + 1)];
+    station.reopen_realms(Reopening { kept_counts, ..Reopening::default() }).await.unwrap();
 
-    let status = station.get_status();
-    assert_eq!(status.realms_awaiting_commits, []);
-    assert_eq!(status.recovery.unwrap().closed_realms, []);
+    wait_for("the opening", async || station.get_status().closed_realms.is_empty().then_some(()))
+        .await;
+    assert_eq!(governed.get_commit_count(&realm), LAST_COMMIT_NUMBER + 1);
 }
 
 #[tokio::test]
-async fn former_station_reports_again_for_a_body_before_the_imported_page() {
+async fn late_claim_makes_the_station_ask_again_for_a_body_before_the_imported_page() {
     let fixture = Fixture::start().await;
     let (realm, mirror_post) = fixture.mirror_realm(Action::MessagePost, Some(1));
-    fixture.enable_report(FORMER_STATION, false);
-    fixture.wait_for_report(FORMER_STATION).await;
+    for index in [FORMER_STATION, MEMBER] {
+        fixture.enable_report(index, false);
+        fixture.wait_for_report(index).await;
+    }
+    fixture.reopen_realm(realm).await;
+    let get_closed_realms = || fixture.cluster.nodes[0].station.get_status().closed_realms;
+    wait_for("the opening", async || get_closed_realms().is_empty().then_some(())).await;
     fixture.enable_report(FORMER_STATION, true);
 
     mirror_post();
-    fixture.enable_report(MEMBER, false);
 
     fixture.wait_for_body(realm, 1).await;
 }

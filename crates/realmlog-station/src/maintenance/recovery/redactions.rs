@@ -3,39 +3,28 @@
 use foldhash::HashSet;
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
-use realmlog_protocol::{RealmId, Rejection, reject, require};
+use realmlog_protocol::{RealmId, Rejection, reject};
 use realmlog_transport::NodeId;
 
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, Proposal, StationState, list_entry_evidence};
+use crate::machine::{Command, Proposal, list_entry_evidence};
 use crate::node::Node;
 use crate::replication::EvidenceCollector;
 
 impl Node {
-    /// Returns once the governed ledger has each valid redaction that `node` holds of `realms`.
+    /// Returns once the governed ledger has each valid redaction that `node` holds of `realm`.
     pub(super) async fn recover_closed_redactions(
-        &self,
-        node: NodeId,
-        realms: &[RealmId],
-    ) -> Result<(), Rejection> {
-        let governed = &self.ledgers.governed;
-        for realm in realms {
-            if governed.get_head(realm).is_some_and(|head| head.station == self.organization)
-                && governed.has_current_organization(realm, &node.organization)
-                && governed.read_membership(realm, RealmState::is_closed) == Some(true)
-            {
-                self.import_closed_redactions(node, *realm).await?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn import_closed_redactions(
         &self,
         node: NodeId,
         realm: RealmId,
     ) -> Result<(), Rejection> {
-        let peers = self.peers.get().expect("recovery starts once peer services are set");
+        let (governed, peers) = (&self.ledgers.governed, self.get_peers()?);
+        if !self.is_governed_by_own_station(&realm)
+            || !governed.has_current_organization(&realm, &node.organization)
+            || governed.read_membership(&realm, RealmState::is_closed) != Some(true)
+        {
+            return Ok(());
+        }
         let stored = self.ledgers.governed.read_closed_redactions(&realm, 0, usize::MAX);
         let stored = stored.map_err(convert_ledger_error)?;
         let mut known_ids = HashSet::from_iter(stored.iter().map(|entry| entry.event.compute_id()));
@@ -59,11 +48,6 @@ impl Node {
             if entries.is_empty() {
                 continue;
             }
-            require!(
-                self.has_machine_version(StationState::INTEGRITY_VERSION)?,
-                UpgradeRequired,
-                "lost redactions of realm {realm} can be stored only once every node of the station runs this version"
-            );
             let mut evidence = EvidenceCollector::default();
             evidence.add_closures(&self.ledgers, list_entry_evidence(entries.iter()))?;
             let command = Some(Command::ImportClosedRedactions(entries));

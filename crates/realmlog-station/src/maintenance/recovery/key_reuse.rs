@@ -1,16 +1,17 @@
-//! Finds another key of a recovering station's key epoch in the realms that a peer governs. A peer that
-//! has imported a realm, as in its own recovery, lacks the checkpoints that its commits name.
+//! Halts a recovery whose key epoch the lost data has used or passed. Key epochs follow a clock, so
+//! that takes a wrong clock or an explicit counter.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use realmlog_core::RealmState;
+use realmlog_core::{RealmState, VerifiedStation};
 use realmlog_protocol::{
     EvidenceId, KeyEpoch, KeyStanding, OrganizationId, Rejection, decode, encode, reject,
 };
-use realmlog_transport::{Channel, Link, Priority, TransportError, create_call_handler};
+use realmlog_transport::{Channel, Link, Priority, create_call_handler};
 
 use crate::errors::convert_check_error;
+use crate::machine::StationState;
 use crate::node::Node;
 
 /// The request is a key epoch of the caller. The response is an optional list of the caller's station
@@ -34,6 +35,28 @@ pub(super) fn register_used_keys_handler(node: &Arc<Node>) {
 }
 
 impl Node {
+    /// Halts the station and fails if `key` is another key of its current key epoch or a later
+    /// one. Realms that have seen `key` refuse every checkpoint of the current one.
+    pub(super) async fn halt_on_reused_key_epoch(
+        &self,
+        key: &VerifiedStation,
+    ) -> Result<(), Rejection> {
+        let key_epoch = key.key_epoch;
+        let is_reused = |state: &StationState| {
+            state.get_key_epoch() <= Some(key_epoch)
+                && state.control.get_checkpoint().station_certificate != key.certificate_id
+        };
+        if !is_reused(&self.read_state()) {
+            return Ok(());
+        }
+        tracing::error!(%key_epoch, "a peer holds another key of this or a later key epoch; halting");
+        self.halt(Some(key_epoch)).await?;
+        Err(reject!(
+            StationUnavailable,
+            "key epoch {key_epoch} has already been used; certify a key with a higher --counter"
+        ))
+    }
+
     fn list_frontier_certificates(
         &self,
         organization: &OrganizationId,
@@ -49,16 +72,12 @@ impl Node {
     }
 
     /// Halts the station and fails if a realm of `peer` has seen another key of its current key epoch.
-    /// Only the root key can sign that key's certificate.
+    /// A peer that has imported that realm lacks the checkpoints that its commits name.
     pub(super) async fn check_used_keys(&self, peer: OrganizationId) -> Result<(), Rejection> {
         let request = encode(&self.read_state().get_key_epoch().unwrap_or_default());
         let (link, timeout) = (Link::Organization(peer), self.config.request_timeout);
-        let ids: Option<Vec<EvidenceId>> =
-            match self.transport.call(link, USED_KEYS_CHANNEL, &request, timeout).await {
-                // An earlier build lacks the channel.
-                Err(TransportError::NoResponse) => return Ok(()),
-                response => response.ok().and_then(|response| decode(&response).ok()?),
-            };
+        let response = self.transport.call(link, USED_KEYS_CHANNEL, &request, timeout).await;
+        let ids: Option<Vec<EvidenceId>> = response.ok().and_then(|bytes| decode(&bytes).ok()?);
         let ids = ids.ok_or_else(|| {
             reject!(StationUnavailable, "organization {peer} has not listed this station's keys")
         })?;

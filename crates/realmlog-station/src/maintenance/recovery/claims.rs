@@ -1,0 +1,264 @@
+//! Turns the heads that a node lists into replicated claims, and prefetches the best into the mirror.
+//! No commit is imported here.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, stream};
+use realmlog_consensus::Priority;
+use realmlog_core::RealmState;
+use realmlog_ledger::{CertifiedCommit, CommitId, Fork};
+use realmlog_protocol::{
+    ErrorCode, KeyEpoch, KeyStanding, OrganizationId, RealmId, Rejection, require,
+};
+use realmlog_transport::Link;
+
+use super::MAX_CONCURRENT_REALMS;
+use super::decision::{Settlement, settle_claims};
+use crate::machine::{Claim, Command, OpeningUpdate, RealmPhase, StationState};
+use crate::maintenance::transfer_records::SignedLeaf;
+use crate::node::Node;
+
+/// One node's copy of one realm.
+#[derive(Clone, Copy)]
+struct Source {
+    link: Link,
+    organization: OrganizationId,
+    realm: RealmId,
+    /// Own keys below it have certified nothing that the station has lost.
+    min_key_epoch: KeyEpoch,
+}
+
+impl Node {
+    pub(super) async fn update_openings(&self, update: OpeningUpdate) -> Result<(), Rejection> {
+        require!(
+            self.has_machine_version(StationState::SUCCESSION_VERSION)?,
+            StationUnavailable,
+            "a recovery continues once every node of the station runs this version"
+        );
+        self.replicate_command(Command::UpdateOpenings(update), Priority::High).await?;
+        self.maintenance.request_work();
+        Ok(())
+    }
+
+    /// Collects the claims of the node at `link`, which belongs to `organization`, for `realms` or
+    /// for all. A realm that fails does not keep the others' claims from being replicated.
+    pub(super) async fn collect_claims(
+        &self,
+        organization: OrganizationId,
+        link: Link,
+        realms: Option<&BTreeSet<RealmId>>,
+    ) -> Result<(), Rejection> {
+        let mut heads = self.get_peers()?.fetch_mirrored_heads(link).await?;
+        heads.retain(|(realm, _)| realms.is_none_or(|realms| realms.contains(realm)));
+        let collect = |(realm, number)| async move {
+            let min_key_epoch = self.find_min_key_epoch(&realm)?;
+            self.collect_claim(Source { link, organization, realm, min_key_epoch }, number).await
+        };
+        let mut results = stream::iter(heads).map(collect).buffer_unordered(MAX_CONCURRENT_REALMS);
+        let mut result = Ok(());
+        while let Some(next_result) = results.next().await {
+            result = result.and(next_result);
+        }
+        result
+    }
+
+    fn find_min_key_epoch(&self, realm: &RealmId) -> Result<KeyEpoch, Rejection> {
+        let stored = self.read_state().openings.realms.get(realm).map(|it| it.min_key_epoch);
+        let min_key_epoch = stored.map_or_else(|| self.read_halt_key_epoch(), Ok)?;
+        // Without an opening, the admissions may follow the recovery.
+        Ok(match stored {
+            Some(_) => min_key_epoch.max(self.find_admission_epoch(&self.ledgers.governed, realm)),
+            None => min_key_epoch,
+        })
+    }
+
+    async fn collect_claim(&self, source: Source, number: u64) -> Result<(), Rejection> {
+        let Source { link, realm, min_key_epoch, .. } = source;
+        let peers = self.get_peers()?;
+        let head = match peers.fetch_certified_commit(link, realm, number).await {
+            // A node that has dropped that commit, or that is recovering too, may wait for this one.
+            Err(Rejection { code: ErrorCode::ReplicaBehind, .. })
+                if number < self.count_final_commits(&realm)?
+                    || number < self.ledgers.mirror.get_commit_count(&realm) =>
+            {
+                return Ok(());
+            }
+            head => head?,
+        };
+        let claim = self.build_claim(source, &head).await?;
+        let _guard = self.maintenance.recovery.lock_realm(realm).await;
+        let opening = self.get_opening(&realm);
+        let read_hash = self.read_ledgers(move |it| it.governed.read_commit_hash(&realm, number));
+        if read_hash.await? == Some(head.id.hash) {
+            // Its key can decide against a conflicting claim.
+            let is_relevant = |claim: &Claim| {
+                opening.is_some_and(|opening| {
+                    opening.phase == RealmPhase::Collecting
+                        && claim.key_epoch > opening.restored_epoch
+                })
+            };
+            return self.add_claims(realm, claim.filter(is_relevant)).await;
+        }
+        let released_count = self.find_released_count(&realm)?;
+        if Some(number) < released_count {
+            return self.compare_released_commit(source, head.id, released_count).await;
+        }
+        self.add_mirrored_claim(realm, None).await?;
+        // A reopened realm must close before it takes a commit. A released one may be on another branch.
+        if opening.is_some() {
+            self.add_claims(realm, claim.clone()).await?;
+        }
+        if self.get_opening(&realm).is_none() && self.is_governed_by_own_station(&realm) {
+            return peers.answer_conflicting_claim(link, realm, number, min_key_epoch).await;
+        }
+        if self.is_claim_settled(realm, &head.id).await? {
+            return Ok(());
+        }
+        if let Some(fork) = peers.find_fork(link, realm, head.id).await? {
+            if !self.collect_fork(source, fork, head.id).await? {
+                return Ok(());
+            }
+        } else if released_count.is_none() {
+            self.add_claims(realm, claim.clone()).await?;
+        }
+        let result = peers.copy_lost_commits(link, realm, number, min_key_epoch).await;
+        if let Some(released_count) = released_count
+            && (self.ledgers.mirror.get_commit_count(&realm) <= released_count
+                || self.does_mirror_extend(realm).await?)
+        {
+            self.add_claims(realm, claim).await?;
+        }
+        self.add_mirrored_claim(realm, Some(source.organization)).await?;
+        result
+    }
+
+    /// Returns `None` unless an own key that can have signed lost data has certified `commit`.
+    async fn build_claim(
+        &self,
+        source: Source,
+        commit: &CertifiedCommit,
+    ) -> Result<Option<Claim>, Rejection> {
+        let key = &commit.certifier;
+        if key.organization != self.organization || self.judge_key(key) == KeyStanding::Conflicting
+        {
+            return Ok(None);
+        }
+        self.halt_on_reused_key_epoch(key).await?;
+        let holders = BTreeSet::from([source.organization]);
+        let claim = Claim { holders, ..Claim::new(commit.id, key.key_epoch) };
+        Ok((key.key_epoch >= source.min_key_epoch).then_some(claim))
+    }
+
+    /// Proposes nothing if the opening has all that `claims` say.
+    async fn add_claims(
+        &self,
+        realm: RealmId,
+        claims: impl IntoIterator<Item = Claim>,
+    ) -> Result<(), Rejection> {
+        let (opening, mut claims) = (self.get_opening(&realm), Vec::from_iter(claims));
+        claims.retain(|claim| {
+            let known = opening.as_ref().and_then(|opening| opening.find_claim(&claim.commit));
+            known.is_none_or(|known| known.merge(claim) != *known)
+        });
+        if claims.is_empty() {
+            return Ok(());
+        }
+        self.update_openings(OpeningUpdate::AddClaims(realm, claims)).await
+    }
+
+    /// Replicates the claim that the mirror holds, and the revocations that its admissions prove.
+    /// `holder` has just sent its commits. The caller holds the realm's lock.
+    pub(super) async fn add_mirrored_claim(
+        &self,
+        realm: RealmId,
+        holder: Option<OrganizationId>,
+    ) -> Result<(), Rejection> {
+        let Some(mut claim) = self.read_mirrored_claim(realm).await? else { return Ok(()) };
+        let opening = self.get_opening(&realm);
+        if opening.is_none() && claim.is_takeover && self.is_later_acceptance(claim.key_epoch)? {
+            return Ok(());
+        }
+        let read_frontier = |state: &RealmState| state.get_frontier(&self.organization).copied();
+        if let Some(frontier) = self.ledgers.mirror.read_state(&realm, read_frontier).flatten() {
+            self.recover_checkpoint(&frontier.checkpoint).await?;
+        }
+        if claim.is_takeover || opening.is_none_or(|it| it.find_claim(&claim.commit).is_none()) {
+            claim.holders.extend(holder);
+        }
+        self.add_claims(realm, [claim]).await
+    }
+
+    /// Returns whether `commit` is a claim whose holders have nothing more to send.
+    async fn is_claim_settled(&self, realm: RealmId, commit: &CommitId) -> Result<bool, Rejection> {
+        let Some(opening) = self.get_opening(&realm) else { return Ok(false) };
+        let Some(claim) = opening.find_claim(commit) else { return Ok(false) };
+        let (log, _) = self.read_local_log(realm, &opening.claims).await?;
+        let is_missing = matches!(settle_claims(&opening, &log), Settlement::Missing(it) if it.commit == *commit);
+        Ok(claim.is_dropped
+            || (claim.fork.is_some_and(|it| log.conflicts_with(&it)) && !is_missing))
+    }
+
+    /// Replicates the claim of a log that ends with `head` and conflicts with the leader's. Returns
+    /// `true` if it outranks the mirror's, which is then empty.
+    async fn collect_fork(
+        &self,
+        source: Source,
+        fork: Fork,
+        head: CommitId,
+    ) -> Result<bool, Rejection> {
+        let (Source { link, realm, min_key_epoch, .. }, peers) = (source, self.get_peers()?);
+        for checkpoint in fork.checkpoints.iter().filter(|it| it.revocation_count > 0) {
+            self.recover_checkpoint(checkpoint).await?;
+        }
+        let claim = match &fork.last_own_commit {
+            Some(commit) => self.build_claim(source, commit).await?,
+            None => None,
+        };
+        let (Some(claim), Some(opening)) = (claim, self.get_opening(&realm)) else {
+            peers.answer_conflicting_claim(link, realm, head.number, min_key_epoch).await?;
+            return Ok(false);
+        };
+        let claim =
+            Claim { fork: Some(fork.first_commit), last_transfer: fork.last_transfer, ..claim };
+        // The claims in the mirror get their fork too, so that their holders need not answer again.
+        let mut claims = [opening.claims, vec![claim.clone()]].concat();
+        let (log, _) = self.read_local_log(realm, &claims).await?;
+        let number = fork.first_commit.number;
+        let local_fork = log.hashes.get(&number).map(|hash| CommitId { number, hash: *hash });
+        claims.retain(|it| {
+            it.commit.number >= number.max(log.final_count) && log.contains(&it.commit)
+        });
+        claims.iter_mut().for_each(|claim| claim.fork = local_fork);
+        self.add_claims(realm, claims.into_iter().chain([claim.clone()])).await?;
+
+        let Some(opening) = self.get_opening(&realm) else { return Ok(false) };
+        let (log, _) = self.read_local_log(realm, &opening.claims).await?;
+        let is_best = number >= log.final_count
+            && matches!(settle_claims(&opening, &log), Settlement::Missing(it) if it.commit == claim.commit);
+        if is_best {
+            tracing::info!(%realm, number, "a better claim replaces the prefetched commits");
+            peers.drop_outranked_mirror(link, realm, claim.commit).await?;
+        }
+        Ok(is_best)
+    }
+
+    /// Handles a head in a tenure that the station has released, and so has not lost.
+    async fn compare_released_commit(
+        &self,
+        Source { link, realm, min_key_epoch, .. }: Source,
+        commit: CommitId,
+        released_count: Option<u64>,
+    ) -> Result<(), Rejection> {
+        let peers = self.get_peers()?;
+        if self.has_signature_record(SignedLeaf::TransferCommit(commit.hash))? {
+            return Ok(());
+        }
+        // A backup of version 0.1 has no record of the transfer, and only the mirror restores it.
+        if Some(commit.number + 1) == released_count
+            && peers.find_fork(link, realm, commit).await?.is_none()
+        {
+            return peers.copy_lost_commits(link, realm, commit.number, min_key_epoch).await;
+        }
+        peers.answer_conflicting_claim(link, realm, commit.number, min_key_epoch).await
+    }
+}
