@@ -16,6 +16,7 @@ from harness import (
     IS_CONTROL,
     WORK_DIRECTORY,
     Organization,
+    commit_transfers_before_copy,
     create_realm,
     retry_cli,
     run_case,
@@ -39,6 +40,7 @@ def transfer_realm(realm, target):
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
     Path("archive").mkdir()
     for organization in [alpha, beta]:
