@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use realmlog_crypto::sha256;
 use realmlog_federation::wire::{ChangeCursor, Message};
 use realmlog_protocol::{CommitHeader, OrganizationId, SigningKey, encode};
-use realmlog_testkit::{FederationOptions, LocalFederation, Organization, OrganizationSpec};
+use realmlog_testkit::{
+    FederationOptions, LocalFederation, Organization, OrganizationSpec, TransferFault,
+};
 
 use crate::fixture::Fixture;
 use crate::observer::{Expected, Observer};
@@ -47,6 +49,11 @@ impl Harness {
         let federation = LocalFederation::provision(options, specs.into())?;
         let [alpha, beta, gamma] = std::array::from_fn(|index| federation.organization(index));
         gamma.node(0).update_faults(|faults| faults.clock_offset_ms = CLOCK_OFFSET_MS).await?;
+        // A valid transfer in a control names an organization without nodes, which can copy nothing.
+        for node in federation.list_local_nodes() {
+            let fault = Some(TransferFault::CommitBeforeCopy);
+            node.update_faults(|faults| faults.transfer = fault).await?;
+        }
         federation.start_organizations(0..3).await?;
         let observer = Observer::start(federation.list_local_nodes());
         Ok(Self { alpha, beta, gamma, observer, federation, peers: Mutex::default() })

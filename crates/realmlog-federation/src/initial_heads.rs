@@ -121,12 +121,7 @@ impl Context {
     }
 
     fn check_initial_head(&self, realm: &RealmId) -> Result<(), Rejection> {
-        if self
-            .ledgers
-            .governed
-            .get_head(realm)
-            .is_some_and(|head| head.station == self.organization)
-        {
+        if self.ledgers.governed.is_governed_by(realm, &self.organization) {
             return Ok(());
         }
         self.check_listings(self.get_mirrored_station(realm).map(Link::Organization))?;

@@ -89,11 +89,7 @@ impl Context {
     pub fn has_obsolete_refusal(&self, realm: &RealmId) -> bool {
         self.is_refused_by_policy(realm)
             && !self.config.mirror_policy.denied_realms.contains(realm)
-            && self
-                .ledgers
-                .governed
-                .get_head(realm)
-                .is_some_and(|head| head.station == self.organization)
+            && self.ledgers.governed.is_governed_by(realm, &self.organization)
     }
 
     /// Suspends the refusal of `realm` until the mirror has commit `last_number`.

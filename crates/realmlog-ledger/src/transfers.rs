@@ -19,6 +19,12 @@ impl Ledger {
         self.get_realm_metadata(realm, INCOMING_COPY_METADATA).is_some()
     }
 
+    /// Returns whether this ledger holds `realm` and `station` orders its next commit.
+    pub fn is_governed_by(&self, realm: &RealmId, station: &OrganizationId) -> bool {
+        self.get_head(realm).is_some_and(|head| head.station == *station)
+            && !self.has_incoming_copy(realm)
+    }
+
     /// Lists, in id order, the realms for which [`Self::has_incoming_copy`] holds.
     pub fn list_incoming_copies(&self) -> Vec<RealmId> {
         let values = self.list_realm_metadata(INCOMING_COPY_METADATA);

@@ -9,6 +9,7 @@ import os
 
 from harness import (
     IS_CONTROL,
+    commit_transfers_before_copy,
     create_archive_table,
     create_organization,
     create_realm,
@@ -30,6 +31,7 @@ TABLE = '[storage]\nmin_local_history = "1s"\ncheckpoint_interval_seconds = 1\n'
 
 
 def run_scenario():
+    commit_transfers_before_copy()
     (node,) = create_organization("alpha", tables=TABLE + create_archive_table("archive"))
     (other,) = create_organization("beta", tables=TABLE)
     realm = create_realm("project", "alpha", "beta")

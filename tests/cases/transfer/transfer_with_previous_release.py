@@ -1,5 +1,6 @@
 """A realm moves from a station of version 0.3.0 to an upgraded one and back, with each version's CLI.
 
+The owner's node keeps that version, also for a move between two upgraded stations.
 Each new station must take posts and hold the private circle's bodies. A realm that exceeds the budget must be refused in
 both directions before it commits.
 """
@@ -7,7 +8,16 @@ both directions before it commits.
 import json
 import time
 
-from harness import BINARY, BINARY_0_3_0, create_organization, create_realm, post_filler, run_cli, run_comparison_case
+from harness import (
+    BINARY,
+    BINARY_0_3_0,
+    create_organization,
+    create_realm,
+    invite_person,
+    post_filler,
+    run_cli,
+    run_comparison_case,
+)
 
 SMALL_BUDGET = '[storage]\ndisk_budget = "32 MiB"\n'
 
@@ -34,16 +44,17 @@ def try_transfer(realm, target, owner, binary):
 
 def run_scenario():
     (old,) = create_organization("alpha", binary=BINARY_0_3_0)
-    (new,) = create_organization("beta")
+    (new,), (third,) = map(create_organization, ["beta", "gamma"])
     realm = create_private_realm("project", "alpha", "beta", 2 << 20)
-    moves = [(new, BINARY_0_3_0), (old, BINARY_0_3_0), (new, BINARY), (old, BINARY)]
+    invite_person("gamma", "project", "alpha")
+    moves = [(new, BINARY_0_3_0), (third, BINARY_0_3_0), (old, BINARY_0_3_0), (new, BINARY), (old, BINARY)]
     results = [try_transfer(realm, target, "alpha", binary) for target, binary in moves]
     for target, owner, member in [(new, "alpha", "beta"), (old, "beta", "alpha")]:
         large_realm = create_private_realm(f"large-{owner}", owner, member, 40 << 20)
         target.restart_server(SMALL_BUDGET)
         results.append(try_transfer(large_realm, target, owner, BINARY))
         target.restart_server("")
-    return [("committed", 0)] * 4 + ["limit_exceeded"] * 2, results
+    return [("committed", 0)] * 5 + ["limit_exceeded"] * 2, results
 
 
 run_comparison_case(run_scenario)

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_ledger::{AppliedBatch, AppliedRun, RepairPlan, RepairScope};
+use realmlog_ledger::{AppliedBatch, AppliedRun, Ledgers, RepairPlan, RepairScope};
 use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId, encode};
 use realmlog_transport::{Link, Priority, Session};
 use tokio::sync::Notify;
@@ -127,10 +127,9 @@ impl Context {
     /// Returns whether this station governs `realm` and has every commit of the mirror's copy,
     /// which then serves no read.
     fn is_mirror_copy_imported(&self, realm: &RealmId) -> bool {
-        self.ledgers.governed.get_head(realm).is_some_and(|head| {
-            head.station == self.organization
-                && self.ledgers.mirror.get_head(realm).is_none_or(|copy| copy.number <= head.number)
-        })
+        let Ledgers { governed, mirror } = &self.ledgers;
+        governed.is_governed_by(realm, &self.organization)
+            && mirror.get_commit_count(realm) <= governed.get_commit_count(realm)
     }
 
     /// Ends the backoff of the repairs for which `link` is the first source.

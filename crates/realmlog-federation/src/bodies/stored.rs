@@ -73,9 +73,8 @@ impl Context {
             let governed = &context.ledgers.governed;
             // This node of the station may have missed the caller's invitation too. Its answer to a
             // caller that cannot prove the transfer must not depend on the commits and bodies that it has.
-            let is_unknown_member =
-                governed.get_head(&realm).is_some_and(|head| head.station == context.organization)
-                    && !governed.has_current_organization(&realm, &caller);
+            let is_unknown_member = governed.is_governed_by(&realm, &context.organization)
+                && !governed.has_current_organization(&realm, &caller);
             if is_unknown_member {
                 // A key that this node has installed since then does not void the transfer's certificate.
                 let key_epoch = context.station.get().and_then(|it| it.get_committed_key_epoch());

@@ -240,31 +240,21 @@ impl TransferAttempt {
     /// Waits for the copy, and pauses the realm if little remains. Fails with `replica_behind` if the
     /// client must submit the transfer again.
     async fn request_permit(mut self) -> Result<TransferPermit, Rejection> {
-        let (link, deadline) =
-            (Link::Organization(self.transfer.station), Instant::now() + COPY_WAIT);
-        let session = self.node.transport.connect(link, COPY_WAIT).await.ok();
-        let is_supported = self.node.offers_copies()?
-            && session
-                .as_ref()
-                .is_none_or(|session| session.protocol_version() >= ProtocolVersion::V3);
-        let (head, next_station) = (self.get_head()?, self.transfer.station);
-        require!(
-            !is_supported
-                || self.node.ledgers.governed.has_current_organization(&self.realm, &next_station),
-            InvalidTransfer,
-            "organization {next_station} has no member in realm {}",
-            self.realm
-        );
+        let deadline = Instant::now() + COPY_WAIT;
+        if !self.node.offers_copies()? {
+            return self.permit_uncopied_transfer().await;
+        }
+        let session = self.connect_to_next_station().await?;
+        let head = self.get_head()?;
         let status = match &session {
-            _ if !is_supported => Some(CopyStatus::Unsupported),
+            Some(session) if session.protocol_version() < ProtocolVersion::V3 => {
+                Some(CopyStatus::Unsupported)
+            }
             Some(session) => self.request_copy(session, &head, deadline).await,
             None => None,
         };
         let is_caught_up = match status {
-            Some(CopyStatus::Unsupported) => {
-                self.node.check_uncopied_transfer(self.realm, &self.transfer).await?;
-                return Ok(TransferPermit { confirmed_head: None, _attempt: self });
-            }
+            Some(CopyStatus::Unsupported) => return self.permit_uncopied_transfer().await,
             Some(CopyStatus::Refused(rejection)) => {
                 let cause = describe_cause(Some(&rejection));
                 return Err(self.describe_failure(reject!(InvalidTransfer, "refuses it{cause}")));
@@ -303,6 +293,27 @@ impl TransferAttempt {
             head.number + 1,
             describe_cause(failure.as_ref())
         ))
+    }
+
+    async fn permit_uncopied_transfer(self) -> Result<TransferPermit, Rejection> {
+        self.node.check_uncopied_transfer(self.realm, &self.transfer).await?;
+        Ok(TransferPermit { confirmed_head: None, _attempt: self })
+    }
+
+    /// Returns `None` if the next station is unreachable, and fails if it could never copy the realm.
+    async fn connect_to_next_station(&self) -> Result<Option<Session>, Rejection> {
+        let (realm, station, transport) = (self.realm, self.transfer.station, &self.node.transport);
+        require!(
+            transport.directory().get_organization(&station).is_some(),
+            InvalidTransfer,
+            "organization {station} is not in the consortium's directory"
+        );
+        require!(
+            self.node.ledgers.governed.has_current_organization(&realm, &station),
+            InvalidTransfer,
+            "organization {station} has no member in realm {realm}"
+        );
+        Ok(transport.connect(Link::Organization(station), COPY_WAIT).await.ok())
     }
 
     /// Returns the hash of the paused realm's head, if the next station confirms it within [`MAX_PAUSE`].
@@ -387,11 +398,6 @@ impl Node {
             entry.is_accepted_transfer(),
             InvalidTransfer,
             "the acceptance is not signed by organization {next_station}"
-        );
-        require!(
-            self.transport.directory().get_organization(&next_station).is_some(),
-            InvalidTransfer,
-            "organization {next_station} is not in the consortium's directory"
         );
         self.check_acceptance_key(&event.action, true)?;
         self.check_station_rules(entry).await
