@@ -29,6 +29,9 @@ The first guess was to count every claim. But any organization can claim a realm
 
 A dishonest station can still keep the plain list failing with one realm of its own, until the operator denies it. Therefore a lag leaves `has_all_known_realms` alone: `tail --all` still starts, and a realm joined later begins at its first event.
 
+A circle's name is a body that arrives after the commit that adds the person. A lookup that misses while a name is null asks again with `complete=true`, since only the node knows whether that name is in transit or malformed.
+The same check for realm names was written and deleted: a realm's name arrived with its first page in every run.
+
 ## Hidden and absent events
 
 A hidden local event needed no source, and an absent one needed the station's lookup, so an outage told them apart. For a hidden event the node now also looks up an id that no event has, and returns that outcome.

@@ -286,7 +286,16 @@ export class Client {
     const { session } = this.#getWriter(id);
     const findCircle = async () => {
       const circles = await session.listCircles(computeMinCommit(head));
-      return this.getCircle(id, selectCircle(id, references, circles));
+      try {
+        return this.getCircle(id, selectCircle(id, references, circles));
+      } catch (error) {
+        if (circles.every(({ name }) => name !== null)) throw error;
+      }
+      // A name that is in transit can be the one in `references`.
+      const list = await session.fetchJson<{ circles: typeof circles }>("/circles", {
+        complete: "true",
+      });
+      return this.getCircle(id, selectCircle(id, references, list.circles));
     };
     try {
       return await findCircle();

@@ -50,6 +50,8 @@ def run_scenario():
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 10)
         connection.settimeout(60)
         connection.connect(("127.0.0.1", node.client_port))
+        connection.sendall(b"GET /v1/pipeline HTTP/1.1\r\nconnection: upgrade\r\nupgrade: realmlog-pipeline\r\n\r\n")
+        assert connection.recv(4096).startswith(b"HTTP/1.1 101")
         connection.sendall(requests)
         connections.append(connection)
         select.select([connection], [], [], 30)

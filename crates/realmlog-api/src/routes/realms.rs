@@ -13,6 +13,8 @@ use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_protocol::{
     CircleId, ErrorCode, GrantKind, Identity, Membership, RealmId, Role, require,
 };
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -320,14 +322,24 @@ async fn get_head(
     Ok(state.encode_response(&realm, head))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct CircleQuery {
+    /// The read reflects at least this commit, or fails with `replica_behind`.
+    min_commit: Option<u64>,
+    /// Fails with `replica_behind` instead of omitting a name that is in transit.
+    complete: Option<bool>,
+}
+
 /// Lists the circles in the caller's scope and their ancestors.
-#[utoipa::path(get, path = "/v1/realms/{realm}/circles", params(("realm" = String, Path), ReadQuery),
+#[utoipa::path(get, path = "/v1/realms/{realm}/circles", params(("realm" = String, Path), CircleQuery),
     responses((status = OK, body = CircleList)))]
 async fn list_circles(
     state: State,
     reader: Reader,
     Path(realm): Path<RealmId>,
-    Query(query): Query<ReadQuery>,
+    Query(query): Query<CircleQuery>,
 ) -> Result<Json<CircleList>> {
     let read = |source: &RealmSource<'_>| build_circle_list(source, &reader.bundle);
     // An organization fetches a circle's name and secret only after its first member has joined.
@@ -335,7 +347,12 @@ async fn list_circles(
     loop {
         let (list, lacks_descriptor) =
             reader.read_realm(&state, realm, query.min_commit, read).await?;
-        if !lacks_descriptor || !wait.wait().await {
+        if lacks_descriptor
+            && query.complete == Some(true)
+            && state.node.check_realm(&realm).is_ok()
+        {
+            wait.wait_or_fail(&realm).await?;
+        } else if !lacks_descriptor || !wait.wait().await {
             return Ok(state.encode_response(&realm, list));
         }
     }

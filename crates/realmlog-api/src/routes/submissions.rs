@@ -7,8 +7,10 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use realmlog_client::{Denial, SubmitRequest, SubmitResponse};
-use realmlog_protocol::{Outcome, Submission, decode};
+use realmlog_protocol::{Outcome, Submission, decode, require};
 use realmlog_station::{ClientId, encode_outcomes};
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -16,7 +18,7 @@ use crate::ApiState;
 use crate::connections::ClientConnection;
 use crate::denials::{Attempt, MAX_DENIALS, SiblingDenials, select_denials};
 use crate::error::Result;
-use crate::extract::{JsonBody, State, check_batch_length};
+use crate::extract::{JsonBody, Query, State, check_batch_length};
 use crate::reader::LiveReader;
 
 pub(super) fn list_routes() -> Routes {
@@ -70,11 +72,23 @@ async fn submit_all(
     outcomes
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+struct DenialQuery {
+    /// Fails with `replica_behind` instead of omitting the denials of a node that does not answer.
+    complete: Option<bool>,
+}
+
 /// Lists the recent requests of the caller and the caller's agents that lacked authority, newest first.
 ///
 /// The header `realmlog-missing-nodes` lists the nodes that have not answered, if there are any.
-#[utoipa::path(get, path = "/v1/denials", responses((status = OK, body = Vec<Denial>)))]
-async fn list_denials(state: State, LiveReader(reader): LiveReader) -> Result<impl IntoResponse> {
+#[utoipa::path(get, path = "/v1/denials", params(DenialQuery), responses((status = OK, body = Vec<Denial>)))]
+async fn list_denials(
+    state: State,
+    LiveReader(reader): LiveReader,
+    Query(query): Query<DenialQuery>,
+) -> Result<impl IntoResponse> {
     let grant = reader.bundle.grant_id;
     let SiblingDenials { mut denials, missing_nodes } =
         state.node.fetch_sibling_denials(grant).await;
@@ -82,5 +96,10 @@ async fn list_denials(state: State, LiveReader(reader): LiveReader) -> Result<im
     denials.sort_by_key(|denial| Reverse(denial.timestamp));
     denials.truncate(MAX_DENIALS);
     let indexes = Vec::from_iter(missing_nodes.iter().map(ToString::to_string)).join(", ");
+    require!(
+        indexes.is_empty() || query.complete != Some(true),
+        ReplicaBehind,
+        "the list lacks the denials of nodes {indexes}, which have not answered"
+    );
     Ok(((!indexes.is_empty()).then_some([("realmlog-missing-nodes", indexes)]), Json(denials)))
 }

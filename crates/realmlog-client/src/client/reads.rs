@@ -1,6 +1,7 @@
 //! Authenticated reads, and the resolution of names to ids.
 
 use realmlog_protocol::{Action, CircleId, ErrorCode, EventId, Identity, OrganizationId, RealmId};
+use serde_json::json;
 
 use super::circle_paths::{select_circle, split_circle_path};
 use crate::transport::Request;
@@ -144,9 +145,10 @@ impl Client {
         }
     }
 
-    /// Returns the recent denials of requests under this client's grant, newest first.
+    /// Returns the recent denials of requests under this client's grant, newest first. Fails with
+    /// `replica_behind` if a node of the organization does not answer.
     pub async fn list_denials(&self) -> Result<Vec<Denial>> {
-        self.get_json("/v1/denials", &()).await
+        self.get_json("/v1/denials", &[("complete", true)]).await
     }
 
     /// Gives `person`, of another organization, a name that only this person and their agents see.
@@ -230,7 +232,13 @@ impl Client {
         realm: RealmId,
         circle_path: &str,
     ) -> Result<(RealmId, CircleId)> {
-        Ok((realm, select_circle(realm, circle_path, &self.list_circles(realm).await?.circles)?))
+        let mut list = self.list_circles(realm).await?;
+        let lacks_name = list.circles.iter().any(|view| view.name.is_none());
+        if lacks_name && select_circle(realm, circle_path, &list.circles).is_err() {
+            let query = json!({ "complete": true, "min_commit": list.head.get_min_commit() });
+            list = self.get_json(&format!("/v1/realms/{realm}/circles"), &query).await?;
+        }
+        Ok((realm, select_circle(realm, circle_path, &list.circles)?))
     }
 
     async fn query_realms(&self, reference: &str, pending: Option<bool>) -> Result<Vec<RealmView>> {

@@ -289,6 +289,13 @@ class Client:
 
         async def find_circle() -> Circle:
             views = (await session.fetch_json("/circles", min_commit=min_commit))["circles"]
+            try:
+                return self.get_circle(realm["id"], select_circle(realm["id"], references, views))
+            except RealmlogError:
+                if all(view["name"] is not None for view in views):
+                    raise
+            # A name that is in transit can be the one in `references`.
+            views = (await session.fetch_json("/circles", complete="true"))["circles"]
             return self.get_circle(realm["id"], select_circle(realm["id"], references, views))
 
         try:

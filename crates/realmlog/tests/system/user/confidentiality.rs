@@ -138,6 +138,18 @@ async fn write_only_agent_writes_and_reads_nothing() {
 }
 
 #[tokio::test]
+async fn denials_of_a_silent_node_are_not_omitted() {
+    let project = Project::start(3).await;
+    let organization = project.federation.organization(0);
+    project.alice.list_denials().await.unwrap();
+    organization.node(2).stop().await.unwrap();
+    let reader = crate::partners::create_reader(&project.alice, organization.node(0));
+    let read = || async { Ok(reader.list_realms().await?) };
+    realmlog_testkit::retry_until_ok(crate::support::TIMEOUT, read).await.unwrap();
+    assert_eq!(get_error_code(reader.list_denials().await), ErrorCode::ReplicaBehind);
+}
+
+#[tokio::test]
 async fn revoked_reader_learns_only_which_link_ended() {
     let project = Project::start(1).await;
     let Project { alice, realm, tasks, .. } = &project;
