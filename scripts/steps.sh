@@ -6,6 +6,10 @@ step_directory=$(mktemp -d)
 step_names=()
 trap 'rm -rf "$step_directory"' EXIT
 
+has_overlapping_steps() {
+  [ "$(nproc)" -ge 16 ]
+}
+
 # execute_step NAME COMMAND...: records the output, exit status and duration of COMMAND.
 execute_step() {
   local path=$step_directory/$1 start_seconds=$SECONDS status=0
@@ -43,7 +47,7 @@ start_step() {
     echo "started $1 at $(date +%T)"
     execute_step "$@"
   ) &
-  if [ "$(nproc)" -lt 16 ]; then
+  if ! has_overlapping_steps; then
     tail --lines +1 --follow --sleep-interval 0.2 --pid $! "$step_directory/$1.log"
     touch "$step_directory/$1.printed"
   fi

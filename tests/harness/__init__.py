@@ -25,7 +25,7 @@ from harness.environment import (
 )
 from harness.files import find_files_with, measure_directory, sample_disk_usage
 from harness.fixtures import open_fixture
-from harness.http_proxies import DelayingProxy, FaultProxy, PlainBatchProxy, fail_first_batch
+from harness.http_proxies import DelayingProxy, FaultProxy, fail_first_batch
 from harness.load_balancers import find_tunnel_node, start_haproxy, start_nginx
 from harness.mcp import McpServer
 from harness.nodes import (

@@ -76,13 +76,6 @@ class DelayingProxy(FaultProxy):
         return response
 
 
-class PlainBatchProxy(FaultProxy):
-    """Drops the query of a compressed batch, which a node of version 0.2.0 ignores."""
-
-    def forward_request(self, method, path, body, headers):
-        return super().forward_request(method, path.removesuffix("?encoding=zlib"), body, headers)
-
-
 def fail_first_batch(fault):
     """Return a `select_fault` function that applies `fault` to the first POST /v1/batch only."""
     faults = [fault]

@@ -82,10 +82,6 @@ class Member:
             status, code = error.code, problem.get("code")
         return status, code, round(time.monotonic() - start_time, 2)
 
-    def read_peak_megabytes(self):
-        with open(f"/proc/{self.node.process.pid}/status") as file:
-            return next(int(line.split()[1]) >> 10 for line in file if line.startswith("VmHWM"))
-
     def restart_node(self):
         self.node.stop_server()
         self.node.start_server()
