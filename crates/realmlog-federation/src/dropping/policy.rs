@@ -38,6 +38,9 @@ impl Context {
         // A transfer or a recovery imports all that the governed ledger lacks.
         match self.ledgers.governed.get_head(realm) {
             _ if has_later_station => {}
+            // The realm's station still serves what the copy for a transfer lacks.
+            _ if head.station != self.organization
+                && self.ledgers.governed.has_incoming_copy(realm) => {}
             Some(governed_head)
                 if [governed_head.station, head.station] == [self.organization; 2] =>
             {

@@ -67,6 +67,8 @@ struct CopyMonitor {
     /// The highest `commit_count` so far, and when it was first reported.
     best_progress: (u64, Instant),
     answer_time: Instant,
+    /// When the copy last advanced, or waited for the archive.
+    activity_time: Instant,
     /// The head of the previous request.
     requested_number: Option<u64>,
     failed_pause_count: u32,
@@ -79,6 +81,7 @@ impl CopyMonitor {
             progress: CopyProgress::default(),
             best_progress: (0, now),
             answer_time: now,
+            activity_time: now,
             requested_number: None,
             failed_pause_count: 0,
             next_pause_time: now,
@@ -88,7 +91,9 @@ impl CopyMonitor {
     fn record_progress(&mut self, progress: CopyProgress, head_number: u64, now: Instant) {
         let commit_count = progress.commit_count.min(head_number + 1);
         if commit_count > self.best_progress.0 {
-            self.best_progress = (commit_count, now);
+            (self.best_progress, self.activity_time) = ((commit_count, now), now);
+        } else if progress.awaits_archive {
+            self.activity_time = now;
         }
         (self.progress, self.answer_time) = (CopyProgress { commit_count, ..progress }, now);
     }
@@ -113,9 +118,8 @@ impl CopyMonitor {
             InvalidTransfer,
             "has not confirmed its copy in {MAX_FAILED_PAUSES} pauses of {MAX_PAUSE:?}"
         );
-        let CopyProgress { failure, awaits_archive, .. } = &self.progress;
-        let timeout = if *awaits_archive { ARCHIVE_STALL_TIMEOUT } else { STALL_TIMEOUT };
-        if now - self.best_progress.1 < timeout {
+        let (failure, duration) = (&self.progress.failure, now - self.best_progress.1);
+        if now - self.activity_time < STALL_TIMEOUT && duration < ARCHIVE_STALL_TIMEOUT {
             return Ok(());
         }
         let code = match failure.as_ref().map(|failure| failure.code) {
@@ -123,7 +127,10 @@ impl CopyMonitor {
             _ => ErrorCode::InvalidTransfer,
         };
         let cause = describe_cause(failure.as_ref());
-        Err(Rejection::new(code, format!("has copied no commit for {timeout:?}{cause}")))
+        Err(Rejection::new(
+            code,
+            format!("has copied no commit for {}s{cause}", duration.as_secs()),
+        ))
     }
 }
 
@@ -439,10 +446,25 @@ mod tests {
                 progress: CopyProgress { commit_count: 1, failure, awaits_archive },
                 best_progress: (1, now - Duration::from_secs(stalled_seconds)),
                 answer_time: now - Duration::from_secs(silent_seconds),
+                activity_time: now
+                    - Duration::from_secs(if awaits_archive { 0 } else { stalled_seconds }),
                 failed_pause_count: failed_pauses,
                 ..CopyMonitor::new(now)
             };
             assert_eq!(monitor.check_timeouts(now).err().map(|failure| failure.code), expected);
+        }
+    }
+
+    #[test]
+    fn restart_after_a_long_wait_for_the_archive_is_no_stall() {
+        let start_time = Instant::now();
+        let mut monitor = CopyMonitor::new(start_time);
+        for (seconds, awaits_archive, is_pending) in
+            [(300, true, true), (305, false, true), (330, false, false)]
+        {
+            let now = start_time + Duration::from_secs(seconds);
+            monitor.record_progress(CopyProgress { awaits_archive, ..Default::default() }, 9, now);
+            assert_eq!(monitor.check_timeouts(now).is_ok(), is_pending, "after {seconds} s");
         }
     }
 
