@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::{INCOMING_COPY_METADATA, Ledger, LedgerBatch, LedgerError};
-use realmlog_protocol::{RealmId, decode, encode};
+use realmlog_protocol::{KeyEpoch, RealmId, decode, encode};
 
 use super::{Failure, Machine};
 
@@ -11,6 +11,8 @@ use super::{Failure, Machine};
 pub(crate) struct IncomingCopy {
     /// The tenure that the transfer would begin.
     pub tenure: u32,
+    /// The key epoch in which the copy began. A loss of data since then has changed the key epoch.
+    pub key_epoch: Option<KeyEpoch>,
     /// The commits that the station still held from its own earlier tenure.
     pub initial_commit_count: u64,
     /// Whether the station has held the realm before, so that its archive may have erased bodies of it.

@@ -327,11 +327,13 @@ impl Node {
             StationUnavailable,
             "it has not recovered its own tenure of realm {realm}"
         );
+        let key_epoch = self.read_state().get_key_epoch();
         let initial_commit_count = governed.get_commit_count(&realm);
         let copy = IncomingCopy {
             tenure,
             ..earlier.unwrap_or(IncomingCopy {
                 tenure,
+                key_epoch,
                 initial_commit_count,
                 has_earlier_copy: head.is_some()
                     || self.read_state().incomplete_realms.contains_key(&realm),
@@ -351,7 +353,8 @@ impl Node {
         let (governed, health) = (&self.ledgers.governed, self.consensus.get_health());
         let Some(copy) = IncomingCopy::read(governed, &realm) else { return Ok(()) };
         // The lost commits may hold the transfer, after which the former station has deleted its copy.
-        if !self.shared_state.mode.borrow().is_whole() {
+        let mode = *self.shared_state.mode.borrow();
+        if !mode.is_operational || (mode.is_recovering && mode.key_epoch != copy.key_epoch) {
             return Ok(());
         }
         let (commit_count, mirror_head) =
