@@ -50,8 +50,19 @@ impl Client {
     /// Returns the cursors with which [`Self::subscribe_to_all_realms`] starts now. Fails with
     /// `replica_behind` if every node omits a known realm, which would start at its first event.
     pub async fn get_current_cursors(&self) -> Result<BTreeMap<RealmId, Cursor>> {
-        let realms = self.list_all_realms().await?.into_iter().filter(|realm| !realm.is_pending);
-        Ok(realms.map(|realm| (realm.id, realm.head.get_cursor())).collect())
+        let list = self.list_all_realms().await?;
+        let realms = list.realms.into_iter().filter(|realm| !realm.is_pending);
+        let mut cursors =
+            BTreeMap::from_iter(realms.map(|realm| (realm.id, realm.head.get_cursor())));
+        for (id, text) in list.start_cursors {
+            let cursor = text.parse().map_err(|_| {
+                crate::ClientError::InvalidResponse(format!(
+                    "start cursor {text:?} is not COMMIT.INDEX"
+                ))
+            })?;
+            cursors.insert(id, cursor);
+        }
+        Ok(cursors)
     }
 }
 

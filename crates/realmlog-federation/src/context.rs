@@ -57,6 +57,7 @@ pub(crate) struct Context {
     pub station_shares: crate::dropping::StationShares,
     pub erasures: crate::erasure::Erasures,
     pub incidents: misbehaviour::Incidents,
+    pub succession_support: crate::succession_support::SuccessionSupport,
     /// Asks for an fsync of the mirror.
     pub sync_request: tokio::sync::Notify,
     pub realm_added: tokio::sync::Notify,

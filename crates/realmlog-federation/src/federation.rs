@@ -8,12 +8,12 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::{
-    AppliedBatch, CertifiedCommit, CommitId, Fork, Ledgers, RealmHead, RedactionChain, RepairScope,
-    ThreadPriority,
+    AppliedBatch, CertifiedCommit, CommitId, Fork, LateTransfer, Ledgers, RealmHead,
+    RedactionChain, RepairScope, ThreadPriority,
 };
 use realmlog_protocol::{
-    Body, CommitCertificate, Cursor, Entry, ErrorCode, EvidenceId, Hash, KeyEpoch, OrganizationId,
-    RealmId, Rejection, Resume, Signed, Timestamp,
+    Body, CommitCertificate, CommitHeader, Cursor, Entry, ErrorCode, EvidenceId, Hash, KeyEpoch,
+    OrganizationId, RealmId, Rejection, Resume, Signed, Timestamp,
 };
 use realmlog_transport::{Link, NodeId, Transport};
 
@@ -50,11 +50,24 @@ pub trait StationLink: Send + Sync + 'static {
     fn report_peer_ahead(&self, realm: RealmId, commit_number: u64, key_epoch: KeyEpoch);
 
     /// Returns the number of the last commit of `realm` that precedes every loss, if the station may
-    /// have lost commits of that realm and still orders it.
+    /// have lost commits of that realm and has not transferred it since.
     fn find_last_kept_commit(&self, realm: &RealmId) -> Option<u64>;
 
-    /// Returns whether commit `number` of `realm` follows a recovery that may have lost commits of it.
-    fn may_have_reused_position(&self, realm: &RealmId, number: u64) -> bool;
+    /// Returns whether every node of this organization decodes a commit with a succession.
+    fn has_succession_support(&self) -> bool;
+
+    /// Returns the headers of the station's successions in `realm`, oldest first, also after a release.
+    fn list_succession_headers(&self, realm: RealmId) -> Result<Vec<CommitHeader>, Rejection>;
+
+    /// Lists the transfers that [`Self::record_late_transfer`] has replicated.
+    fn list_late_transfers(&self) -> Vec<(RealmId, LateTransfer)>;
+
+    /// Replicates a verified transfer in lost commits of the governed `realm`, which stops it.
+    fn record_late_transfer(
+        &self,
+        realm: RealmId,
+        transfer: LateTransfer,
+    ) -> BoxFuture<'_, Result<(), Rejection>>;
 
     /// Returns `None` if no recovery concerns `realm`, and otherwise whether its claims are unsettled.
     /// While they are, only the recovery writes to its mirror.
@@ -125,6 +138,7 @@ impl Federation {
             dropping: Default::default(),
             erasures: Default::default(),
             incidents: Default::default(),
+            succession_support: Default::default(),
             sync_request: Default::default(),
             realm_added: Default::default(),
             recovery_lock: Default::default(),
@@ -134,6 +148,7 @@ impl Federation {
         context.load_policy_state();
         context.enforce_byte_quota();
         context.register_handlers();
+        context.start_announcing_succession_support();
         context.register_erasure_handler();
         context.register_stored_bodies_handler();
         context.enable_dropping()?;
@@ -157,6 +172,17 @@ impl Federation {
     pub fn start(&self, station: Arc<dyn StationLink>) {
         let _ = self.0.station.set(station);
         self.0.initial_heads.record_start();
+    }
+
+    /// Returns whether every node of `organization` is known to decode a commit with a succession.
+    pub fn has_succession_support(&self, organization: &OrganizationId) -> bool {
+        self.0.has_succession_support(organization)
+    }
+
+    /// Lists the connected organizations that cannot decode a succession, each with the realms in which
+    /// it waits before one.
+    pub fn list_members_awaiting_upgrade(&self) -> Vec<(OrganizationId, Vec<RealmId>)> {
+        self.0.list_members_awaiting_upgrade()
     }
 
     /// Ends all tasks.

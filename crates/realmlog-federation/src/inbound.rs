@@ -311,8 +311,9 @@ impl Context {
         let Some(reservation) = self.inbound.reserve_task_bytes(session.link(), byte_count) else {
             return responder.respond(&encode(&Response::Unavailable));
         };
+        let session = session.clone();
         self.spawn_task(async move {
-            responder.respond(&context.build_response(caller, request, byte_count > 0).await);
+            responder.respond(&context.build_response(session, request, byte_count > 0).await);
             drop(reservation);
         });
     }
@@ -342,17 +343,19 @@ impl Context {
             return responder.respond(&encode(&Response::Unavailable));
         };
         // Even short pages leave this thread: a restarted node asks for hundreds at once.
-        responder.respond(&self.build_response(caller, Request::History(page), true).await);
+        responder
+            .respond(&self.build_response(session.clone(), Request::History(page), true).await);
         // A session that closes has discarded the page.
         let _ = session.wait_until_sent().await;
     }
 
     async fn build_response(
         self: &Arc<Self>,
-        caller: OrganizationId,
+        session: Session,
         request: Request,
         is_large: bool,
     ) -> Vec<u8> {
+        let caller = session.peer().organization;
         if request == Request::MirroredHeads && !self.prepare_report(caller).await {
             return encode(&Response::Unavailable);
         }
@@ -369,10 +372,10 @@ impl Context {
                 Request::Bodies { .. } => self.inbound.acquire_remote_read(caller).await,
                 _ => None,
             };
-            let response = run_remote_read(move || context.serve_request(&caller, request)).await;
+            let response = run_remote_read(move || context.serve_request(&session, request)).await;
             return response.unwrap_or_else(|| encode(&Response::Unavailable));
         }
-        workers.run_job(is_large, move || context.serve_request(&caller, request)).await
+        workers.run_job(is_large, move || context.serve_request(&session, request)).await
     }
 
     fn reads_remote_history(&self, request: &Request) -> bool {
@@ -410,9 +413,12 @@ impl Context {
         });
     }
 
-    fn serve_request(&self, caller: &OrganizationId, request: Request) -> Vec<u8> {
+    fn serve_request(&self, session: &Session, request: Request) -> Vec<u8> {
+        let caller = &session.peer().organization;
         match request {
-            Request::History(page) => encode(&self.serve_history(caller, page)),
+            Request::History(page) => {
+                encode(&self.serve_history(caller, page, self.can_send_succession(session)))
+            }
             Request::Bodies { realm, cursors } => {
                 encode(&Response::Bodies(self.serve_bodies(caller, &realm, &cursors)))
             }

@@ -30,6 +30,7 @@ mod outbound;
 mod policy;
 mod recovery;
 mod status;
+mod succession_support;
 mod topology;
 pub mod wire;
 mod workers;

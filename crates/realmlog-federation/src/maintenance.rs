@@ -37,6 +37,7 @@ impl Context {
             }
             self.send_heads_for_comparison(round);
             self.prove_member_forks();
+            self.maintain_links_of_late_transfers();
             self.send_cursors();
             self.store_urgent_evidence();
             self.store_pooled_evidence();

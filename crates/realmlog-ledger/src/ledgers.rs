@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use realmlog_protocol::{EvidenceId, EvidenceObject, Identity, OrganizationId, RealmId};
+use realmlog_protocol::{
+    EvidenceId, EvidenceObject, Generation, Identity, OrganizationId, RealmId,
+};
 
 use crate::error::Result;
 use crate::evidence_closure::{EvidenceReader, load_closure};
@@ -29,6 +31,18 @@ impl Ledgers {
     /// Returns the higher head of `realm`.
     pub fn get_head(&self, realm: &RealmId) -> Option<RealmHead> {
         self.find_highest_head(realm).map(|(_, head)| head)
+    }
+
+    /// Returns the generation of the last succession in the longer log of `realm`.
+    pub fn get_generation(&self, realm: &RealmId) -> Option<Generation> {
+        loop {
+            let ledger = self.select_ledger(realm)?;
+            let generation = ledger.get_generation(realm);
+            // A takeover or release can drop the selected copy meanwhile.
+            if generation.is_some() || ledger.get_head(realm).is_some() {
+                return generation;
+            }
+        }
     }
 
     /// Lists the higher head of every realm, in id order.

@@ -29,6 +29,11 @@ impl Generation {
         self.offset == 0
     }
 
+    /// Returns whether `token` is so high that it cannot be a plain commit number.
+    pub fn has_offset(token: u64) -> bool {
+        token >= OFFSET_UNITS.start * OFFSET_UNIT
+    }
+
     /// Returns whether [`Self::create_successor`] can have returned this value.
     pub fn is_successor(&self) -> bool {
         OFFSET_UNITS.contains(&(self.offset / OFFSET_UNIT)) && self.first_commit < self.offset

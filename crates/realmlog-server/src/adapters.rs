@@ -10,10 +10,10 @@ use realmlog_api::{NodeView, SiblingDenials};
 use realmlog_federation::{
     Federation, FederationError, RealmCondition, StationLink, probe_commit_count,
 };
-use realmlog_ledger::{CertifiedCommit, CommitId, Fork, RealmHead, RedactionChain};
+use realmlog_ledger::{CertifiedCommit, CommitId, Fork, LateTransfer, RealmHead, RedactionChain};
 use realmlog_protocol::{
-    Body, CommitCertificate, Cursor, Entry, EvidenceId, GrantId, Hash, KeyEpoch, OrganizationId,
-    RealmId, Rejection, Timestamp, reject,
+    Body, CommitCertificate, CommitHeader, Cursor, Entry, EvidenceId, GrantId, Hash, KeyEpoch,
+    OrganizationId, RealmId, Rejection, Timestamp, reject,
 };
 use realmlog_station::{PeerCall, PeerServices, Station};
 use realmlog_transport::{Link, NodeId, Transport};
@@ -46,10 +46,6 @@ impl StationLink for StationAdapter {
         self.0.report_peer_ahead(realm, commit_number, key_epoch);
     }
 
-    fn may_have_reused_position(&self, realm: &RealmId, number: u64) -> bool {
-        self.0.may_have_reused_position(realm, number)
-    }
-
     fn find_last_kept_commit(&self, realm: &RealmId) -> Option<u64> {
         self.0.find_last_kept_commit(realm)
     }
@@ -68,6 +64,26 @@ impl StationLink for StationAdapter {
 
     fn find_unreported_key_epochs(&self, peer: &OrganizationId) -> Option<Range<KeyEpoch>> {
         self.0.find_unreported_key_epochs(peer)
+    }
+
+    fn has_succession_support(&self) -> bool {
+        self.0.has_succession_support()
+    }
+
+    fn list_succession_headers(&self, realm: RealmId) -> Result<Vec<CommitHeader>, Rejection> {
+        self.0.list_succession_headers(realm)
+    }
+
+    fn list_late_transfers(&self) -> Vec<(RealmId, LateTransfer)> {
+        self.0.list_late_transfers()
+    }
+
+    fn record_late_transfer(
+        &self,
+        realm: RealmId,
+        transfer: LateTransfer,
+    ) -> BoxFuture<'_, Result<(), Rejection>> {
+        self.0.record_late_transfer(realm, transfer).boxed()
     }
 
     fn record_fork(
@@ -116,6 +132,10 @@ impl PeerServices for FederationAdapter {
 
     fn request_lost_redactions(&self, realm: RealmId, expected: RedactionChain) {
         self.0.request_lost_redactions(realm, expected);
+    }
+
+    fn has_succession_support(&self, organization: &OrganizationId) -> bool {
+        self.0.has_succession_support(organization)
     }
 
     fn list_partner_organizations(&self) -> Vec<OrganizationId> {

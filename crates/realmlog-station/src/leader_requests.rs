@@ -53,6 +53,8 @@ pub(crate) enum LeaderRequest {
     },
     WriteAnnotations(Vec<Annotation>),
     AcceptMemberList(Signed<MemberList>),
+    RecordLateTransfer(RealmId, realmlog_ledger::LateTransfer),
+    ConfirmLateTransfer(RealmId, Hash),
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
@@ -139,6 +141,12 @@ impl Node {
             LeaderRequest::ReopenRealms(reopening) => encode(&self.reopen_realms(reopening).await?),
             LeaderRequest::MarkFork { realm, new_station } => {
                 encode(&self.mark_fork(realm, new_station).await?)
+            }
+            LeaderRequest::RecordLateTransfer(realm, transfer) => {
+                encode(&self.commit_late_transfer(realm, transfer).await?)
+            }
+            LeaderRequest::ConfirmLateTransfer(realm, hash) => {
+                encode(&self.commit_transfer_confirmation(realm, hash).await?)
             }
             LeaderRequest::AcceptTransfer(realm) => encode(&self.accept_transfer(realm).await?),
         })

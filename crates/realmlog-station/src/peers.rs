@@ -32,6 +32,9 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Lists the other organizations that share a realm with this one.
     fn list_partner_organizations(&self) -> Vec<OrganizationId>;
 
+    /// Returns whether every node of `organization` is known to decode a commit with a succession.
+    fn has_succession_support(&self, organization: &OrganizationId) -> bool;
+
     /// Fails if this organization has stopped following `realm` because its station misbehaved.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
 

@@ -46,9 +46,19 @@ impl Submitter {
         handle_outcomes: impl Fn(usize, &[Outcome]) + Send + Sync + 'static,
     ) -> Self {
         let counters = node.counters.clone();
-        let handler = Arc::new(move |token, outcomes: &[Outcome]| {
+        let send_outcomes = Arc::new(move |token, outcomes: &[Outcome]| {
             counters.record_outcomes(outcomes);
             handle_outcomes(token, outcomes);
+        });
+        let (weak_node, runtime) = (Arc::downgrade(&node), tokio::runtime::Handle::current());
+        let handler = Arc::new(move |token, outcomes: &[Outcome]| {
+            let node = weak_node.upgrade().filter(|node| node.has_unconfirmed_generation(outcomes));
+            let Some(node) = node else { return send_outcomes(token, outcomes) };
+            let (send_outcomes, mut outcomes) = (send_outcomes.clone(), outcomes.to_vec());
+            runtime.spawn(async move {
+                node.confirm_generations(&mut outcomes).await;
+                send_outcomes(token, &outcomes);
+            });
         });
         Self { node, client, handler, tasks: JoinSet::new() }
     }
@@ -75,10 +85,14 @@ impl Node {
                 body.content.truncate(MAX_BODY_BYTES + 1);
             }
         }
-        match self.is_single_part(&submissions) {
+        let mut outcomes = match self.is_single_part(&submissions) {
             true => self.submit_request(client, submissions).await,
             false => Box::pin(self.submit_in_sequence(client, submissions)).await,
+        };
+        if self.has_unconfirmed_generation(&outcomes) {
+            Box::pin(self.confirm_generations(&mut outcomes)).await;
         }
+        outcomes
     }
 
     fn is_single_part(&self, submissions: &[Submission]) -> bool {

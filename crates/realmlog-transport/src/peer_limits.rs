@@ -43,6 +43,10 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         // Requests to copy a realm for a transfer, and for its bodies.
         11 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         12 => (16 << 10, HandlerQuota),
+        // Announcements of support for successions.
+        7 => (SMALL_PAYLOAD_BYTES, Immediate),
+        // Questions about a realm's generation.
+        10 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         // Admitted events.
         16 => (8 << 20, HandlerQuota),
         // Revocation notices, heads, lookups, floors and left realms.

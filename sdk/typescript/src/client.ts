@@ -123,7 +123,8 @@ export class Client {
       const hasTriedAllNodes = attemptCount >= this.connection.endpoints.length;
       if (!list.is_incomplete || (list.has_all_known_realms && hasTriedAllNodes)) {
         const realms = list.realms.filter((realm) => !realm.is_pending);
-        return Object.fromEntries(realms.map(({ id, head }) => [id, computeCursor(head)]));
+        const cursors = Object.fromEntries(realms.map(({ id, head }) => [id, computeCursor(head)]));
+        return { ...cursors, ...list.start_cursors };
       }
       this.connection.preferNextNode(nodeIndex);
       const message = "no node can list all realms yet";

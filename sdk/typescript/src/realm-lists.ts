@@ -70,5 +70,6 @@ export async function completeRealmList(
     } else views.push(await readView(session));
   }
   const realms = views.filter((view) => view !== undefined).sort(compareViews);
-  return { realms, is_incomplete, has_all_known_realms };
+  const { start_cursors = {} } = list;
+  return { realms, is_incomplete, has_all_known_realms, start_cursors };
 }

@@ -61,6 +61,8 @@ export interface RealmList {
   is_incomplete: boolean;
   /** Any missing realm is refused by the mirror policy, or unknown to the node. */
   has_all_known_realms: boolean;
+  /** What a stream of all realms that starts now needs besides the cursors of `realms`. */
+  start_cursors?: Record<string, string>;
 }
 
 /** The result of a dry run against commit `commit_number`. */

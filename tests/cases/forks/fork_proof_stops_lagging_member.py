@@ -1,6 +1,6 @@
-"""A former station's proof of its own fork stops a member that has not applied the transfer yet.
+"""A member that a former station's fork has stopped follows the new station once the transfer is confirmed.
 
-The member then does not follow the new station. With `--control` it applies the transfer before the fork.
+Only that station's operator confirms it, by its hash. With `--control` the member applies the transfer before the fork.
 """
 
 import re
@@ -15,9 +15,16 @@ from harness import (
     restore_backup,
     retry_cli,
     run_case,
+    run_cli,
+    summarize_result,
     transfer_realm,
     wait_until,
 )
+
+
+def find_late_transfer(node, realm):
+    match = re.search(f"confirm-transfer {realm} ([0-9a-f]+)", node.run_command("doctor", check=False).stdout)
+    return match and match[1]
 
 
 def run_scenario():
@@ -46,7 +53,18 @@ def run_scenario():
     wait_until(lambda: re.search("forked|diverged", get_doctor_line(member, "realms") or ""), 60, "the proof at gamma")
     target.start_server()
     retry_cli("post", realm, "after the proof", "-c", "beta")
+    commit_hash = wait_until(lambda: find_late_transfer(former, realm), 60, "the late transfer in alpha's `doctor`")
+    if not IS_CONTROL:
+        assert not wait_until(has_head, 10), "gamma has applied a transfer that only a retired key has certified"
+    result = former.run_command("station", "confirm-transfer", realm, "ab" * 32, check=False)
+    assert result.returncode != 0 and "no late transfer" in result.stderr, summarize_result(result)
+    former.run_command("station", "confirm-transfer", realm, commit_hash)
+    former.restart_server()
     is_current = wait_until(has_head, 20)
+    if is_current:
+        retry_cli("post", realm, "after the confirmation", "-c", "gamma")
+        assert find_late_transfer(former, realm) is None, "`doctor` still asks for the confirmation"
+        assert "diverged" in run_cli("post", realm, "x", "-c", "alpha", check=False).stderr, "alpha orders the realm"
     return is_current, f"gamma has the station's head: {is_current}; {get_doctor_line(member, 'realms')}"
 
 

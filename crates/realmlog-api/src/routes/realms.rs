@@ -149,6 +149,8 @@ async fn build_realm_list(
 ) -> Result<RealmList> {
     state.node.wait_for_catch_up(None).await?;
     state.record_earlier_realms().await?;
+    // Read before the realms, so that the list has those of a recovery that has ended.
+    let start_cursors = state.list_start_cursors();
     let judge_floors = || -> Result<(bool, bool)> {
         let may_lack_realms = state.station.may_lack_realms();
         let has_all_known_realms = !may_lack_realms
@@ -214,7 +216,13 @@ async fn build_realm_list(
     }
     views.sort_by(|left, right| (&left.name, left.id).cmp(&(&right.name, right.id)));
     let is_incomplete = may_lack_realms || !has_all_known_realms;
-    Ok(RealmList { realms: views, is_incomplete, has_all_known_realms, ..RealmList::default() })
+    Ok(RealmList {
+        realms: views,
+        is_incomplete,
+        has_all_known_realms,
+        start_cursors,
+        ..RealmList::default()
+    })
 }
 
 fn may_be_id_prefix(reference: &str) -> bool {

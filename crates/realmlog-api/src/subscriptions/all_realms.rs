@@ -18,12 +18,13 @@ use realmlog_client::{
     AllRealmsRequest, EventQuery, HEARTBEAT_INTERVAL, InRealm, Problem, Progress, StaleReason,
     StreamPosition,
 };
-use realmlog_protocol::{ErrorCode, RealmId, Rejection, reject, require};
+use realmlog_protocol::{Cursor, ErrorCode, RealmId, Rejection, reject, require};
 use tokio::sync::broadcast;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
 
 use super::messages::{MAX_CHUNK_BYTES, add_realm_field, render_message};
+use super::start_marker::START_MARKER_ID;
 use super::stream::Subscriber;
 use crate::error::{ApiError, Result};
 use crate::reader::{Reader, RealmSource};
@@ -51,6 +52,7 @@ struct RealmEntry {
 struct AllRealmsStream {
     api: Arc<ApiState>,
     reader: Reader,
+    start_marker: Option<Cursor>,
     realms: HashMap<RealmId, RealmEntry>,
     due_realms: VecDeque<RealmId>,
     /// Pending invitations, and realms that have failed to open.
@@ -68,8 +70,9 @@ struct AllRealmsStream {
 pub(crate) async fn open_all_realms(
     api: Arc<ApiState>,
     reader: Reader,
-    request: AllRealmsRequest,
+    mut request: AllRealmsRequest,
 ) -> Result<Body> {
+    let start_marker = request.realms.remove(&START_MARKER_ID).and_then(|position| position.after);
     let count = request.realms.len();
     require!(
         count <= MAX_LISTED_REALMS,
@@ -84,6 +87,7 @@ pub(crate) async fn open_all_realms(
         membership_changes: api.hub.watch_memberships(),
         api,
         reader,
+        start_marker,
         realms: HashMap::default(),
         due_realms: VecDeque::new(),
         deferred_realms: VecDeque::new(),
@@ -199,10 +203,9 @@ impl AllRealmsStream {
     fn open_due_realms(&mut self) -> Result<()> {
         for _ in self.opening.len()..BATCH_REALMS {
             let Some(realm) = self.due_realms.pop_front() else { break };
-            let entry = &self.realms[&realm];
-            match if entry.is_followed { Ok(true) } else { self.is_selected(realm) } {
+            match self.prepare_realm(realm) {
                 Ok(true) => {
-                    let StreamPosition { after, min_commit } = entry.position;
+                    let StreamPosition { after, min_commit } = self.realms[&realm].position;
                     let query = EventQuery { after, min_commit, ..EventQuery::default() };
                     let subscriber =
                         Subscriber::open(self.api.clone(), self.reader.clone(), realm, query);
@@ -217,6 +220,20 @@ impl AllRealmsStream {
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::is_selected`], and gives a selected realm that precedes the start marker its position.
+    fn prepare_realm(&mut self, realm: RealmId) -> Result<bool> {
+        let is_selected = self.realms[&realm].is_followed || self.is_selected(realm)?;
+        let entry = self.realms.get_mut(&realm).expect("an active realm has an entry");
+        if let Some(marker) = self.start_marker
+            && is_selected
+            && entry.position.after.is_none()
+        {
+            let person = self.reader.bundle.get_identity();
+            entry.position.after = self.api.find_recovered_cursor(realm, &person, marker)?;
+        }
+        Ok(is_selected)
     }
 
     /// Fails if `realm` may be pending only because a recovery has lost its acceptance.

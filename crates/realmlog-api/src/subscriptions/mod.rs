@@ -11,6 +11,7 @@ mod hub;
 mod limits;
 mod messages;
 mod staleness;
+mod start_marker;
 mod stream;
 mod watchdog;
 

@@ -8,11 +8,14 @@ use realmlog_client::{
     RecordPage, RecordResponse, RecordView,
 };
 use realmlog_ledger::LedgerKind;
-use realmlog_protocol::{Cursor, Generation, RealmId, reject, require};
+use realmlog_protocol::{Cursor, ErrorCode, Generation, RealmId, reject, require};
 
 use crate::ApiState;
 use crate::error::Result;
 use crate::reader::RealmSource;
+
+/// How long a read waits for a commit before this node asks whether it is lost.
+const LOSS_CHECK_DELAY: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// A response that holds positions of one realm.
 pub(crate) trait EncodeTokens {
@@ -93,11 +96,12 @@ impl ApiState {
         Ok(Some(number))
     }
 
-    /// Fails if a token of `query` is far beyond the mirror's head. It can be of another generation
-    /// or ahead of a lagging mirror, so only the station's head makes the error final.
+    /// Fails if a token of `query` is not of the mirror's generation or far beyond its head. It can be of
+    /// a lost history or ahead of a lagging mirror, so only the station's answer makes the error final.
     async fn check_mirror_distance(&self, realm: RealmId, query: EventQuery) -> Result<()> {
         let cursors = [query.after, query.before].into_iter().flatten();
         let token = cursors.map(|cursor| cursor.commit_number).chain(query.min_commit).max();
+        let token = token.filter(|token| Generation::has_offset(*token));
         let (Some(token), Some(head)) = (token, self.ledgers.get_head(&realm)) else {
             return Ok(());
         };
@@ -105,27 +109,53 @@ impl ApiState {
             let generation = self.station.get_generation(&realm);
             generation.check_distance(generation.decode_commit(token)?, head_number)
         };
-        if check_distance(head.number).is_ok() {
+        let is_fitting = || check_distance(head.number).is_ok();
+        if head.station == self.organization
+            || (is_fitting() && !self.station.get_generation(&realm).is_original())
+        {
             return Ok(());
         }
-        let commit_count = self.station.probe_commit_count(head).await.ok_or_else(|| {
+        let reject_silence = || {
             reject!(
-                ReplicaBehind,
-                "commit {token} is far beyond this node's head of realm {realm}, and its station does not answer"
+                StationUnavailable,
+                "commit {token} is far from this node's head of realm {realm}, and its station does not answer"
             )
-        })?;
-        // The barrier makes the generation final.
+        };
+        if !self.station.refresh_generation(realm).await {
+            return Err(reject_silence().into());
+        }
+        if is_fitting() || self.decode_query(&realm, query).is_err() {
+            return Ok(());
+        }
+        let commit_count =
+            self.station.probe_commit_count(head).await.ok_or_else(reject_silence)?;
+        // The barrier makes a stored generation final.
         self.station.read_authority().await?;
         Ok(check_distance(commit_count.saturating_sub(1))?)
     }
 
     /// Waits for the last commit that `query` needs. Pass the result to [`Self::confirm_query`].
     pub(crate) async fn wait_for_query(&self, realm: RealmId, query: EventQuery) -> Result<()> {
+        self.check_mirror_distance(realm, query).await?;
+        let generation = self.station.get_generation(&realm);
         let decoded = self.decode_query(&realm, query).map_err(|_| {
             reject!(ReplicaBehind, "this node has not applied the recovery of realm {realm}")
         })?;
-        self.check_mirror_distance(realm, query).await?;
-        self.hub.wait_for_commit(realm, decoded.get_required_commit()).await
+        let wait = self.hub.wait_for_commit(realm, decoded.get_required_commit());
+        // The commit may be lost, and the succession that says so may be far off.
+        let detect_loss = async {
+            tokio::time::sleep(LOSS_CHECK_DELAY).await;
+            Box::pin(self.station.refresh_generation(realm)).await;
+            if self.station.get_generation(&realm) == generation {
+                std::future::pending::<()>().await;
+            }
+            Err(reject!(ReplicaBehind, "realm {realm} has been recovered").into())
+        };
+        tokio::select! {
+            biased;
+            result = wait => result,
+            result = detect_loss => result,
+        }
     }
 
     /// Returns `query` with positions in place of its tokens. Call it after a read barrier, which makes
@@ -136,6 +166,11 @@ impl ApiState {
         query: EventQuery,
         wait_result: Result<()>,
     ) -> Result<EventQuery> {
+        if let Err(error) = &wait_result
+            && error.0.code == ErrorCode::StationUnavailable
+        {
+            return Err(reject!(ReplicaBehind, "{}", error.0.message).into());
+        }
         let decoded = self.decode_query(&realm, query)?;
         // A retry would skip the events up to such a cursor.
         if wait_result.is_err()

@@ -19,16 +19,8 @@ impl Client {
         }
         let query = ReadQuery { min_commit: self.get_min_commit(realm) };
         let path = format!("/v1/realms/{realm}/station-head");
-        let result = self.get_from_upgraded_node(&path, &query).await;
+        let result = self.get_json(&path, &query).await;
         result.inspect(|head| _ = self.observe_head(realm, head))
-    }
-
-    /// Like [`Self::get_station_head`], but succeeds at once if no node is upgraded to ask stations.
-    pub async fn wait_for_station_head(&self, realm: RealmId) -> Result<()> {
-        match self.get_station_head(realm).await {
-            Err(error) if error.code() != ErrorCode::UpgradeRequired => Err(error),
-            _ => Ok(()),
-        }
     }
 
     /// Returns the realms of this client's person that its scope includes. Fails with
@@ -46,13 +38,7 @@ impl Client {
 
     /// Like [`Self::list_realms`], but omits the realms that the node cannot serve yet, and says so.
     pub async fn get_realm_list(&self) -> Result<RealmList> {
-        match self.fetch_realm_list(RealmListQuery::default()).await {
-            Err(error) if error.code() == ErrorCode::UpgradeRequired => {
-                let realms = self.get_json("/v1/realms", &()).await?;
-                self.complete_realm_list(RealmList { realms, ..RealmList::default() }).await
-            }
-            result => result,
-        }
+        self.fetch_realm_list(RealmListQuery::default()).await
     }
 
     /// Like [`Self::get_realm_list`], after the node has asked every station for its heads. Waits
@@ -77,7 +63,7 @@ impl Client {
     pub async fn list_unreadable_holds(&self, realm: RealmId) -> Result<Vec<CircleId>> {
         let query = ReadQuery { min_commit: self.get_min_commit(realm) };
         let path = format!("/v1/realms/{realm}/unreadable-holds");
-        self.get_from_upgraded_node(&path, &query).await.map(|UnreadableHolds { circles }| circles)
+        self.get_json(&path, &query).await.map(|UnreadableHolds { circles }| circles)
     }
 
     /// Like [`Self::list_unreadable_holds`], for all realms that this person has left. It needs the
@@ -88,7 +74,7 @@ impl Client {
 
     /// Tries the nodes in turn, for at most `retry_timeout`, until one omits no realm. Once each
     /// node was tried, a list with `has_all_known_realms` suffices.
-    pub(crate) async fn list_all_realms(&self) -> Result<Vec<RealmView>> {
+    pub(crate) async fn list_all_realms(&self) -> Result<RealmList> {
         let transport = self.connection.transport();
         let mut backoff = transport.start_backoff();
         let mut attempt_count = 0;
@@ -99,7 +85,7 @@ impl Client {
             if !list.is_incomplete
                 || (list.has_all_known_realms && attempt_count >= transport.count_nodes())
             {
-                return Ok(list.realms);
+                return Ok(list);
             }
             transport.report_node_fault(node_index);
             let rejection = reject!(ReplicaBehind, "no node can list all realms yet");
@@ -113,10 +99,7 @@ impl Client {
         let mut backoff = transport.start_backoff();
         loop {
             let node_index = transport.get_preferred_index();
-            let list = match self.get_json("/v1/realm-list", &()).await {
-                Err(error) if error.code() == ErrorCode::NotFound => RealmList::default(),
-                result => result?,
-            };
+            let list: RealmList = self.get_json("/v1/realm-list", &()).await?;
             let views = self.find_realms(reference).await?;
             if !list.is_incomplete || !views.is_empty() {
                 return Ok(views);
@@ -128,7 +111,7 @@ impl Client {
         }
     }
 
-    /// Reads a route that an earlier release lacks. Tries each node once.
+    /// Reads a route that release 0.3.0 lacks. Tries each node once.
     pub(super) async fn get_from_upgraded_node<T: DeserializeOwned>(
         &self,
         path: &str,
@@ -149,8 +132,7 @@ impl Client {
     }
 
     async fn fetch_realm_list(&self, query: RealmListQuery) -> Result<RealmList> {
-        let result = self.get_json("/v1/realm-list", &query).await;
-        self.complete_realm_list(result.map_err(explain_missing_route)?).await
+        self.complete_realm_list(self.get_json("/v1/realm-list", &query).await?).await
     }
 
     /// Reads each realm again that is listed before this client's position, or known and unlisted.

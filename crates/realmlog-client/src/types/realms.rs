@@ -93,6 +93,10 @@ pub struct RealmList {
     /// Any missing realm is refused by the mirror policy, or unknown to the node.
     #[serde(default)]
     pub has_all_known_realms: bool,
+    /// What a stream of all realms that starts now needs besides the cursors of `realms`.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    #[schema(value_type = std::collections::BTreeMap<String, String>)]
+    pub start_cursors: std::collections::BTreeMap<RealmId, String>,
     /// With `ask_stations`: the stations that did not report all of their heads.
     #[schema(value_type = Vec<String>)]
     pub unreachable_stations: Vec<OrganizationId>,

@@ -118,7 +118,8 @@ impl Context {
         let bytes = if origin.link == Link::Bulk(self.transport.local_node()) {
             // A former station starts its mirror from its own governed ledger.
             let context = self.clone();
-            let serve = move || encode(&context.serve_history(&context.organization, request));
+            let serve =
+                move || encode(&context.serve_history(&context.organization, request, true));
             extract_page(self.workers.run_job(true, serve).await.into())?
         } else {
             let source = self.get_link_organization(origin.link);

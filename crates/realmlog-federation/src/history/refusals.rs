@@ -17,7 +17,8 @@ const MAX_REFUSALS_PER_SOURCE: usize = 256;
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
     "a retired key or a conflicting lineage certified the transfer in commit {}, and organization \
-     {} has not confirmed it; if it is genuine, add {} to federation.confirmed_transfers",
+     {} has not confirmed it; if it is genuine, its operator runs `realmlog station confirm-transfer`, \
+     or you add {} to federation.confirmed_transfers",
     .transfer.number, .transfer.former_station, .transfer.hash
 )]
 pub struct Refusal {

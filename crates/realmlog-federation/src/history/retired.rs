@@ -206,14 +206,14 @@ impl Context {
         Ok(())
     }
 
-    /// Reduces the log at `source` in memory, from its genesis, and returns its station after commit
-    /// `last_number`. Returns `None` unless those commits include `ancestor`.
-    pub async fn find_station_after_replay(
+    /// Reduces the log at `source` in memory, from its genesis, and returns its tenures after commit
+    /// `last_number`. Returns none unless those commits include `ancestor`.
+    pub async fn list_tenures_after_replay(
         self: &Arc<Self>,
         source: Origin,
         ancestor: CommitHeader,
         last_number: u64,
-    ) -> Result<Option<OrganizationId>> {
+    ) -> Result<Vec<(u64, OrganizationId)>> {
         let (realm, mut has_ancestor) = (ancestor.realm, false);
         let (mut dry_run, mut state) = (DryRun::new(self, realm, 0, false), RealmState::new(realm));
         let mut request =
@@ -227,7 +227,7 @@ impl Context {
             (dry_run, state) = dry_run.apply_commits(state, commits).await?;
         }
         let is_valid = has_ancestor && dry_run.unreduced_head.is_none();
-        Ok(state.get_settings().filter(|_| is_valid).map(|settings| settings.station))
+        Ok(if is_valid { state.list_tenures().to_vec() } else { Vec::new() })
     }
 
     /// Fails unless the log at `source` validly continues the governed one through `commit`.
@@ -322,6 +322,13 @@ impl Context {
             pages.push((repeat, end));
             (dry_run, state) = dry_run.apply_commits(state, commits).await?;
             let is_covered = self.covers_history(source.route, &page.run.certifier);
+            if is_covered
+                && dry_run.retired_transfers.is_empty()
+                && !source.route.is_recovery()
+                && self.is_on_abandoned_branch(&realm)
+            {
+                return Err(FederationError::RealmStopped(realm));
+            }
             // The own station has checked every tenure before its own.
             if is_covered && page.run.certifier.organization == self.organization {
                 return Ok(pages);

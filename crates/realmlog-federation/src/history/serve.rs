@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use realmlog_core::is_bug_planted;
 use realmlog_ledger::{HistoryPage, HistoryRequest, LedgerError, OversizedRun};
-use realmlog_protocol::{CertifiedRun, OrganizationId, RealmId};
+use realmlog_protocol::{CertifiedRun, Commit, OrganizationId, RealmId};
 use realmlog_store::StoreError;
 
 use crate::bodies::is_entitled_to_circle;
@@ -12,8 +12,18 @@ use crate::error::{FederationError, Result};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest, Response, RunWithBodies, encode_page};
 
 impl Context {
-    pub fn serve_history(&self, caller: &OrganizationId, request: PageRequest) -> Response {
-        match self.read_entitled_page(caller, request) {
+    /// Without `allows_succession`, the page ends before the first succession.
+    pub fn serve_history(
+        &self,
+        caller: &OrganizationId,
+        request: PageRequest,
+        allows_succession: bool,
+    ) -> Response {
+        let page = match allows_succession {
+            true => self.read_entitled_page(caller, request),
+            false => self.read_page_before_succession(caller, request),
+        };
+        match page {
             Ok(page) => {
                 let bytes = encode_page(&page);
                 self.counters.history_pages_served.add(1);
@@ -50,6 +60,27 @@ impl Context {
             .mirror
             .read_membership(realm, |state| state.find_station_at(state.get_head()?.header.number));
         station == Some(Some(*caller))
+    }
+
+    fn read_page_before_succession(
+        &self,
+        caller: &OrganizationId,
+        request: PageRequest,
+    ) -> Result<RunWithBodies> {
+        let find_succession = |page: &RunWithBodies| {
+            page.certified.run.commits.iter().position(Commit::has_succession)
+        };
+        let page = self.read_entitled_page(caller, request)?;
+        let page = match find_succession(&page) {
+            None => return Ok(page),
+            Some(0) => return Err(FederationError::Unavailable),
+            Some(index) => {
+                let last_number = request.first_number + index as u64 - 1;
+                self.read_entitled_page(caller, PageRequest { last_number, ..request })?
+            }
+        };
+        // A mirror extends a page to its next certificate.
+        if find_succession(&page).is_some() { Err(FederationError::Unavailable) } else { Ok(page) }
     }
 
     fn read_entitled_page(

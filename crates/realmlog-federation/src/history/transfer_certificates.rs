@@ -40,7 +40,8 @@ impl Context {
     pub fn serve_transfer_certificate(&self, commit: CommitReference, hash: Hash) -> Response {
         let certificate = match self.is_own_transfer(&commit.realm, commit.number, hash) {
             true => self.certify_commits(&[hash]).and_then(|mut certificates| certificates.pop()),
-            false => self.read_transfer_certificate(&commit.realm, commit.number),
+            false => (self.find_late_transfer_certificate(&hash))
+                .or_else(|| self.read_transfer_certificate(&commit.realm, commit.number)),
         };
         certificate.map_or(Response::NotFound, Response::TransferCertificate)
     }
@@ -53,6 +54,14 @@ impl Context {
                 .ledgers
                 .list_transfers(realm, number..=number)
                 .is_ok_and(|all| all.iter().any(is_match))
+    }
+
+    /// Returns the original certificate of a late transfer that the operator has confirmed. A new one
+    /// would prove that the current key has certified two histories.
+    fn find_late_transfer_certificate(&self, hash: &Hash) -> Option<CommitCertificate> {
+        let transfers = self.station.get()?.list_late_transfers();
+        let mut confirmed = transfers.iter().filter(|(_, transfer)| transfer.is_confirmed);
+        confirmed.find_map(|(_, transfer)| transfer.find_certificate(hash)).cloned()
     }
 
     fn read_transfer_certificate(&self, realm: &RealmId, number: u64) -> Option<CommitCertificate> {

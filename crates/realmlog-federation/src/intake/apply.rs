@@ -57,6 +57,10 @@ impl Context {
                 && (origin.route.is_recovery() || self.is_collecting_claims(realm) != Some(true));
         }
         self.is_accepting_peer_commits(realm)
+            // Only the pages of a confirmed transfer take that route in a stopped realm.
+            || (matches!(origin.route, Route::CoveredHistory { .. })
+                && self.is_on_abandoned_branch(realm)
+                && !self.is_paused_for_space(realm))
     }
 
     /// Like [`Self::is_accepting_commits`], for the log of any other organization.
@@ -211,7 +215,11 @@ impl Context {
     fn is_admissible(&self, delivery: &VerifiedDelivery, next_number: u64) -> bool {
         let (realm, origin, certifier) =
             (delivery.get_realm(), delivery.origin, &delivery.run.certifier);
-        if self.relies_on_retired_key(delivery) {
+        // A sibling that runs 0.3.0 could not decode the copy of a succession.
+        let has_succession = delivery.run.commits.iter().any(|it| it.get_succession().is_some());
+        if self.relies_on_retired_key(delivery)
+            || (has_succession && !self.has_own_succession_support())
+        {
             return false;
         }
         self.observe_key_epoch(certifier);
@@ -298,6 +306,7 @@ impl Context {
                 self.realm_added.notify_one();
             }
             self.enforce_station_policy(run.head.realm, &run.head.station);
+            self.follow_new_station(run.head.realm);
         }
         if has_foreign_run {
             self.forward_relayed_runs(&applied);

@@ -199,7 +199,9 @@ impl Context {
     fn judge_divergence(&self, realm: &RealmId, current: &VerifiedChain) -> Result<Verdict> {
         let number = current.get_last_number().min(self.get_next_number(realm).saturating_sub(1));
         let hashes = self.read_commit_hash(realm, number)?.zip(current.get_hash(number));
-        let is_diverged = hashes.is_some_and(|(applied, certified)| applied != certified);
+        // A branch that a transfer has taken from that station continues at the next one.
+        let is_diverged = hashes.is_some_and(|(applied, certified)| applied != certified)
+            && self.get_mirrored_station(realm) == Some(current.certifier.organization);
         Ok(if is_diverged { Verdict::Diverged } else { Verdict::MemberDiverged })
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use realmlog_ledger::LedgerBatch;
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Resume, Signed, decode, encode};
@@ -64,6 +64,8 @@ pub(crate) struct Incidents {
     unsynced_realms: Mutex<Vec<RealmId>>,
     /// The source and commit number of each conflict that the station has found while it did not sign.
     pub unproven_forks: Mutex<HashMap<(RealmId, Link), (Origin, u64)>>,
+    /// The sources of each diverged realm that are being pulled from, or that are on another branch.
+    pub(super) excluded_branch_sources: Mutex<HashSet<(RealmId, Link)>>,
 }
 
 impl Incidents {
@@ -181,6 +183,13 @@ impl Context {
         }
     }
 
+    /// Sends the gateway of `peer` the proofs that it could not decode before.
+    pub fn repeat_incidents(self: &Arc<Self>, peer: OrganizationId) {
+        if self.incidents.list_proofs().iter().any(|(_, proof)| proof.has_succession()) {
+            self.send_incidents(Link::Organization(peer));
+        }
+    }
+
     /// Keeps `incident` unless the realm already has one that is as severe.
     pub(super) fn record_incident(
         self: &Arc<Self>,
@@ -200,6 +209,12 @@ impl Context {
                 self.counters.proofs_stored.add(1);
                 self.incidents.charge_proof(&mut incident);
                 self.incidents.unsynced_realms.lock().push(realm);
+                if incident.verdict == Verdict::Diverged {
+                    // A station to which this branch leads may have listed its head already.
+                    let members = self.ledgers.mirror.list_current_organizations(&realm);
+                    (members.into_iter().filter(|member| *member != incident.station))
+                        .for_each(|member| self.inbound.forget_cursor(Link::Organization(member)));
+                }
                 record.incident = Some(incident);
             }
             is_new
@@ -248,6 +263,10 @@ impl Context {
                         .ledgers
                         .get_head(&realm)
                         .is_some_and(|head| head.station != incident.station)
+            });
+            record.incident.take_if(|incident| {
+                incident.proof.as_ref().is_some_and(|proof| proof.has_succession())
+                    && !self.can_send_succession(&session)
             });
             for message in self.build_messages(&record) {
                 if session.wait_until_queue_below(MAX_QUEUED_BYTES_BEFORE_PROOF).await.is_err() {

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use realmlog_core::VerifiedRun;
+use realmlog_core::{RealmState, VerifiedRun};
 use realmlog_protocol::{CommitHeader, RealmId};
 use realmlog_transport::Link;
 
@@ -16,35 +16,28 @@ use crate::wire::{CertifiedHeaders, MAX_PAGE_BYTES, Message, MisbehaviourProof, 
 use crate::workers::run_remote_read;
 
 impl Context {
-    /// Returns whether the log at `origin`, which ends at `last_number`, conflicts with the governed
-    /// one. If so, stores the proof and sends it there, as soon as the station signs.
+    /// Returns whether the log at `origin`, which ends at `last_number`, conflicts with this station's.
+    /// If so, stores the proof and sends it there. A station that does not sign finds no conflict.
     pub async fn detect_member_fork(
         self: &Arc<Self>,
         realm: RealmId,
         origin: Origin,
         last_number: u64,
     ) -> Result<bool> {
-        let governed = &self.ledgers.governed;
-        let Some(head) = governed.get_head(&realm) else { return Ok(false) };
-        let is_own_commit = |number| {
-            governed.read_membership(&realm, |state| state.find_station_at(number))
-                == Some(Some(self.organization))
-        };
-        // Hashes chain, so the highest common position decides.
-        let number = head.number.min(last_number);
+        let head = self.ledgers.governed.get_head(&realm);
         if self.certify_commits(&[]).is_none() {
-            return self.detect_unproven_fork(realm, origin, number).await;
-        }
-        if !is_own_commit(number) {
             return Ok(false);
         }
-        let Some((header, run)) = self.find_own_conflict(realm, origin, number).await? else {
+        let mut conflict = self.find_replaced_commit(realm, origin, last_number).await?;
+        if let (None, Some(head)) = (&conflict, head) {
+            // Hashes chain, so the highest common position decides.
+            conflict = self.find_own_conflict(realm, origin, head.number.min(last_number)).await?;
+        }
+        let Some((header, run)) = conflict else { return Ok(false) };
+        if self.key_epochs.is_conflicting(&run.certifier) {
             return Ok(false);
-        };
+        }
         let number = header.number;
-        if !is_own_commit(number) || self.key_epochs.is_conflicting(&run.certifier) {
-            return Ok(false);
-        }
         let certificate = self.certify_commits(&[header.compute_hash()]);
         let certificate = certificate.and_then(|mut certificates| certificates.pop());
         let certificate = certificate.ok_or(FederationError::Unavailable)?;
@@ -57,8 +50,15 @@ impl Context {
         ]));
 
         let member = self.get_link_organization(origin.link);
-        self.push_evidence(member, &[certificate_id], crate::evidence::Urgency::Immediate);
-        self.send_message(Link::Organization(member), &Message::Proof(proof.clone()));
+        let next_station = self.ledgers.get_head(&realm).map(|head| head.station);
+        for receiver in next_station
+            .filter(|id| ![self.organization, member].contains(id))
+            .into_iter()
+            .chain([member])
+        {
+            self.push_evidence(receiver, &[certificate_id], crate::evidence::Urgency::Immediate);
+            self.send_message(Link::Organization(receiver), &Message::Proof(proof.clone()));
+        }
         let incident = Incident {
             verdict: Verdict::MemberDiverged,
             commit_number: number,
@@ -73,29 +73,6 @@ impl Context {
         Ok(true)
     }
 
-    /// Like [`Self::detect_member_fork`] at the common commit `number`, for a station that cannot sign a
-    /// proof yet. Its restored log can conflict with a member's only after an earlier recovery.
-    async fn detect_unproven_fork(
-        self: &Arc<Self>,
-        realm: RealmId,
-        origin: Origin,
-        number: u64,
-    ) -> Result<bool> {
-        let station = self.station.get();
-        if !station.is_some_and(|station| station.may_have_reused_position(&realm, number)) {
-            return Ok(false);
-        }
-        match self.fetch_conflict(realm, origin, number).await {
-            Ok(Some(_)) => {
-                self.incidents.unproven_forks.lock().insert((realm, origin.link), (origin, number));
-                Ok(true)
-            }
-            Err(error @ FederationError::Transport(_)) => Err(error),
-            // A member that is recovering too, or has dropped that commit, may be waiting for this station.
-            _ => Ok(false),
-        }
-    }
-
     /// Once the station signs, proves the forks that it has found before. A peer that is unreachable
     /// then is compared again when it connects.
     pub fn prove_member_forks(self: &Arc<Self>) {
@@ -107,13 +84,36 @@ impl Context {
         for ((realm, link), (origin, number)) in forks {
             let context = self.clone();
             self.spawn_peer_task(link, size_of::<Origin>(), async move {
-                context.detect_member_fork(realm, origin, number).await.map(drop)
+                match context.detect_member_fork(realm, origin, number).await? {
+                    true => context.detect_lost_transfer(realm, origin, number).await,
+                    false => Ok(()),
+                }
             });
         }
     }
 
+    /// Returns the header of a succession of this station, and a run at `origin` that begins with the
+    /// commit that it has replaced. This needs no copy of the realm.
+    async fn find_replaced_commit(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        last_number: u64,
+    ) -> Result<Option<(CommitHeader, VerifiedRun)>> {
+        let Some(station) = self.station.get() else { return Ok(None) };
+        let headers = station.list_succession_headers(realm)?.into_iter();
+        for header in headers.filter(|header| header.number <= last_number) {
+            if let Some(run) = self.fetch_other_commit(origin, &header).await?
+                && run.certifier.organization == self.organization
+            {
+                return Ok(Some((header, run)));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns a governed header up to `last_number`, and a run at `origin` that begins with another
-    /// commit at that number and that this organization has certified.
+    /// commit at that number. This organization has certified both.
     async fn find_own_conflict(
         self: &Arc<Self>,
         realm: RealmId,
@@ -126,7 +126,12 @@ impl Context {
         while !numbers.is_empty() {
             match self.fetch_conflict(realm, origin, number).await? {
                 Some((header, run)) if run.certifier.organization == self.organization => {
-                    return Ok(Some((header, run)));
+                    let find_station = |state: &RealmState| state.find_station_at(number);
+                    let station = self.ledgers.governed.read_membership(&realm, find_station);
+                    if station.flatten() == Some(self.organization) {
+                        return Ok(Some((header, run)));
+                    }
+                    numbers.end = number;
                 }
                 Some(_) => numbers.end = number,
                 None => numbers.start = number + 1,
@@ -143,15 +148,33 @@ impl Context {
         origin: Origin,
         number: u64,
     ) -> Result<Option<(CommitHeader, VerifiedRun)>> {
-        let request = PageRequest::for_commit(realm, number, MAX_PAGE_BYTES);
-        let run = match self.clone().fetch_page(origin, request).await {
+        let Some(header) = self.read_governed_header(realm, number).await? else { return Ok(None) };
+        Ok(self.fetch_other_commit(origin, &header).await?.map(|run| (header, run)))
+    }
+
+    /// Returns the run at `origin` that begins at the position of `header`, if with another commit.
+    async fn fetch_other_commit(
+        self: &Arc<Self>,
+        origin: Origin,
+        header: &CommitHeader,
+    ) -> Result<Option<VerifiedRun>> {
+        let request = PageRequest::for_commit(header.realm, header.number, MAX_PAGE_BYTES);
+        let mut run = match self.clone().fetch_page(origin, request).await {
             Err(FederationError::Dropped | FederationError::NotFound) => return Ok(None),
             page => page?.run,
         };
+        // A page ends at a stored certificate, which can be a later station's.
+        while run.split_off_last_tenure().is_some() {}
+        Ok(Some(run).filter(|run| run.commits[0].get_header() != header))
+    }
+
+    pub(super) async fn read_governed_header(
+        &self,
+        realm: RealmId,
+        number: u64,
+    ) -> Result<Option<CommitHeader>> {
         let governed = self.ledgers.governed.clone();
         let header = run_remote_read(move || governed.read_commit_header(&realm, number)).await;
-        let header = header.ok_or(FederationError::ShuttingDown)??;
-        let header = header.filter(|header| run.commits[0].get_hash() != header.compute_hash());
-        Ok(header.map(|header| (header, run)))
+        Ok(header.ok_or(FederationError::ShuttingDown)??)
     }
 }

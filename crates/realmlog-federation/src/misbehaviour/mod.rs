@@ -1,8 +1,9 @@
 //! Dishonest stations: finding and judging proofs, stopping a realm, and resuming it.
 
+mod abandoned_branches;
 mod forks;
 mod incidents;
-mod lost_transfers;
+mod late_transfers;
 mod member_forks;
 mod proofs;
 mod resume;

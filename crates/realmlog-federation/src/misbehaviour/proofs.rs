@@ -127,8 +127,7 @@ impl Context {
     async fn check_proof(self: &Arc<Self>, source: Link, proof: &MisbehaviourProof) -> Result<()> {
         let Some(realm) = proof.get_realm() else { return Ok(()) };
         if let MisbehaviourProof::Fork(chains) = proof
-            && let Some(head) = self.ledgers.governed.get_head(&realm)
-            && head.station == self.organization
+            && self.ledgers.governed.is_governed_by(&realm, &self.organization)
         {
             let ids = chains.each_ref().map(|chain| chain.certificate.station_certificate);
             self.resolve_certificates(source, realm, &ids, &[]).await?;

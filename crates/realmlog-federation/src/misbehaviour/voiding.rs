@@ -14,15 +14,20 @@ use crate::wire::MisbehaviourProof;
 impl Context {
     /// Call it whenever the directory has changed.
     pub fn void_unauthorized_incidents(self: &Arc<Self>) {
-        for realm in self.incidents.list_realms() {
-            if let Err(error) = self.void_unauthorized_incident(realm) {
-                tracing::warn!(%realm, %error, "cannot store that an incident is void");
-            }
+        self.incidents
+            .list_realms()
+            .into_iter()
+            .for_each(|realm| self.void_incident_or_warn(realm));
+    }
+
+    pub(super) fn void_incident_or_warn(self: &Arc<Self>, realm: RealmId) {
+        if let Err(error) = self.void_unauthorized_incident(realm) {
+            tracing::warn!(%realm, %error, "cannot store that an incident is void");
         }
     }
 
-    /// Drops what rests on a conflicting lineage, and a divergence that rests only on the `Resume`
-    /// of a retired root. A certificate of the current key stops the realm again if it must.
+    /// Drops what rests on a conflicting lineage, a divergence that rests only on the `Resume`
+    /// of a retired root, and one from a station that the mirror has left. A certificate of the current key stops the realm again if it must.
     pub(super) fn void_unauthorized_incident(self: &Arc<Self>, realm: RealmId) -> Result<()> {
         let judged = self.incidents.get_record(&realm);
         let judge_root = |resumption: &Resumption| {
@@ -34,6 +39,9 @@ impl Context {
         let is_incident_void = match &judged.resumption {
             Some(resumption) if judged.is_diverged_by(resumption) => {
                 standing > Some(KeyStanding::Current)
+            }
+            _ if judged.get_abandonment().is_some_and(|it| self.has_left_station(&realm, it)) => {
+                true
             }
             _ => judged.incident.as_ref().is_some_and(|own| self.rests_on_conflicting_key(own)),
         };
@@ -49,7 +57,12 @@ impl Context {
         })?;
         batch.finish()?;
         if let Some(incident) = voided {
-            tracing::warn!(%realm, reason = incident.reason, "voided an incident of a retired key");
+            tracing::warn!(%realm, reason = incident.reason, "voided an incident");
+            if let Some(station) =
+                self.get_mirrored_station(&realm).filter(|id| *id != incident.station)
+            {
+                self.resubscribe(Link::Organization(station));
+            }
             self.continue_realm(incident);
         }
         Ok(())

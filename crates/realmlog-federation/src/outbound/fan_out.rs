@@ -13,7 +13,7 @@ use realmlog_transport::Link;
 use super::streams::{MESSAGE_TARGET_BYTES, OutboundStream};
 use crate::bodies::{is_entitled_to_circle, list_entries};
 use crate::context::Context;
-use crate::wire::{Message, encode_applied_run};
+use crate::wire::{AnnouncedHead, HeadsKind, Message, encode_applied_run};
 
 /// A larger run is announced instead of pushed, and pulled in pages.
 const MAX_PUSHED_RUN_BYTES: usize = 4 << 20;
@@ -98,6 +98,14 @@ impl Context {
             return;
         }
         stream.announced_numbers.remove(&realm);
+        if commits.iter().any(|applied| applied.commit.get_succession().is_some())
+            && !self.can_send_succession(&stream.session)
+        {
+            // The receiver pulls the commits before the succession, and the rest after its upgrade.
+            let number = commits[commits.len() - 1].commit.get_header().number;
+            let heads = vec![AnnouncedHead { realm, number, state_digest: None, event_count: 0 }];
+            return stream.send_message(&Message::Heads { kind: HeadsKind::Changed, heads });
+        }
         let run = OutgoingRun { commits, ..*run };
         let mut body_bytes = 0;
         let bodies = run.list_bodies().map(|(_, circle, body)| {

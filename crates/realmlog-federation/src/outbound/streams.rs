@@ -27,7 +27,7 @@ const MAX_HEADS_PER_MESSAGE: usize = 1 << 17;
 const MAX_CURSOR_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) struct OutboundStream {
-    session: Session,
+    pub session: Session,
     pub encoder: StreamEncoder,
     /// Compact runs that have not been sent yet.
     pub buffer: MessageBuffer,

@@ -36,6 +36,8 @@ use realmlog_transport::{Channel, Priority};
 pub const STREAM_CHANNEL: Channel = Channel::new(32, Priority::Normal);
 /// Carries calls whose payload is a [`Request`] and whose answer is a [`Response`].
 pub const REQUEST_CHANNEL: Channel = Channel::new(33, Priority::Normal);
+/// One empty frame per session says that every node of the sender decodes a succession.
+pub const SUCCESSION_SUPPORT_CHANNEL: Channel = Channel::new(7, Priority::High);
 
 /// The most runs, commits and entries in one frame or page, and the most items in one of its lists.
 /// A node sends less than half as many.
@@ -158,6 +160,12 @@ pub enum MisbehaviourProof {
 }
 
 impl MisbehaviourProof {
+    /// Returns whether the proof holds a commit with a succession.
+    pub(crate) fn has_succession(&self) -> bool {
+        matches!(self, Self::InvalidCommit { certified, .. }
+            if certified.run.commits.iter().any(|commit| commit.has_succession()))
+    }
+
     /// Returns the realm that the proof concerns, or `None` if it is malformed.
     pub fn get_realm(&self) -> Option<RealmId> {
         match self {

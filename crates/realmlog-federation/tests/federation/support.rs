@@ -48,6 +48,7 @@ fn attach_body(entry: VerifiedEntry) -> (VerifiedEntry, Option<Body>) {
 }
 
 pub struct TestStation {
+    pub has_succession_support: std::sync::atomic::AtomicBool,
     pub signer: Mutex<TestOrganization>,
     pub commits_ahead: Mutex<Vec<(RealmId, u64)>>,
     pub last_kept_commit: Mutex<Option<u64>>,
@@ -93,10 +94,6 @@ impl StationLink for TestStation {
         self.commits_ahead.lock().push((realm, commit_number));
     }
 
-    fn may_have_reused_position(&self, _: &RealmId, _: u64) -> bool {
-        false
-    }
-
     fn find_last_kept_commit(&self, _: &RealmId) -> Option<u64> {
         *self.last_kept_commit.lock()
     }
@@ -111,6 +108,29 @@ impl StationLink for TestStation {
 
     fn find_unreported_key_epochs(&self, _: &OrganizationId) -> Option<std::ops::Range<KeyEpoch>> {
         None
+    }
+
+    fn has_succession_support(&self) -> bool {
+        self.has_succession_support.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    fn list_succession_headers(
+        &self,
+        _: RealmId,
+    ) -> Result<Vec<realmlog_protocol::CommitHeader>, Rejection> {
+        Ok(Vec::new())
+    }
+
+    fn list_late_transfers(&self) -> Vec<(RealmId, realmlog_ledger::LateTransfer)> {
+        Vec::new()
+    }
+
+    fn record_late_transfer(
+        &self,
+        realm: RealmId,
+        transfer: realmlog_ledger::LateTransfer,
+    ) -> BoxFuture<'_, Result<(), Rejection>> {
+        self.record_fork(realm, transfer.station)
     }
 
     fn record_fork(
@@ -261,6 +281,7 @@ impl Consortium {
                 commits_ahead: Mutex::default(),
                 last_kept_commit: Mutex::default(),
                 forks: Mutex::default(),
+                has_succession_support: true.into(),
                 archived_time: Mutex::new(u64::MAX),
             });
             let network = get_network();

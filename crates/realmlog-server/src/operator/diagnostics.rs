@@ -73,6 +73,8 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     let (retention_findings, peer_findings) =
         tokio::join!(check_retention(&node, &status), check_peers(&node));
     findings.extend(retention_findings.into_iter().chain(peer_findings));
+    // The probes have opened a session with every reachable node.
+    findings.extend(super::successions::check_successions(&node));
     Json(findings)
 }
 

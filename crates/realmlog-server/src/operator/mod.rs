@@ -10,6 +10,7 @@ mod feed;
 mod membership;
 mod routes;
 mod station;
+mod successions;
 mod types;
 
 pub use archive::VerificationRequest;

@@ -40,6 +40,7 @@ pub(super) fn build_routes() -> Router<Arc<Node>> {
         .route("/proofs/{realm}", get(get_proof))
         .route("/transfer-acceptance", post(accept_transfer))
         .route("/transfer-body-skip", post(skip_transferred_bodies))
+        .route("/transfer-confirmation", post(confirm_transfer))
         .route("/state-acceptance", post(accept_state))
         .route("/backup", get(stream_backup))
         .route("/data-loss", post(declare_data_loss))
@@ -112,6 +113,15 @@ async fn skip_transferred_bodies(
     Json(realm): Json<RealmId>,
 ) -> RouteResult<()> {
     Ok(Json(node.station.skip_transferred_bodies(realm).await?))
+}
+
+async fn confirm_transfer(
+    State(node): NodeState,
+    Json((realm, hash)): Json<(RealmId, realmlog_protocol::Hash)>,
+) -> RouteResult<String> {
+    let station = node.station.confirm_late_transfer(realm, hash).await?;
+    tracing::warn!(%realm, %hash, %station, "an operator has confirmed a late transfer");
+    Ok(Json(node.get_organization_name(&station)))
 }
 
 async fn accept_state(State(node): NodeState, Json(realm): Json<RealmId>) -> RouteResult<u64> {

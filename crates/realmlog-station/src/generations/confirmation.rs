@@ -1,10 +1,12 @@
-//! Makes sure that this organization knows a mirrored realm's generation before a node serves it.
+//! Makes sure that this organization knows the generation that an earlier version has stored beside a
+//! mirrored realm's log, before a node serves that realm. A log with a succession needs none.
 //!
-//! A recovery tells the realm's members, so only a tenure that is new to this node needs a question,
-//! and only if its station has had a second key, as each recovery installs one. A floor within a
-//! tenure is the durable proof that this has been settled.
+//! Such a recovery tells the realm's members, so only a tenure that is new to this node needs a
+//! question, and only if its station has had a second key, as each recovery installs one. A floor
+//! within a tenure is the durable proof that this has been settled.
 //!
-//! A station that took a realm over under a build without generations asks a former station instead.
+//! The files of version 0.1 hold no generation, so a station that took a realm over under it asks a
+//! former station instead.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,9 +20,8 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::exchange::{GenerationEntry, Recipients};
+use super::exchange::GenerationEntry;
 use crate::leader_requests::LeaderRequest;
-use crate::machine::StationState;
 use crate::node::Node;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -73,11 +74,11 @@ pub(super) async fn run_confirmations(node: Arc<Node>) {
     let (mut asked_stations, mut calls) = (HashSet::default(), JoinSet::new());
     loop {
         tokio::select! {
-                   () = confirmations.work_added.notified() => {}
-                   Some(Ok(station)) = calls.join_next() => {
-        asked_stations.remove(&station);
+            () = confirmations.work_added.notified() => {}
+            Some(Ok(station)) = calls.join_next() => {
+                asked_stations.remove(&station);
+            }
         }
-               }
         if node.is_gate_open() {
             let new_realms = std::mem::take(&mut confirmations.work.lock().new_realms);
             node.save_floors(new_realms);
@@ -107,8 +108,7 @@ async fn ask_station(node: Arc<Node>, station: OrganizationId) -> OrganizationId
             node.find_last_tenure(realm).is_some_and(|(_, holder)| holder == node.organization)
         }));
         let exchange = async {
-            let (entries, _) =
-                node.exchange_generations(station, &realms, Recipients::AnyNode).await?;
+            let entries = node.exchange_generations(station, &realms).await?;
             node.inherit_generations(station, entries).await
         };
         if exchange.await.is_err() {
@@ -135,7 +135,10 @@ impl Node {
     pub fn check_generation_known(&self, head: &RealmHead, floor: u64) -> Result<(), Rejection> {
         let (confirmations, RealmHead { realm, station, .. }) =
             (&self.generations.confirmations, *head);
-        if floor > head.number || station == self.organization {
+        if floor > head.number
+            || station == self.organization
+            || self.ledgers.get_generation(&realm).is_some()
+        {
             return Ok(());
         }
         let known_tenure = confirmations.known_tenures.read().get(&realm).copied();
@@ -156,15 +159,9 @@ impl Node {
         if self.transport.directory().get_organization(&station).is_some()
             && with_commits.any(|(_, holder)| self.may_have_recovered(holder))
         {
-            // Until its upgrade ends, the organization can store no answer, and uses plain tokens.
-            let is_awaited =
-                self.has_machine_version(StationState::GENERATION_VERSION) != Ok(false);
             confirmations.add_work(|work| {
-                _ = work.questions.entry(station).or_default().insert(realm, is_awaited)
+                _ = work.questions.entry(station).or_default().insert(realm, true)
             });
-            if !is_awaited {
-                return Ok(());
-            }
             return Err(reject!(
                 ReplicaBehind,
                 "station {station} has not yet confirmed the generation of realm {realm} to this node"
@@ -194,8 +191,10 @@ impl Node {
         confirmations.known_tenures.write().clear();
         let is_restored = self.may_have_recovered(&self.organization);
         let mut heads = self.ledgers.mirror.list_heads();
-        heads.retain(|RealmHead { station, .. }| {
-            *station != self.organization && (is_restored || self.may_have_recovered(station))
+        heads.retain(|RealmHead { realm, station, .. }| {
+            *station != self.organization
+                && self.ledgers.mirror.get_generation(realm).is_none()
+                && (is_restored || self.may_have_recovered(station))
         });
         confirmations.add_work(|work| {
             for head in heads {
@@ -248,7 +247,6 @@ impl Node {
             {
                 continue;
             }
-            self.require_generation_version()?;
             self.call_leader_and_apply::<()>(LeaderRequest::StoreGenerations(vec![entry])).await?;
             // A member that joined in this station's tenure lacks the generation too.
             for member in self.ledgers.governed.list_current_organizations(&realm) {
@@ -280,7 +278,7 @@ impl Node {
                 && self.may_have_recovered(&station))
     }
 
-    fn may_have_recovered(&self, station: &OrganizationId) -> bool {
+    pub(super) fn may_have_recovered(&self, station: &OrganizationId) -> bool {
         let directory = self.transport.directory();
         let record = directory.get_organization(station);
         record.is_none_or(|record| directory.get_required_key_epoch(&record) != KeyEpoch::default())

@@ -1,4 +1,5 @@
-//! The call in which two organizations tell each other their generations of some realms.
+//! The call in which two organizations tell each other the generations that version 0.3.0 stores
+//! beside a realm's log.
 //!
 //! Each side stores only what the station of its own copy of a realm says.
 
@@ -8,11 +9,13 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_protocol::{Generation, OrganizationId, RealmId, Rejection, decode, encode, require};
-use realmlog_transport::{Channel, Frame, Link, Priority, TransportError, create_frame_handler};
+use realmlog_protocol::{
+    Generation, OrganizationId, RealmId, Rejection, decode, encode, reject, require,
+};
+use realmlog_transport::{Channel, Frame, Link, Priority, create_frame_handler};
 
 use crate::leader_requests::LeaderRequest;
-use crate::machine::{Command, StationState};
+use crate::machine::Command;
 use crate::node::Node;
 
 /// A list of [`GenerationEntry`] to any node. The response is an optional list for the same realms.
@@ -23,7 +26,23 @@ const MAX_PAYLOAD_BYTES: usize = 64 * MAX_ENTRY_COUNT;
 const MAX_CALLS_PER_ORGANIZATION: usize = 8;
 
 /// The calls of each organization that are in progress.
-pub(super) type CallCounts = Mutex<HashMap<OrganizationId, usize>>;
+#[derive(Default)]
+pub(super) struct CallCounts(Mutex<HashMap<OrganizationId, usize>>);
+
+impl CallCounts {
+    /// Returns false if `caller` has `max_count` calls in progress.
+    pub fn begin_call(&self, caller: OrganizationId, max_count: usize) -> bool {
+        let mut counts = self.0.lock();
+        let count = counts.entry(caller).or_default();
+        let is_admitted = *count < max_count;
+        *count += usize::from(is_admitted);
+        is_admitted
+    }
+
+    pub fn end_call(&self, caller: OrganizationId) {
+        self.0.lock().entry(caller).and_modify(|count| *count -= 1);
+    }
+}
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct GenerationEntry {
@@ -31,14 +50,6 @@ pub(crate) struct GenerationEntry {
     pub generation: Generation,
     /// Whether the sender governs the realm. Only then does the entry replace another generation.
     pub is_governed: bool,
-}
-
-/// Which nodes of the other organization an exchange calls.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Recipients {
-    AnyNode,
-    /// Only a node that holds a realm can tell that the caller is its station.
-    AllReachableNodes,
 }
 
 pub(super) fn register_exchange_handler(node: &Arc<Node>) {
@@ -67,17 +78,12 @@ fn decode_payload<T: BorshDeserialize>(payload: &[u8]) -> Result<T, Rejection> {
 }
 
 impl Node {
-    /// Returns false if `caller` has too many calls in progress.
     pub fn begin_call(&self, caller: OrganizationId) -> bool {
-        let mut counts = self.generations.callers.lock();
-        let count = counts.entry(caller).or_default();
-        let is_admitted = *count < MAX_CALLS_PER_ORGANIZATION;
-        *count += usize::from(is_admitted);
-        is_admitted
+        self.generations.callers.begin_call(caller, MAX_CALLS_PER_ORGANIZATION)
     }
 
     pub fn end_call(&self, caller: OrganizationId) {
-        self.generations.callers.lock().entry(caller).and_modify(|count| *count -= 1);
+        self.generations.callers.end_call(caller);
     }
 
     async fn answer_exchange(
@@ -90,89 +96,52 @@ impl Node {
         let own_entries = entries.iter().map(|entry| self.describe_generation(entry.realm));
         let own_entries = own_entries.filter(|entry| !entry.generation.is_original()).collect();
         self.require_intact_ledger()?;
-        // During an upgrade this organization does not delay the caller. It asks again afterwards.
-        if self.has_machine_version(StationState::GENERATION_VERSION)? {
-            self.accept_generations(caller, entries).await?;
-        }
+        self.accept_generations(caller, entries).await?;
         Ok(own_entries)
     }
 
-    /// Like [`Self::exchange_generations`] with all nodes of `peer`. If one does not answer, it may be
-    /// the only one that holds a realm, so another must show that the organization has the generation.
-    pub(super) async fn deliver_generations(
-        &self,
-        peer: OrganizationId,
-        realms: &[RealmId],
-    ) -> Result<Vec<GenerationEntry>, Rejection> {
-        let (entries, has_all_answers) =
-            self.exchange_generations(peer, realms, Recipients::AllReachableNodes).await?;
-        if has_all_answers {
-            return Ok(entries);
-        }
-        let (stored, _) = self.exchange_generations(peer, realms, Recipients::AnyNode).await?;
-        let stored: HashMap<_, _> =
-            stored.iter().map(|entry| (entry.realm, entry.generation)).collect();
-        for realm in realms {
-            let GenerationEntry { generation, is_governed, .. } = self.describe_generation(*realm);
-            require!(
-                generation.is_original()
-                    || !is_governed
-                    || stored.get(realm) == Some(&generation)
-                    || !self.ledgers.governed.has_current_organization(realm, &peer),
-                AuthorityUnavailable,
-                "no reachable node of organization {peer} has stored the generation of realm {realm}"
-            );
-        }
-        Ok(entries)
-    }
-
-    /// Returns the generations of `realms` that `peer` holds, once both sides have stored theirs, and
-    /// whether every called node has answered. A build that lacks the call holds none.
+    /// Returns the generations of `realms` that `peer` holds, once both sides have stored theirs.
     pub(super) async fn exchange_generations(
         &self,
         peer: OrganizationId,
         realms: &[RealmId],
-        recipients: Recipients,
-    ) -> Result<(Vec<GenerationEntry>, bool), Rejection> {
-        let (mut peer_entries, mut has_all_answers) = (Vec::new(), true);
+    ) -> Result<Vec<GenerationEntry>, Rejection> {
+        let mut peer_entries = Vec::new();
         for realms in realms.chunks(MAX_ENTRY_COUNT) {
             let entries = realms.iter().map(|realm| self.describe_generation(*realm));
-            let (request, mut is_answered) = (encode(&Vec::from_iter(entries)), false);
-            for node in self.list_nodes_to_call(&peer) {
-                let link = Link::Bulk(node);
-                let response = self.transport.call_with_idle_timeout(
-                    link,
-                    EXCHANGE_CHANNEL,
-                    &request,
-                    CALL_TIMEOUT,
-                );
-                let response = response.await;
-                let is_older_build = response == Err(TransportError::NoResponse);
-                is_answered |= is_older_build;
-                let entries: Option<Vec<GenerationEntry>> =
-                    response.ok().and_then(|response| decode_payload(&response).ok()?);
-                has_all_answers &= is_older_build || entries.is_some();
-                let Some(entries) = entries else { continue };
-                is_answered = true;
-                peer_entries.extend(entries);
-                if recipients == Recipients::AnyNode {
-                    break;
-                }
-            }
-            require!(
-                is_answered,
-                StationUnavailable,
-                "organization {peer} has not confirmed the generations of its realms"
-            );
+            peer_entries.extend(self.call_any_node(peer, &encode(&Vec::from_iter(entries))).await?);
         }
         self.accept_generations(peer, peer_entries.clone()).await?;
-        Ok((peer_entries, has_all_answers))
+        Ok(peer_entries)
+    }
+
+    async fn call_any_node(
+        &self,
+        peer: OrganizationId,
+        request: &[u8],
+    ) -> Result<Vec<GenerationEntry>, Rejection> {
+        for link in self.list_nodes_to_call(&peer).into_iter().map(Link::Bulk) {
+            let call = self.transport.call_with_idle_timeout(
+                link,
+                EXCHANGE_CHANNEL,
+                request,
+                CALL_TIMEOUT,
+            );
+            if let Ok(response) = call.await
+                && let Ok(Some(entries)) = decode_payload(&response)
+            {
+                return Ok(entries);
+            }
+        }
+        Err(reject!(
+            StationUnavailable,
+            "organization {peer} has not confirmed the generations of its realms"
+        ))
     }
 
     fn describe_generation(&self, realm: RealmId) -> GenerationEntry {
-        let head = self.ledgers.governed.get_head(&realm);
-        let is_governed = head.is_some_and(|head| head.station == self.organization);
-        GenerationEntry { realm, generation: self.get_generation(&realm), is_governed }
+        let is_governed = self.ledgers.governed.is_governed_by(&realm, &self.organization);
+        GenerationEntry { realm, generation: self.get_committed_generation(&realm), is_governed }
     }
 
     /// Stores those of `entries` whose realm `sender` governs, and waits until this node has them.
@@ -186,7 +155,6 @@ impl Node {
                 && self.is_new_generation(entry)
         });
         for entries in entries.chunks(MAX_ENTRY_COUNT) {
-            self.require_generation_version()?;
             let request = LeaderRequest::StoreGenerations(entries.to_vec());
             self.call_leader_and_apply::<()>(request).await?;
         }
@@ -194,8 +162,9 @@ impl Node {
     }
 
     fn is_new_generation(&self, entry: &GenerationEntry) -> bool {
-        let known = self.get_generation(&entry.realm);
+        let known = self.get_committed_generation(&entry.realm);
         entry.generation.is_successor()
+            && self.ledgers.get_generation(&entry.realm).is_none()
             && entry.generation != known
             && (entry.is_governed || known.is_original())
     }
@@ -208,15 +177,6 @@ impl Node {
             let command = Command::PutGenerations(generations.to_vec());
             self.replicate_command(command, realmlog_consensus::Priority::High).await?;
         }
-        Ok(())
-    }
-
-    pub fn require_generation_version(&self) -> Result<(), Rejection> {
-        require!(
-            self.has_machine_version(StationState::GENERATION_VERSION)?,
-            StationUnavailable,
-            "a generation can be stored only once every node of the station runs this version"
-        );
         Ok(())
     }
 }

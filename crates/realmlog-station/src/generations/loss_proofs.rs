@@ -128,8 +128,6 @@ impl Node {
         loop {
             match self.transport.call(Link::Sibling(index), channel, request, CALL_TIMEOUT).await {
                 Ok(response) => return decode(&response).ok()?,
-                // A build that lacks the channel answers at once with `NoResponse`.
-                Err(realmlog_transport::TransportError::NoResponse) => return None,
                 Err(_) if Instant::now() < deadline && self.is_leader() => sleep(RETRY_DELAY).await,
                 Err(_) => return None,
             }

@@ -1,18 +1,18 @@
 //! Keeps the tokens of a lost history from naming other events. `docs/reads.md` states the rule.
 //!
 //! 1. `head_log` and `loss_proofs` let a station that has lost its data prove that a realm has lost no commit.
-//! 2. `resumption` starts a generation in every other realm, and has the member organizations store
-//!    it before the realm takes a commit.
-//! 3. `confirmation` has an organization that joins later ask for it before it serves the realm.
+//! 2. `successions` makes the next commit of every other realm start a generation.
+//! 3. `hints` gives a node the generation of a commit that its mirror has yet to reach.
 //!
-//! Both use the call in `exchange`. Every organization keeps generations in its replicated state.
+//! Version 0.3.0 stores a generation beside the log. `confirmation` and `exchange` spread those.
 
 mod confirmation;
 mod exchange;
 mod head_log;
+mod hints;
 mod loss_proofs;
 mod offsets;
-mod resumption;
+mod successions;
 
 use std::sync::Arc;
 
@@ -23,32 +23,49 @@ use tokio::task::JoinSet;
 pub(crate) use self::exchange::GenerationEntry;
 pub(crate) use self::head_log::HeadLog;
 use crate::Station;
-use crate::machine::read_generation;
+use crate::machine::{read_generation, read_scheduled_generation};
 use crate::node::Node;
 
 pub(crate) struct Generations {
     pub head_log: Arc<HeadLog>,
     confirmations: confirmation::Confirmations,
     callers: exchange::CallCounts,
+    hints: hints::Hints,
 }
 
 impl Generations {
     pub fn new(head_log: Arc<HeadLog>) -> Self {
-        Self { head_log, confirmations: Default::default(), callers: Default::default() }
+        Self {
+            head_log,
+            confirmations: Default::default(),
+            callers: Default::default(),
+            hints: Default::default(),
+        }
     }
 }
 
 pub(crate) fn start_generations(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     exchange::register_exchange_handler(node);
+    hints::register_hint_handler(node);
     loss_proofs::register_head_log_handlers(node);
     confirmation::register_mirror_listener(node);
     tasks.spawn(loss_proofs::complete_head_log(node.clone()));
+    tasks.spawn(successions::convert_stored_generations(node.clone()));
     tasks.spawn(confirmation::run_confirmations(node.clone()));
 }
 
 impl Node {
+    /// Returns the generation of the next commit of `realm`.
     pub fn get_generation(&self, realm: &RealmId) -> Generation {
-        read_generation(&self.ledgers.governed, realm)
+        read_scheduled_generation(&self.ledgers.governed, realm)
+            .or_else(|| self.get_hinted_generation(realm))
+            .unwrap_or_else(|| self.get_committed_generation(realm))
+    }
+
+    /// Returns the generation of the last succession in the log of `realm`, or else the stored one.
+    fn get_committed_generation(&self, realm: &RealmId) -> Generation {
+        let logged = self.ledgers.get_generation(realm);
+        logged.unwrap_or_else(|| read_generation(&self.ledgers.governed, realm))
     }
 }
 
@@ -56,6 +73,17 @@ impl Station {
     /// Returns how clients' tokens derive from the commit numbers of `realm`.
     pub fn get_generation(&self, realm: &RealmId) -> Generation {
         self.node.get_generation(realm)
+    }
+
+    /// Makes [`Self::get_generation`] as new as the station of the mirrored `realm` has it. Returns
+    /// `false` if that station does not answer.
+    pub async fn refresh_generation(&self, realm: RealmId) -> bool {
+        self.node.refresh_generation(realm).await
+    }
+
+    /// Returns whether every replica decodes a commit with a succession.
+    pub fn has_succession_support(&self) -> bool {
+        self.node.has_succession_support()
     }
 
     /// Asks the station of `head` how many commits of that realm it has. Returns `None` unless a

@@ -5,7 +5,7 @@ use realmlog_consensus::Priority;
 use realmlog_protocol::{Domain, Generation, Hash, Rejection, decode, encode};
 
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, RecordKey, StationState};
+use crate::machine::{Command, RecordKey};
 use crate::node::Node;
 
 const MIN_OFFSET_DISTANCE: u64 = 1_000_000_000;
@@ -21,9 +21,6 @@ impl Node {
     ) -> Result<Hash, Rejection> {
         let certificate_id = self.read_state().control.get_checkpoint().station_certificate;
         let (key, governed) = (RecordKey::GenerationSeed(certificate_id), &self.ledgers.governed);
-        if !self.has_machine_version(StationState::INTEGRITY_VERSION)? {
-            return Ok(certificate_id.0);
-        }
         loop {
             if let Some(value) = key.read_value(governed).map_err(convert_ledger_error)? {
                 return decode(&value);

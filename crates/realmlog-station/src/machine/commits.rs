@@ -1,7 +1,7 @@
 //! Turns the entries of one proposal into one commit per realm, or more after a final action.
 
 use realmlog_ledger::{AppliedCommit, LedgerBatch};
-use realmlog_protocol::{Entry, ErrorCode, Handoff, Rejection};
+use realmlog_protocol::{Entry, ErrorCode, Rejection};
 
 use super::{Applied, EntryPosition, Failure, GroupedEntries, Machine, StationState};
 
@@ -22,17 +22,15 @@ impl Machine {
         let redactions = redactions.map(|member| entries.get_entry(member).1.get_entry().clone());
         let mut redactions = Vec::from_iter(redactions).into_iter();
         let GroupedEntries { mut groups, members, .. } = entries;
-        let state = self.shared.state.read();
-        for group in &mut groups {
-            group.handoff = Handoff::from_parts(state.handoffs.get(&group.realm).cloned(), None);
-        }
-        drop(state);
+        let may_have_genesis = members.iter().any(|member| member.rules_version.is_some());
+        self.assign_handoffs(&mut groups, may_have_genesis)?;
         let mut verdicts_by_group = Vec::with_capacity(groups.len());
         applied.commits.reserve(groups.len());
         for outcome in batch.build_commits(&self.organization, applied.time, groups)? {
             verdicts_by_group.push((applied.commits.len(), outcome.verdicts.into_iter()));
             if let Some(commit) = outcome.commit {
                 self.account_for_commit(&commit);
+                self.account_for_succession(batch, &commit.commit)?;
                 self.end_opening(batch, commit.commit.get_header().realm)?;
                 if commit.commit.get_header().number == 0 {
                     self.mark_created_realm(batch, &commit)?;

@@ -9,10 +9,16 @@ use crate::generations::HeadLog;
 /// The realm metadata of the governed ledger. It outlives a transfer, as clients' tokens do.
 const METADATA_NAME: &str = "generation";
 
-/// Returns the generation of `realm` that the `governed` ledger holds.
+/// Returns the generation of `realm` that the `governed` ledger holds, in the log or beside it.
 pub(crate) fn read_generation(governed: &Ledger, realm: &RealmId) -> Generation {
-    let value = governed.get_realm_metadata(realm, METADATA_NAME);
-    value.and_then(|value| decode(&value).ok()).unwrap_or_default()
+    let read_stored = || decode(&governed.get_realm_metadata(realm, METADATA_NAME)?).ok();
+    governed.get_generation(realm).or_else(read_stored).unwrap_or_default()
+}
+
+/// Lists the generations beside the logs, of governed and of mirrored realms.
+pub(crate) fn list_stored_generations(governed: &Ledger) -> Vec<(RealmId, Generation)> {
+    let values = governed.list_realm_metadata(METADATA_NAME).into_iter();
+    values.filter_map(|(realm, value)| Some((realm, decode(&value).ok()?))).collect()
 }
 
 /// Like [`read_generation`], but assumes the earliest one that a [`RealmMark::UnknownGeneration`] allows.

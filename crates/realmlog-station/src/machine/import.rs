@@ -62,7 +62,15 @@ impl Machine {
         let commits = self.restore_run(run)?;
         self.record_release(batch, realm)?;
         let last_number = commits.last().map_or(0, |commit| commit.get_header().number);
+        let successions =
+            commits.iter().filter_map(|it| Some((*it.get_header(), it.get_succession()?)));
+        let successions = Vec::from_iter(successions);
         let outcome = batch.apply_commits(&realm, commits, bodies, certificate.clone())?;
+        for (header, generation) in successions {
+            if outcome.applied_count > 0 && header.number < self.ledger.get_commit_count(&realm) {
+                self.record_succession(batch, &header, generation)?;
+            }
+        }
         if outcome.applied_count > 0 {
             // A recovered log can end in the tenure of another station.
             batch.set_own_station(&realm, &self.organization)?;

@@ -22,6 +22,7 @@ mod role_refusals;
 mod signed_checkpoint;
 mod snapshot_check;
 mod state;
+mod successions;
 
 use std::io;
 use std::path::Path;
@@ -32,7 +33,7 @@ pub(crate) use annotations::read_annotation_batch;
 use bytes::Bytes;
 pub(crate) use control_log::{ControlContent, read_control_commit};
 pub(crate) use entry_list::{ProposalFormat, decode_parts};
-pub(crate) use generations::{read_assumed_generation, read_generation};
+pub(crate) use generations::{list_stored_generations, read_assumed_generation, read_generation};
 pub(crate) use grouping::GroupedEntries;
 pub(crate) use incoming_copies::IncomingCopy;
 pub(crate) use openings::{
@@ -56,6 +57,10 @@ pub(crate) use records::{
 pub(crate) use revoked_persons::{AddressKey, build_restoration, is_person_revoked};
 pub(crate) use signed_checkpoint::SignedCheckpoint;
 pub(crate) use state::{Recovery, RecoveryProgress, SharedState, StationState, compute_rank};
+pub(crate) use successions::{
+    ScheduledSuccession, SuccessionUpdate, list_late_transfers, read_late_transfers,
+    read_scheduled_generation, read_succession_headers,
+};
 
 use crate::counters::Counters;
 use crate::generations::HeadLog;
@@ -165,6 +170,7 @@ impl Machine {
         let history = records::StoredRevocations(Arc::downgrade(&self.ledger));
         state.control.set_revocation_history(Arc::new(history));
         self.log_all_heads();
+        self.load_scheduled_realms(&mut state);
         *self.shared.state.write() = state;
         self.log_revocation_count();
         self.shared.publish_changes();
@@ -335,6 +341,7 @@ impl Machine {
             Command::ImportBodies { realm, bodies } => self.import_bodies(batch, realm, bodies)?,
             Command::LegacyBeginGenerations => self.begin_legacy_generations(batch)?,
             Command::PutGenerations(generations) => self.put_generations(batch, generations)?,
+            Command::UpdateSuccessions(update) => self.update_successions(batch, update)?,
             Command::UpdateArchive(update) => {
                 let key_epoch = self.shared.state.read().get_key_epoch();
                 if !update.apply(&self.ledger, batch, key_epoch)? {

@@ -130,6 +130,13 @@ impl Opening {
         self.claims.sort_by_key(|claim| std::cmp::Reverse(claim.get_rank()));
     }
 
+    pub(super) fn drop_claim(&mut self, commit: &CommitId) {
+        if let Some(claim) = self.claims.iter_mut().find(|claim| claim.commit == *commit) {
+            claim.is_dropped = true;
+            self.restart_decision();
+        }
+    }
+
     fn restart_decision(&mut self) {
         self.phase = RealmPhase::Collecting;
         self.revision += 1;
@@ -294,6 +301,9 @@ impl Machine {
                             opening.phase = RealmPhase::Open { needs_succession };
                         }
                     });
+                    if self.has_phase(&realm, revision, RealmPhase::Open { needs_succession }) {
+                        self.record_late_opening(batch, realm)?;
+                    }
                 }
             }
             OpeningUpdate::ConfirmDeparture { realm, revision } => {

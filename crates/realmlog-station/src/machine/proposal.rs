@@ -132,6 +132,7 @@ pub(crate) enum Command {
     PutIncomingCopy(RealmId, IncomingCopy),
     /// Deletes the copy of a transfer that has failed.
     DiscardIncomingCopy(RealmId),
+    UpdateSuccessions(super::SuccessionUpdate),
 }
 
 impl From<Command> for Proposal {

@@ -2,8 +2,11 @@
 //! and exist from [`super::StationState::INTEGRITY_VERSION`] on.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_core::VerifiedEntry;
 use realmlog_ledger::{AppliedCommit, Ledger, LedgerBatch, LedgerError};
-use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, decode, encode, reject};
+use realmlog_protocol::{
+    Generation, KeyEpoch, OrganizationId, RealmId, Rejection, decode, encode, reject,
+};
 
 use super::{Machine, StationState, read_generation};
 use crate::generations::HeadLog;
@@ -169,26 +172,42 @@ impl Machine {
         if needs_mark { self.add_marks(batch, RealmMark::Open, &[realm]) } else { Ok(()) }
     }
 
-    /// Gives the realm that `genesis` creates a generation if the station may have lost a history that
-    /// began with the same event.
-    pub(super) fn mark_created_realm(
+    /// Returns the generation of the `realm` that `genesis` creates, if the station may have lost a
+    /// history that began with the same event.
+    pub(super) fn create_genesis_generation(
         &self,
-        batch: &mut LedgerBatch<'_>,
-        genesis: &AppliedCommit,
-    ) -> Result<(), LedgerError> {
-        let realm = genesis.commit.get_header().realm;
-        let state = self.shared.state.read();
-        let grant = state.control.get_grant(&genesis.commit.get_entries()[0].get_bundle().grant_id);
+        state: &StationState,
+        realm: &RealmId,
+        genesis: &VerifiedEntry,
+    ) -> Option<Generation> {
+        let grant = state.control.get_grant(&genesis.get_bundle().grant_id);
         let may_be_repeated = |id: RealmId| {
             matches!(MarkKind::Lost.read_mark(&self.ledger, &id), Some(RealmMark::Lost(commit_count))
                 if grant.is_none_or(|grant| grant.commit_number < commit_count))
         };
-        if ![HeadLog::truncate_id(&realm), ANY_REALM].into_iter().any(may_be_repeated) {
-            return Ok(());
-        }
         let seed = state.control.get_checkpoint().station_certificate.0;
+        let is_needed = [HeadLog::truncate_id(realm), ANY_REALM].into_iter().any(may_be_repeated);
+        is_needed.then(|| Generation::default().create_successor(1, seed))
+    }
+
+    /// Before [`StationState::SUCCESSION_VERSION`], stores that generation beside the log.
+    pub(super) fn mark_created_realm(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        AppliedCommit { commit, .. }: &AppliedCommit,
+    ) -> Result<(), LedgerError> {
+        let (realm, state) = (commit.get_header().realm, self.shared.state.read());
+        let generation = self.create_genesis_generation(&state, &realm, &commit.get_entries()[0]);
         drop(state);
-        let generation = read_generation(&self.ledger, &realm).create_successor(1, seed);
-        self.put_generations(batch, vec![(realm, generation)])
+        match generation.filter(|_| commit.get_succession().is_none()) {
+            Some(generation) => {
+                let first_commit = read_generation(&self.ledger, &realm).limit_first_commit(1);
+                self.put_generations(
+                    batch,
+                    vec![(realm, Generation { first_commit, ..generation })],
+                )
+            }
+            None => Ok(()),
+        }
     }
 }

@@ -53,6 +53,11 @@ pub(crate) enum RecordKey {
     AnnotationBatch(u32),
     /// The number of those batches that listed volumes hold. It is written again as it grows.
     ArchivedAnnotationBatchCount,
+    /// The headers of the commits with which this station has started a generation of this realm.
+    SuccessionHeaders(RealmId),
+    /// The epoch of [`Self::LastRecovery`] and the length of the log with which this realm has opened
+    /// while the station signed.
+    LateOpening(RealmId),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

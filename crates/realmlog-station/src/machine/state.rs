@@ -41,6 +41,9 @@ pub(crate) struct StationState {
         deserialize_with = "Openings::read_last_field"
     )]
     pub openings: Openings,
+    /// The realms whose metadata has a [`super::ScheduledSuccession`].
+    #[borsh(skip)]
+    pub scheduled_realms: BTreeSet<RealmId>,
     /// The highest version whose record has been found in the ledger.
     #[borsh(skip)]
     cached_machine_version: AtomicU32,
@@ -138,6 +141,7 @@ impl StationState {
             is_halted: false,
             recovery: None,
             openings: Openings::default(),
+            scheduled_realms: BTreeSet::new(),
             cached_machine_version: AtomicU32::default(),
         }
     }

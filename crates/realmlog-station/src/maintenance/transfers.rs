@@ -57,9 +57,6 @@ async fn poll_releases(node: &Node) {
     let awaits_release = |head: &RealmHead| {
         head.station != node.organization
             && may_release(&head.realm)
-            // A late report of lost commits is compared with the governed copy.
-            && (node.shared_state.mode.borrow().is_whole()
-                || node.get_generation(&head.realm).is_original())
             && node.ledgers.governed.get_head(&head.realm) == Some(*head)
             && node.ledgers.get_head(&head.realm) == Some(*head)
             && node.read_state().covers_own_tenures(&head.realm, head.number)

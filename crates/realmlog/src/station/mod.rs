@@ -35,8 +35,21 @@ pub enum Command {
     Restore(backup::RestoreArguments),
     /// Restart a station that has lost data, with a new key and the copies of its peers
     Recover(recovery::Arguments),
+    /// After a recovery: confirm that a transfer in the lost commits is genuine, so that members follow it
+    ConfirmTransfer(ConfirmArguments),
     /// Serve this node's copy of a realm whose station is gone for good, although it may be old
     AcceptState(StateArguments),
+}
+
+#[derive(Args)]
+pub struct ConfirmArguments {
+    /// The realm's id
+    realm: RealmId,
+    /// The hash of the transfer's commit, from `realmlog doctor`. A stolen key can forge a transfer, so
+    /// first ask an owner of the realm
+    commit_hash: realmlog_protocol::Hash,
+    #[command(flatten)]
+    config: ConfigArgument,
 }
 
 #[derive(Args)]
@@ -79,8 +92,19 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         Command::Backup(arguments) => backup::create_backup(arguments, output).await,
         Command::Restore(arguments) => backup::restore_node(arguments, output),
         Command::Recover(arguments) => recovery::recover_station(arguments, output).await,
+        Command::ConfirmTransfer(arguments) => confirm_transfer(arguments, output).await,
         Command::AcceptState(arguments) => accept_state(arguments, output).await,
     }
+}
+
+async fn confirm_transfer(arguments: ConfirmArguments, output: Output) -> Result<()> {
+    let ConfirmArguments { realm, commit_hash, config } = arguments;
+    let path = "/operator/station/transfer-confirmation";
+    let station: String = config.connect()?.post(path, &(realm, commit_hash)).await?;
+    output.print(
+        &serde_json::json!({ "realm": realm, "commit_hash": commit_hash, "station": station }),
+        format!("confirmed the transfer of realm {realm} to {station}"),
+    )
 }
 
 async fn accept_state(

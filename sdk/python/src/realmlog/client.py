@@ -113,7 +113,8 @@ class Client:
                 and attempt_count >= len(self.connection.endpoints)
             ):
                 realms = [realm for realm in realm_list["realms"] if not realm["is_pending"]]
-                return {realm["id"]: compute_cursor(realm["head"]) for realm in realms}
+                cursors = {realm["id"]: compute_cursor(realm["head"]) for realm in realms}
+                return cursors | realm_list.get("start_cursors", {})
             self.connection.prefer_next_node(node_index)
             message = "no node can list all realms yet"
             await backoff.wait_or_raise(RealmlogError("replica_behind", message, retryable=True))

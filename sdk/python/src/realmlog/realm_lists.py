@@ -18,6 +18,7 @@ async def fetch_realm_list(connection: Connection, signer: Signer) -> RealmList:
         "realms": response["realms"],
         "is_incomplete": response["is_incomplete"],
         "has_all_known_realms": response["has_all_known_realms"],
+        "start_cursors": response.get("start_cursors", {}),
     }
 
 
@@ -74,4 +75,5 @@ async def complete_realm_list(
         "realms": realms,
         "is_incomplete": is_incomplete,
         "has_all_known_realms": has_all_known_realms,
+        "start_cursors": realm_list.get("start_cursors", {}),
     }

@@ -78,6 +78,8 @@ class RealmList(TypedDict):
     is_incomplete: bool
     has_all_known_realms: bool
     """Any missing realm is refused by the mirror policy, or unknown to the node."""
+    start_cursors: NotRequired[dict[str, str]]
+    """What a stream of all realms that starts now needs besides the cursors of `realms`."""
 
 
 class GrantView(TypedDict):

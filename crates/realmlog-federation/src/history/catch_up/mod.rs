@@ -208,6 +208,7 @@ impl Context {
             return false;
         }
         if !self.is_accepting_commits(&realm, source.into()) {
+            self.pull_confirmed_transfer(realm, source, head.number);
             if self.is_authoritative_source(&realm, source) {
                 self.record_refused_head(realm, head.number);
             }

@@ -381,7 +381,7 @@ impl Node {
         let realms =
             steps.iter().map(|(id, step)| (*id, step.revision, lost_counts.contains_key(id)));
         let realms = Vec::from_iter(realms);
-        self.start_generations(lost_counts).await?;
+        self.schedule_successions(lost_counts).await?;
         for realms in realms.chunks(MAX_REALMS_PER_PROPOSAL) {
             self.update_openings(OpeningUpdate::Open(realms.to_vec())).await?;
         }
