@@ -40,6 +40,9 @@ impl From<LedgerError> for ApiError {
         if let LedgerError::UnknownRealm(realm) = &error {
             return Self::from_unknown_realm(realm);
         }
+        if let LedgerError::UnverifiedAbsence = error {
+            return Self(reject!(UnverifiedAbsence, "{error}"));
+        }
         if error.is_remote_failure() {
             return Self(reject!(StorageUnavailable, "{error}"));
         }

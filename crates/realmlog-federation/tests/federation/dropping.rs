@@ -5,8 +5,8 @@ use std::time::Duration;
 use realmlog_core::testing::TestRealm;
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_ledger::{
-    BodyStatus, EntryAccess, EntryRequest, HistoryRequest, Ledger, RunInput, StoredEntry,
-    allow_remote_wait,
+    BodyStatus, EntryAccess, EntryRequest, HistoryRequest, Ledger, LedgerError, RunInput,
+    StoredEntry, allow_remote_wait,
 };
 use realmlog_protocol::{
     Action, CircleId, Cursor, EventId, Hash, MessageReference, Role, Signable,
@@ -83,12 +83,13 @@ async fn dropped_history_comes_from_the_station_or_a_member_or_not_at_all() {
         })
         .await;
         assert_eq!(find_event(expected[300].event_id).unwrap(), Some(expected[300].position));
-        assert_eq!(find_event(EventId(Hash::ZERO)).unwrap(), None);
+        let absence = find_event(EventId(Hash::ZERO));
+        assert!(matches!(absence, Err(LedgerError::UnverifiedAbsence)), "{absence:?}");
     }
     consortium.block_links(1, &[0, 2]);
     let error = read_entries(follower, &realm).unwrap_err();
     assert!(!error.is_corruption() && error.to_string().contains("dropped"), "{error}");
-    assert!(find_event(EventId(Hash::ZERO)).is_err());
+    assert!(find_event(EventId(Hash::ZERO)).unwrap_err().is_remote_failure());
 
     // A new member that reaches only organization 1 gets the history through it.
     consortium.block_links(1, &[]);
