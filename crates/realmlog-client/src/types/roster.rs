@@ -32,7 +32,7 @@ pub struct Invitation {
     /// Fixed here so that a repeated approval issues the same grant.
     pub grant_nonce: [u8; 16],
     pub name_salt: [u8; 16],
-    /// Set if the invitation comes from a roster file of version 0.3.0 or earlier.
+    /// Set if the invitation comes from a file on an administrator's machine, or only records a person.
     pub file_state: Option<RosterFileState>,
 }
 

@@ -67,6 +67,7 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
         RosterChange::new(email.clone(), action, &issuer)
     });
     roster.append_changes(&client, reservations.collect()).await?;
+    roster.save_approvals(&issuer)?;
     candidates.retain(|Candidate { email, code_id, grant, .. }| {
         let is_reserved = roster.entries[email].approval == Some((*code_id, grant.person));
         skipped.extend((!is_reserved).then(|| (email.clone(), describe_reservation(email))));

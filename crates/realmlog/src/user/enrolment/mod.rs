@@ -1,6 +1,7 @@
 //! `realmlog enrolment`: import people, redeem a code, approve the batch.
 
 mod approval;
+mod approval_file;
 mod progress;
 mod removal;
 mod roster;
@@ -26,7 +27,7 @@ use serde_json::json;
 use self::approval::approve_enrolments;
 use self::progress::{Status, fetch_progress};
 use self::removal::remove_address;
-use self::roster::{Roster, create_invitation};
+use self::roster::{Roster, create_invitation, create_person_record};
 use self::spreadsheet::{Person, format_csv, parse_people};
 use super::Session;
 use super::context::add_context;
@@ -151,14 +152,20 @@ async fn offer_codes<'a>(
     people: &'a [Person],
     lifetime: Duration,
 ) -> Result<Vec<(&'a Person, EnrolmentCode, Timestamp)>> {
-    let (roster, administrator) = (Roster::load(client).await?, client.credential());
+    let (mut roster, administrator) = (Roster::load(client).await?, client.credential());
     let emails = people.iter().map(|person| person.email.clone()).collect();
     let progress_by_email = fetch_progress(client, &roster, emails).await?;
     let (mut pending, mut changes, mut offers) = (Vec::new(), Vec::new(), Vec::new());
     for person @ Person { email, name, .. } in people {
         let progress = &progress_by_email[email];
+        if let Some(grant) = progress.live_grants.first() {
+            let entry = roster.entries.get(email);
+            if entry.is_none_or(|it| it.approval.is_none() && it.person_record.is_none()) {
+                changes.push(create_person_record(email, grant.person, &administrator));
+            }
+            continue;
+        }
         match progress.get_status() {
-            _ if !progress.live_grants.is_empty() => continue,
             Some(Status::Redeemed(_) | Status::Approved(_)) => continue,
             // The person may have been offboarded, and a new code would enrol them under a new id.
             Some(Status::Lost) => {
@@ -190,7 +197,8 @@ async fn offer_codes<'a>(
         });
         pending.push((person, code, expires_at));
     }
-    client.append_roster_changes(changes).await?;
+    roster.append_changes(client, changes).await?;
+    roster.save_approvals(&administrator)?;
     client.offer_enrolments(&offers).await?;
     Ok(pending)
 }

@@ -97,7 +97,7 @@ pub async fn fetch_progress(
             (is_approved, is_reserved(&entry.invitations[index].invitation), statuses[index])
         });
         let was_enrolled = address.is_revoked
-            || entry.has_file_person
+            || entry.person_record.is_some()
             || address.person.is_some() && !entry.was_removed;
         let live_grants = grants_by_name.get(&Some(email.clone())).cloned().unwrap_or_default();
         (email, Progress { statuses, current_index, live_grants, was_enrolled })

@@ -42,6 +42,7 @@ pub async fn remove_address(email: &str, session: &Session) -> Result<()> {
     let action = RosterAction::Remove { log_length, revocation_count };
     let change = RosterChange::new(address.clone(), action, &client.credential());
     roster.append_changes(&client, vec![change]).await?;
+    roster.save_approvals(&client.credential())?;
     let entry = &roster.entries[&address];
     require!(
         entry.was_removed && entry.invitations.is_empty(),

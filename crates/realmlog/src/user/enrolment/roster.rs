@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use realmlog_client::{
     Client, Credential, EncodedRosterChange, EnrolmentCode, GrantRequest, Invitation,
-    MAX_INVITATION_NAME_BYTES, RosterAction, RosterChange, SaltedName, verify_administrator,
+    MAX_INVITATION_NAME_BYTES, RosterAction, RosterChange, RosterFileState, SaltedName,
+    verify_administrator,
 };
 use realmlog_protocol::{GrantKind, GrantTerms, PersonId, PublicKey, Timestamp, require};
 
@@ -19,7 +20,8 @@ pub struct Roster {
     /// The keys that the root has granted to the administrators who have signed changes.
     administrator_keys: BTreeSet<PublicKey>,
     /// Includes those of removed invitations, so that a repeated change adds none.
-    code_ids: BTreeSet<PublicKey>,
+    pub code_ids: BTreeSet<PublicKey>,
+    pub removed_code_ids: BTreeSet<PublicKey>,
 }
 
 /// An address since its last removal.
@@ -28,8 +30,8 @@ pub struct RosterEntry {
     pub invitations: Vec<SignedInvitation>,
     /// The code id and the person for whom the address is reserved.
     pub approval: Option<(PublicKey, PersonId)>,
-    /// Whether a roster file has recorded a person with this address as their name.
-    pub has_file_person: bool,
+    /// An invitation that records a person with this address as their name.
+    pub person_record: Option<Invitation>,
     pub was_removed: bool,
     /// The length of the log after the last change that took effect.
     log_length: u32,
@@ -42,7 +44,7 @@ pub struct SignedInvitation {
 
 impl Roster {
     /// Reads the roster of the organization that `client` administers, after adding to it what this
-    /// machine's roster file has.
+    /// machine's files have.
     pub async fn load(client: &Client) -> Result<Self> {
         let (mut roster, credential) = (Self::default(), client.credential());
         require!(
@@ -54,6 +56,7 @@ impl Roster {
         roster.fetch_new_changes(client).await?;
         let changes = list_file_changes(&credential, |id| !roster.code_ids.contains(id))?;
         roster.append_changes(client, changes).await?;
+        roster.append_changes(client, roster.list_lost_approvals(&credential)?).await?;
         Ok(roster)
     }
 
@@ -88,19 +91,23 @@ impl Roster {
                 let file_state = invitation.file_state.unwrap_or_default();
                 let approval = file_state.approved_person.map(|it| (invitation.code_id, it));
                 entry.approval = entry.approval.or(approval);
-                entry.has_file_person |= file_state.enrolled_person.is_some();
-                // A file's entry without an expiry only records its person.
+                if file_state.enrolled_person.is_some() {
+                    entry.person_record.get_or_insert_with(|| invitation.clone());
+                }
+                // An invitation without an expiry only records its person.
                 if invitation.expires_at > 0 {
                     entry.invitations.push(SignedInvitation { invitation, change });
                 }
             }
             RosterAction::Approve { code_id, person }
-                if entry.approval.is_none()
-                    && entry.invitations.iter().any(|it| it.invitation.code_id == code_id) =>
+                if entry.approval.is_none() && entry.find_invitation(code_id).is_some() =>
             {
                 entry.approval = Some((code_id, person));
             }
             RosterAction::Remove { log_length, .. } if entry.log_length <= log_length => {
+                let invitations = entry.invitations.iter().map(|it| &it.invitation);
+                self.removed_code_ids
+                    .extend(invitations.chain(&entry.person_record).map(|it| it.code_id));
                 *entry = RosterEntry { was_removed: true, ..RosterEntry::default() };
             }
             _ => return,
@@ -111,6 +118,12 @@ impl Roster {
     /// Returns whether an administrator, and not the server, has created `invitation`.
     pub fn is_authentic(&self, SignedInvitation { change, .. }: &SignedInvitation) -> bool {
         self.administrator_keys.contains(&change.signer_key) && change.has_valid_signature()
+    }
+}
+
+impl RosterEntry {
+    pub fn find_invitation(&self, code_id: PublicKey) -> Option<&SignedInvitation> {
+        self.invitations.iter().find(|it| it.invitation.code_id == code_id)
     }
 }
 
@@ -157,4 +170,17 @@ pub fn create_invitation(
         name_salt: rand::random(),
         file_state: None,
     }
+}
+
+/// Returns a change that records `person`, whom no code has enrolled, as the holder of `email`.
+pub fn create_person_record(
+    email: &str,
+    person: PersonId,
+    administrator: &Credential,
+) -> RosterChange {
+    let invitation = Invitation {
+        file_state: Some(RosterFileState { approved_person: None, enrolled_person: Some(person) }),
+        ..create_invitation("", EnrolmentCode::generate(), 0, administrator)
+    };
+    RosterChange::new(email.to_owned(), RosterAction::Invite(invitation), administrator)
 }
