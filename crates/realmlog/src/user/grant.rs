@@ -380,7 +380,7 @@ async fn submit_person_revocation(
 }
 
 /// Revokes each grant, even if another fails, and returns the last commit.
-async fn submit_revocations(
+pub async fn submit_revocations(
     grant_ids: &[GrantId],
     create_action: fn(GrantId) -> ControlAction,
     root_key: Option<&SigningKey>,

@@ -11,12 +11,12 @@ use realmlog_client::{
     Author, Client, ClientError, GrantQuery, GrantRequest, GrantView, verify_grant,
 };
 use realmlog_protocol::{
-    ErrorCode, EvidenceBundle, Grant, GrantId, GrantKind, PersonId, PublicKey, SigningKey, reject,
-    require,
+    ControlAction, ErrorCode, EvidenceBundle, Grant, GrantId, GrantKind, PersonId, PublicKey,
+    SigningKey, reject, require,
 };
 use serde_json::json;
 
-use super::grant::{load_root_key, print_issued, submit_grant};
+use super::grant::{load_root_key, print_issued, submit_grant, submit_revocations};
 use super::input::{check_new_file, create_new_file, parse_duration};
 use super::restored_state::review_restored_state;
 use super::{Session, offboarding};
@@ -246,10 +246,18 @@ async fn replace_grants(
     session: &Session,
 ) -> Result<EvidenceBundle> {
     let client = session.create_client()?;
-    let status = client.get_person_status(person).await;
-    let count = status
-        .context("cannot revoke the old keys; --keep-old-keys only adds a key")?
-        .revocation_count;
+    let count = match client.get_person_status(person).await {
+        // A rolling upgrade must not delay the replacement of a stolen key.
+        Err(error) if error.code() == ErrorCode::UpgradeRequired => {
+            return replace_grants_separately(request, person, required_grant, root_key, session)
+                .await;
+        }
+        status => {
+            status
+                .context("cannot revoke the old keys; --keep-old-keys only adds a key")?
+                .revocation_count
+        }
+    };
     Ok(match root_key {
         Some(key) => {
             client
@@ -259,4 +267,35 @@ async fn replace_grants(
         }
         None => client.replace_grants(request, count, required_grant).await?,
     })
+}
+
+/// Like [`replace_grants`], in two steps, for a station that still has a node of version 0.3.0.
+async fn replace_grants_separately(
+    request: GrantRequest,
+    person: PersonId,
+    required_grant: Option<GrantId>,
+    root_key: Option<&SigningKey>,
+    session: &Session,
+) -> Result<EvidenceBundle> {
+    let (new_id, bundle) = submit_grant(request, root_key, session).await?;
+    let revoke_other_grants = async {
+        let grants = session.create_client()?.list_person_grants(Some(person)).await?;
+        let mut ids = Vec::from_iter(grants.iter().map(|view| view.id));
+        // A concurrent offboarding may have listed the person's grants before the new one committed.
+        let ended_id = required_grant.filter(|id| !ids.contains(id));
+        ids.retain(|id| (*id == new_id) == ended_id.is_some());
+        submit_revocations(&ids, ControlAction::Revoke, root_key, session).await?;
+        anyhow::Ok(ended_id)
+    };
+    match revoke_other_grants
+        .await
+        .context("the old keys may still be valid; repeat the command")?
+    {
+        Some(id) => Err(reject!(
+            GrantRevoked,
+            "grant {id} ended during the rotation, so the new key is revoked too"
+        )
+        .into()),
+        None => Ok(bundle),
+    }
 }
