@@ -78,9 +78,12 @@ to be live. The bug needs no 0.2.0 data: an administrator who comes and goes bet
 - A person's revocation adds one log entry, and one more for an address. Removing a code adds one.
 - A person's grant reads two more records. The first `realm.create` at each other station takes one more Raft round.
   An ordinary event pays one comparison of its action.
-- Without an archive, a recovery forgets imports and approvals after the backup. A person who was not offboarded then gets
-  a code for a new id, where the local file had listed them as `lost`. Keeping that fact would need a log entry at
-  every partner for each enrolment.
+- Without an archive, a recovery forgets imports and approvals after the backup. At first such a person got a code for a
+  second id, where 0.3.0 had listed them as `lost`. A log entry at every partner for each enrolment would keep the fact,
+  but a lost grant has only local copies anyway. So each administrator's machine keeps a copy of the roster's enrolments,
+  and appends those that the station lacks. The copy decides nothing itself.
+- `rotate-key` was first refused during a rolling upgrade. That delayed the replacement of a stolen key and prevented
+  nothing, since `--keep-old-keys` signs the same grant. It now grants and then revokes until the upgrade ends.
 - A hold in a realm that the whole organization has left is listed as of that departure. Its servers get no later commit.
 
 Each new case fails on the 0.3.0 binary and passes with its control.

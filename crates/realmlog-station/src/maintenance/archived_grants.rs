@@ -150,8 +150,9 @@ impl Node {
         candidates.iter().try_for_each(|grant| self.report_omitted_grant(grant))
     }
 
-    /// Logs a person's archived `grant` that a recovery has not made live, unless it has ended.
+    /// Reports a person's archived `grant` that a recovery has not made live, unless it has ended.
     fn report_omitted_grant(&self, grant: &Grant) -> Result<(), Rejection> {
+        let skipped_errors = self.get_skipped_errors();
         let (control, id) = (&self.read_state().control, grant.compute_id());
         let time = control.get_head().map_or(0, |head| head.header.timestamp);
         if grant.kind == GrantKind::Person
@@ -159,11 +160,10 @@ impl Node {
             && !grant.is_expired_at(time)
             && control.find_revocation_commit(&id)?.is_none()
         {
-            tracing::warn!(
-                grant = %id,
-                person = %grant.person,
-                "the recovery omits an archived grant: its person is revoked, or its bundle is lost and its issuer has ended"
-            );
+            skipped_errors.record_error(format_args!(
+                "grant {id} of person {}: they are revoked, or its bundle is lost and its issuer has ended; `realmlog person rotate-key --previous-bundle` restores them",
+                grant.person
+            ));
         }
         Ok(())
     }
