@@ -255,6 +255,14 @@ mod tests {
     }
 
     #[test]
+    fn default_retention_that_a_join_writes_is_parsed_exactly() {
+        let default = Period(Duration::from_secs(90 * 86_400 + 61));
+        let text = format!("{REQUIRED_KEYS}default_message_retention = \"{default}\"\n[storage]");
+        let config = NodeConfig::parse(&text, Path::new("")).unwrap();
+        assert_eq!(config.default_message_retention.unwrap().0, default.0);
+    }
+
+    #[test]
     fn file_saved_on_windows_resolves_paths_from_its_directory() {
         let text = format!("\u{feff}{}", REQUIRED_KEYS.replace('\n', "\r\n"));
         let config = NodeConfig::parse(&text, Path::new("/srv/node")).unwrap();

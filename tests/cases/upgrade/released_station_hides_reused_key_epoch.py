@@ -43,7 +43,7 @@ def run_scenario():
         restore_backup(alpha, "alpha.backup")
 
     restore_server()
-    recover_station(alpha, "alpha")
+    recover_station(alpha, "alpha", counter=1)
     retry_cli("post", realm, MARKER, "-c", "alpha")
     wait_until(lambda: find_files_with("archive", MARKER), 60, "the archiving of the post")
     alpha.kill_server()
@@ -52,7 +52,7 @@ def run_scenario():
         beta.run_command("station", "recover", certify_key(beta, "beta"), "--wait", 3, "--skip-unreachable")
 
     restore_server()
-    recovery = recover_station(alpha, "alpha", check=False)
+    recovery = recover_station(alpha, "alpha", counter=1, check=False)
     if recovery.returncode:
         assert "new key" in recovery.stderr, summarize_result(recovery)
         recover_station(alpha, "alpha")
