@@ -32,6 +32,18 @@ Now the accepting operator confirms, and the former station does not delete bodi
 
 A transfer to a longer retention lets the new station keep what it could already keep as a member. It gets no message that had expired.
 
+## Recoveries and upgrades
+
+An independent test found three early expiries.
+
+| Trigger | Remedy |
+|---|---|
+| The period was lengthened after the backup, and the recovery keeps only joined nodes | Each node saves the last record in `identity/`, and publishes it if it is later than the restored one. A grace period for joined nodes would instead have been late after every such recovery |
+| Retention was turned off and on after the backup, and the archive is slow to read | The restored record counts only once the archive is read. Applying it within the next poll let a member's expired body into the archive, so the recovery waits for the policy |
+| Retention was turned off under 0.3.0. Its age marks gave a later setting the old start, and joined nodes turned it on again | A node without a setting whose files show retention writes a record that turns it off |
+
 ## What remains
 
-If retention was turned on after the backup and there is no archive, no trusted copy of its start exists. Members hold only an unsigned period. The recovery then starts it again, which is late and never early.
+A recovery without an archive and without a current `identity/` has no trusted copy of later changes. Members hold only an unsigned period.
+If retention was turned on after the backup, it starts again, which is late. If it was turned off and on, the first start counts, which is early.
+So does a start under 0.3.0 if retention was off there, and the restart that upgrades the node also turns it on.

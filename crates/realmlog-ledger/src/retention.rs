@@ -124,6 +124,12 @@ impl Ledger {
         *self.shared.retention.policy.lock()
     }
 
+    /// Returns whether the ledger has a period, and its owner has not yet set a policy.
+    pub fn is_retention_start_pending(&self) -> bool {
+        let policy = self.get_retention_policy();
+        policy.period_ms.is_some() && policy.start_time == Timestamp::MAX
+    }
+
     /// Returns the policy's period.
     pub fn get_message_retention(&self) -> Option<Duration> {
         self.get_retention_policy().period_ms.map(Duration::from_millis)

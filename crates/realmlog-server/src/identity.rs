@@ -24,6 +24,7 @@ const DIRECTORY_FILE: &str = "directory.bin";
 const ROOTS_FILE: &str = "roots.bin";
 const HEAD_LOG_FILE: &str = "heads.log";
 const RAFT_WITNESS_FILE: &str = "raft.witness";
+const RETENTION_FILE: &str = "retention.bin";
 const MIN_TOKEN_LENGTH: usize = 32;
 
 /// The station key with the objects that certify it.
@@ -129,6 +130,10 @@ impl IdentityDirectory {
 
     pub(crate) fn get_head_log_path(&self) -> PathBuf {
         self.0.join(HEAD_LOG_FILE)
+    }
+
+    pub(crate) fn get_retention_path(&self) -> PathBuf {
+        self.0.join(RETENTION_FILE)
     }
 
     pub fn load_secrets(&self) -> Result<NodeSecrets> {

@@ -38,6 +38,8 @@ const PROPOSAL_BYTES: usize = 1 << 20;
 const STORE_SKIPPED: &[u8] = &[1];
 /// Applies if [`ArchiveStep::DamageSkipped`] has an empty value in place of a read timeout.
 const DEFAULT_READ_TIMEOUT_SECONDS: u32 = 60;
+/// No policy comes if neither the backup nor the archive has the start of retention.
+const RETENTION_POLICY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the operator of a recovery has given up.
 #[derive(Default)]
@@ -233,6 +235,14 @@ impl Node {
             return Ok(());
         }
         let failure = self.import_later_volumes().await.err();
+        // The server sets the policy once the archive is read, and imports from members need it.
+        let deadline = Instant::now() + RETENTION_POLICY_TIMEOUT;
+        while failure.is_none()
+            && self.ledgers.governed.is_retention_start_pending()
+            && Instant::now() < deadline
+        {
+            tokio::time::sleep(RETENTION_POLICY_TIMEOUT / 100).await;
+        }
         let mut progress = self.maintenance.adoption.0.lock();
         let start_time = progress.outage_start_time.unwrap_or_else(Instant::now);
         progress.outage_start_time =
