@@ -1,7 +1,7 @@
 //! A checkpoint together with its organization's signature.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_core::{VerifiedCheckpoint, VerifiedEntry};
+use realmlog_core::{VerifiedCheckpoint, VerifiedEntry, VerifiedStation};
 use realmlog_protocol::{Admission, AuthorityCheckpoint, EventId, EvidenceId, SigningKey};
 
 /// Any admission proves its checkpoint. Revocation entries are not signed, so a station that has
@@ -36,7 +36,12 @@ impl SignedCheckpoint {
 
     /// `resolved` is this checkpoint, resolved against its evidence.
     pub fn has_valid_signature(&self, resolved: &VerifiedCheckpoint) -> bool {
-        let leaf = self.admission.compute_leaf(&self.event_id);
-        self.admission.batch.covers_leaf(leaf, &resolved.get_station().station_key)
+        self.is_signed_by(resolved.get_station())
+    }
+
+    pub fn is_signed_by(&self, station: &VerifiedStation) -> bool {
+        self.admission
+            .batch
+            .covers_leaf(self.admission.compute_leaf(&self.event_id), &station.station_key)
     }
 }

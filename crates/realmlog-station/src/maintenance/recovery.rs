@@ -15,6 +15,7 @@ mod redactions;
 mod reopening;
 mod reports;
 mod revocations;
+mod rollback;
 mod signing;
 mod sources;
 
@@ -34,6 +35,7 @@ const MAX_CONCURRENT_REALMS: usize = 32;
 const MAX_REALMS_PER_PROPOSAL: usize = 4_096;
 
 pub(super) fn start_recovery(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
+    rollback::register_rollback_check(node);
     revocations::register_checkpoint_handler(node);
     key_reuse::register_used_keys_handler(node);
     tasks.spawn(reports::run_reports(node.clone()));

@@ -1,0 +1,43 @@
+# Asking the partners before signing without a silent voter
+
+## The problem
+
+A and B commit while C is down. B's whole machine returns to a block-level snapshot from before that commit, A is down, and B and C start. With the layout of `realmlog init`, the witness
+is rolled back too. A tester (a model) got two receipts for one position, and the first post was gone.
+
+Partners already showed a station its own later certificates, but only after the new leader had listed its heads to them. A waiting client's commit won that race, and the partner that held
+the lost commit became `diverged`.
+
+## Why no complete fix exists
+
+Compare two runs. In the first, all happens as above. In the second, A fails before the commit, and B is merely restarted at the moment of the snapshot. B and C read the same bytes and get the
+same messages in both. The second run has one failed node of three, so the station must continue, and therefore it continues in the first. Only a party that saw the commit can tell them apart:
+A, a partner, the archive or the client.
+
+| Option | Result |
+|---|---|
+| Wait for every voter after a restart | Closes the gap. But a power loss with one dead machine then stops the station until an operator acts, who knows no more than the nodes |
+| Commit on all three | Gives up the tolerance of one failure |
+| Ask the partners before the election | A correct node can hold the commit in its log without knowing that it is committed, and would wait for A without cause |
+| Ask after every election that lacks a voter | Adds connections to all organizations to each ordinary failover |
+| **Ask after an election if a voter has been silent since another one started** | Chosen |
+
+## The design
+
+Each start skips a new range of counters, which every message carries, so a node knows when it first heard each sibling's present process. If a voter's last message is older than the latest
+such time, the elected node applies its log and then runs the check before it reports itself as the leader. It answers no barrier meanwhile, so no follower reads or admits on the old state.
+
+It asks every node of every organization in the directory, since the lost commit may be the invitation of a new partner. Only the station's own signature counts, on a commit or on a longer
+revocation log, so a dishonest member can cost the 3 s of the timeout and nothing more. With such a proof, `Halt` is the term's first proposal. The check ends early if the silent voter speaks.
+
+An ordinary failover costs nothing: the dead leader was heard after its siblings had started. A barrier takes one more uncontended lock.
+
+## What remains
+
+The position is reused if no organization that answers within 3 s holds the commit: in a realm without another member, if the commit had not left the station, or while its holders are down.
+That is the script `node_snapshot_loses_commit` as it was reported, with one organization. It needs two faults among three nodes, one of them undeclared; `--restored` declares it.
+
+The failure is visible afterwards. A exits when it returns, with its files unchanged (`node_with_a_commit_that_the_station_lost_halts_and_keeps_it`), a late partner proves the fork, and the next
+archive round halts the station if the commit was archived. [The earlier note](bugs/undetected-rollback.md) lists the cases in which A notices nothing.
+
+Waiting for all partners instead of 3 s was rejected: among 300 organizations one is always down.
