@@ -24,7 +24,7 @@ use realmlog_transport::{Frame, Link, Session};
 use crate::MockPeer;
 use crate::exchange::find_head;
 use crate::runs::attach_bodies;
-use crate::station_wire::CHECKPOINT_CHANNEL;
+use crate::station_wire::{CHECKPOINT_CHANNEL, USED_KEYS_CHANNEL};
 
 const MAX_RECENT_RUNS: usize = 12;
 const MAX_LIE_INTERVAL_MS: u64 = 100;
@@ -43,11 +43,17 @@ impl LyingMember {
         let (key, address) = (federation.derive_consortium_key(), Ipv4Addr::LOCALHOST.into());
         let peer = MockPeer::start(federation, &key, address, rand::random()).await?;
         // A station's recovery waits until every organization has reported.
-        let report_no_checkpoint = |_: &Session, frames: Vec<Frame>| {
-            let responders = frames.into_iter().filter_map(|frame| frame.responder);
-            responders.for_each(|responder| responder.respond(&encode(&Vec::<u8>::new())));
-        };
-        peer.transport.register(CHECKPOINT_CHANNEL, Arc::new(report_no_checkpoint));
+        let empty_reports = [
+            (CHECKPOINT_CHANNEL, encode(&Vec::<u8>::new())),
+            (USED_KEYS_CHANNEL, encode(&Some(Vec::<u8>::new()))),
+        ];
+        for (channel, report) in empty_reports {
+            let send_report = move |_: &Session, frames: Vec<Frame>| {
+                let responders = frames.into_iter().filter_map(|frame| frame.responder);
+                responders.for_each(|responder| responder.respond(&report));
+            };
+            peer.transport.register(channel, Arc::new(send_report));
+        }
         let organizations =
             Vec::from_iter(federation.list_organizations().iter().map(|member| member.id()));
         try_join_all(organizations.iter().map(|id| peer.connect(*id))).await?;
