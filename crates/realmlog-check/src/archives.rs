@@ -1,14 +1,16 @@
 //! The archives of a local run: one directory per organization, behind a symbolic link.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use realmlog_testkit::{Organization, retry_until_ok};
+use realmlog_protocol::RealmId;
+use realmlog_testkit::{Node, Organization, retry_until_ok};
 use serde_json::{Value, json};
 
-use crate::deployment::LIVENESS_TIMEOUT;
+use crate::deployment::{LIVENESS_TIMEOUT, list_files};
 
 const ABSENT_TARGET: &str = "absent";
 
@@ -39,6 +41,26 @@ pub fn set_archive_available(organization: &Organization, is_available: bool) ->
     symlink(if is_available { directory } else { ABSENT_TARGET.into() }, &new_link)?;
     fs::rename(new_link, link)?;
     Ok(true)
+}
+
+/// Lists the `commits` objects of uploads that have not written a manifest, and so have added no volume.
+pub fn list_unfinished_uploads(organization: &Organization) -> Vec<PathBuf> {
+    let mut paths = list_files(&get_archive_directory(organization));
+    paths.retain(|path| {
+        path.extension().is_some_and(|part| part == "commits")
+            && ["manifest", "manifest-copy"].iter().all(|part| !path.with_extension(part).exists())
+    });
+    paths
+}
+
+/// Returns, per realm, the last archived commit that the station's log lacks.
+pub async fn list_unrecovered_commits(node: &Node) -> Result<Vec<(RealmId, u64)>> {
+    let request = json!({"removes_unlisted": false});
+    let mut report: Value =
+        node.operator().post("/operator/archive/verification", &request).await?;
+    let ranges: BTreeMap<RealmId, [u64; 2]> =
+        serde_json::from_value(report["lost_commits"].take())?;
+    Ok(ranges.into_iter().map(|(realm, [_, last])| (realm, last)).collect())
 }
 
 /// Fails if a volume is damaged. Removes the objects that a restore has left unlisted, as an

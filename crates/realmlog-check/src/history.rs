@@ -75,6 +75,9 @@ pub enum Record {
     Applied {
         node: NodeIndex,
         commits: Vec<(RealmId, Basis, u32)>,
+        /// When they had arrived.
+        #[serde(default)]
+        time: Option<Time>,
     },
     /// All heads of a node.
     Heads {
@@ -125,6 +128,18 @@ pub enum Record {
         node: NodeIndex,
         reports: Vec<VoterReport>,
     },
+    StationLoss(StationLoss),
+    /// By `time`, an archive held commit `commit_number` of `realm`.
+    Archived {
+        realm: RealmId,
+        commit_number: u64,
+        time: Time,
+    },
+    /// Throughout `interval`, which began with the attempt, `transfer` could not reach its new station.
+    BlockedTransfer {
+        transfer: EventId,
+        interval: Interval,
+    },
     /// Every fault has been removed, and every operator procedure has ended.
     Healed {
         time: Time,
@@ -146,6 +161,17 @@ impl Interval {
     pub fn contains(&self, other: Interval) -> bool {
         self.start < other.start && other.end < self.end
     }
+}
+
+/// Declares what a recovery may lose: what only `station` and `skipped_holder` had.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StationLoss {
+    pub station: OrganizationId,
+    /// From before the backup until the restored nodes start, which is over a second after every
+    /// disk was destroyed.
+    pub interval: Interval,
+    /// The organization without whose report the operator reopened the station's realms.
+    pub skipped_holder: Option<OrganizationId>,
 }
 
 /// Whether the last membership in a replica's Raft log has a removed node as a voter.
@@ -218,7 +244,8 @@ pub struct ReceiptSummary {
 }
 
 /// A page of events, a listing of records, or all that one subscription delivered. A page of the
-/// newest events is recorded as the page in log order that covers the same range.
+/// newest events is recorded as the page in log order that covers the same range. Cursors,
+/// `min_commit` and record versions are tokens, which differ from positions after a recovery.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub node: NodeIndex,

@@ -46,7 +46,7 @@ fn check_digests(history: &HistoryIndex, logs: &Logs, report: &mut Report) {
     };
     for record in history.records {
         match record {
-            Record::Applied { node, commits } => {
+            Record::Applied { node, commits, .. } => {
                 commits
                     .iter()
                     .for_each(|&(realm, commit, count)| check_commit(*node, realm, commit, count));

@@ -81,8 +81,11 @@ fn list_targets(history: &HistoryIndex, healed_at: Time) -> HashMap<(NodeIndex, 
             && *time <= healed_at
             && let Some(head) = confirmed_heads.get(realm)
         {
-            let is_member =
-                |node: &NodeIndex| organizations.contains(&history.get_node_organization(*node));
+            let is_member = |node: &NodeIndex| {
+                let organization = history.get_node_organization(*node);
+                organizations.contains(&organization)
+                    && !history.exemptions.is_diverged(organization, *realm, healed_at)
+            };
             targets.extend(
                 (0..history.nodes.len()).filter(is_member).map(|node| ((node, *realm), *head)),
             );

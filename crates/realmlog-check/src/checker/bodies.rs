@@ -24,7 +24,7 @@ pub fn check_bodies(history: &HistoryIndex, logs: &Logs, report: &mut Report) {
                 report,
                 "P1 lost_body",
                 body != ReadBody::InTransit
-                    && is_explained(log, entry, body, &retentions, Time::MAX),
+                    && is_explained(history, log, entry, body, &retentions, Time::MAX),
                 "the final log has {body:?} for event {id} at {}",
                 entry.read.cursor
             );
@@ -53,7 +53,7 @@ pub fn check_bodies(history: &HistoryIndex, logs: &Logs, report: &mut Report) {
             check_rule!(
                 report,
                 "P1 wrong_body",
-                is_explained(log, entry, body, &retentions, read.interval.end),
+                is_explained(history, log, entry, body, &retentions, read.interval.end),
                 "{name} served {body:?} for {cursor} of realm {realm} ({:?})",
                 read.interval
             );
@@ -76,6 +76,7 @@ pub fn check_bodies(history: &HistoryIndex, logs: &Logs, report: &mut Report) {
 /// Returns whether a node may answer `body` for `entry` at `time`. A node can lack a body that
 /// expired at any organization before it was fetched.
 fn is_explained(
+    history: &HistoryIndex,
     log: &LogModel,
     entry: &LogEntry,
     body: ReadBody,
@@ -88,6 +89,7 @@ fn is_explained(
         ReadBody::Content(checksum) => expected == Some(checksum),
         ReadBody::InTransit => expected.is_some(),
         ReadBody::Redacted => log.find_redaction(entry).is_some(),
+        ReadBody::Gone if history.exemptions.is_body_lost(entry.sent.id, time) => true,
         ReadBody::Gone => {
             matches!(entry.sent.action, Action::MessagePost | Action::MessageEdit(_))
                 && retentions.values().any(|retention| entry.sent.signed_at + retention <= time)

@@ -4,6 +4,7 @@ use anyhow::{Result, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use realmlog_protocol::{Action, EventId, GrantId, OrganizationId, Timestamp};
 
+use super::lost_history::Exemptions;
 use super::served_order::ServedCommits;
 use crate::history::{
     Answer, IssuedGrant, NodeIndex, Read, ReceiptSummary, Record, Request, SECOND, SentEvent, Time,
@@ -22,6 +23,7 @@ pub struct HistoryIndex<'a> {
     /// When a client first learned that an event had committed, from a receipt or a read.
     pub confirmation_times: HashMap<EventId, Time>,
     pub served_commits: ServedCommits,
+    pub exemptions: Exemptions,
     /// The posts and edits by the serial number of their body.
     messages: HashMap<u64, &'a SentEvent>,
     revocation_times: HashMap<GrantId, Time>,
@@ -50,6 +52,7 @@ impl<'a> HistoryIndex<'a> {
         let has_node = |node: &NodeIndex| *node < self.nodes.len();
         match record {
             Record::Event(event) => self.grants.contains_key(&event.grant),
+            Record::BlockedTransfer { transfer, .. } => self.events.contains_key(transfer),
             Record::Revocation { grant, .. } => self.grants.contains_key(grant),
             Record::Read(Read { node, grant, .. }) | Record::ReadRefusal { node, grant, .. } => {
                 has_node(node) && self.grants.contains_key(grant)

@@ -11,11 +11,14 @@ mod confidentiality;
 mod expiry;
 mod index;
 mod log_model;
+mod lost_history;
 mod outcomes;
 mod record_model;
 mod served_order;
 #[cfg(test)]
 mod tests;
+mod tokens;
+mod transfers;
 mod voters;
 
 use std::collections::BTreeMap;
@@ -63,12 +66,16 @@ impl Report {
         }
     }
 
+    fn add_observations(&mut self, name: &str, count: usize) {
+        *self.observations.entry(name.to_owned()).or_default() += count as u64;
+    }
+
     fn count_record(&mut self, record: &Record) {
-        let mut add_count = |name: &str, count: usize| {
-            *self.observations.entry(name.to_owned()).or_default() += count as u64;
-        };
+        if let Record::Fault { kind, .. } = record {
+            *self.faults.entry(kind.clone()).or_default() += 1;
+        }
+        let mut add_count = |name: &str, count: usize| self.add_observations(name, count);
         match record {
-            Record::Fault { kind, .. } => *self.faults.entry(kind.clone()).or_default() += 1,
             Record::Grant(_) => add_count("grants", 1),
             Record::Revocation { is_committed: true, .. } => add_count("revocations", 1),
             Record::Applied { commits, .. } => add_count("applied_commits", commits.len()),
@@ -109,12 +116,16 @@ use check_rule;
 pub fn check_history(records: &[Record]) -> Result<Report> {
     let mut report = Report::default();
     records.iter().for_each(|record| report.count_record(record));
-    let history = HistoryIndex::build(records)?;
+    let (mut records, recorded) = (records.to_vec(), HistoryIndex::build(records)?);
+    tokens::check_tokens(&recorded, &mut report);
+    tokens::convert_tokens(&mut records);
+    let exemptions = lost_history::remove_lost_history(&recorded, &mut records, &mut report);
+    let mut history = HistoryIndex::build(&records)?;
+    history.exemptions = exemptions;
     let logs = log_model::replay_logs(&history, &mut report);
     report.committed_event_count = logs.values().map(|log| log.entries.len()).sum();
     for entry in logs.values().flat_map(|log| &log.entries) {
-        let name = format!("committed_{}", entry.sent.action.get_permission());
-        *report.observations.entry(name).or_default() += 1;
+        report.add_observations(&format!("committed_{}", entry.sent.action.get_permission()), 1);
     }
     agreement::check_commits(&history, &logs, &mut report);
     served_order::check_served_order(&history, &logs, &mut report);
@@ -125,5 +136,6 @@ pub fn check_history(records: &[Record]) -> Result<Report> {
     authority::check_revocations(&history, &logs, &mut report);
     confidentiality::check_disclosures(&history, &logs, &mut report);
     availability::check_availability(&history, &logs, &mut report);
+    transfers::check_blocked_transfers(&history, &logs, &mut report);
     Ok(report)
 }

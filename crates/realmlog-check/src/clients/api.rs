@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use foldhash::HashMap;
+use parking_lot::Mutex;
 use realmlog_client::{
     BodyStatus, Client, ClientError, Connection, ConnectionOptions, Content, Credential,
     EventOrder, EventPage, EventQuery, EventView, GrantRequest, RecordView, SubscriptionItem,
 };
 use realmlog_protocol::{
-    Action, Basis, Body, CircleId, Cursor, Event, GrantId, GrantKind, Outcome, RealmId, Receipt,
-    Scope, Signable, SigningKey, Submission, Timestamp,
+    Action, Basis, Body, CircleId, Cursor, ErrorCode, Event, Generation, GrantId, GrantKind,
+    Outcome, RealmId, Receipt, Scope, Signable, SigningKey, Submission, Timestamp,
 };
 use realmlog_testkit::{LocalFederation, Node, Organization};
 use tokio::time::{Instant, timeout_at};
@@ -61,6 +63,8 @@ pub struct RecordedApi {
     pub nodes: Vec<Arc<Node>>,
     /// One connection per node, without retries or failover.
     connections: Vec<Connection>,
+    /// The generation in the last head that each node has served.
+    generations: Mutex<HashMap<(NodeIndex, RealmId), Generation>>,
 }
 
 impl RecordedApi {
@@ -78,7 +82,8 @@ impl RecordedApi {
             }
         }
         let names = nodes.iter().map(|node| (node.to_string(), node.id().organization)).collect();
-        Ok(Self { recorder: Recorder::new(names), organizations, nodes, connections })
+        let (recorder, generations) = (Recorder::new(names), Mutex::default());
+        Ok(Self { recorder, organizations, nodes, connections, generations })
     }
 
     pub fn list_node_indexes(&self, organization: usize) -> Range<NodeIndex> {
@@ -249,7 +254,44 @@ impl RecordedApi {
         Ok(station_count)
     }
 
+    pub fn get_generation(&self, node: NodeIndex, realm: RealmId) -> Generation {
+        self.generations.lock().get(&(node, realm)).copied().unwrap_or_default()
+    }
+
+    /// Converts the positions in `query` to tokens, and learns a new generation from a refusal.
     pub async fn read_page(
+        &self,
+        node: NodeIndex,
+        reader: &Credential,
+        realm: RealmId,
+        query: EventQuery,
+    ) -> Result<EventPage> {
+        let generation = self.get_generation(node, realm);
+        let encode_commit = |number| match Generation::has_offset(number) {
+            true => number,
+            false => generation.encode_commit(number),
+        };
+        let encode_cursor = |cursor: Cursor| Cursor {
+            commit_number: encode_commit(cursor.commit_number),
+            ..cursor
+        };
+        let query = EventQuery {
+            after: query.after.map(encode_cursor),
+            before: query.before.map(encode_cursor),
+            min_commit: query.min_commit.map(encode_commit),
+            ..query
+        };
+        let result = self.read_page_by_tokens(node, reader, realm, query).await;
+        let error = result.as_ref().err().and_then(|error| error.downcast_ref::<ClientError>());
+        if error.is_some_and(|error| error.code() == ErrorCode::InvalidCursor)
+            && let Ok(head) = self.create_client(node, reader).get_head(realm).await
+        {
+            self.generations.lock().insert((node, realm), head.generation);
+        }
+        result
+    }
+
+    pub async fn read_page_by_tokens(
         &self,
         node: NodeIndex,
         reader: &Credential,
@@ -259,11 +301,15 @@ impl RecordedApi {
         let read = self.start_read(node, reader, realm, query);
         let page = self.create_client(node, reader).list_events(realm, &query).await;
         let page = page.inspect_err(|error| self.record_refusal(&read, error))?;
+        let generation = page.head.generation;
+        self.generations.lock().insert((node, realm), generation);
         let mut events = Vec::from_iter(page.events.iter().map(summarize_event));
         let (mut after, mut through) = (query.after, Some(page.cursor));
         if query.order == EventOrder::Newest {
-            let find_previous = |cursor: Cursor| {
-                cursor.to_record_version().checked_sub(1).map(Cursor::from_record_version)
+            let find_previous = |token: Cursor| {
+                let version = generation.decode_cursor(token).unwrap_or(token).to_record_version();
+                let previous = version.checked_sub(1).map(Cursor::from_record_version);
+                previous.map(|position| generation.encode_cursor(position))
             };
             events.reverse();
             after = find_previous(page.cursor);

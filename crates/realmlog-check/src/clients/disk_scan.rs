@@ -68,7 +68,7 @@ impl Workload {
         let realm = self.realms.iter().find(|realm| realm.id == body.realm)?;
         let redacted_at = messages
             .find_redaction_time(body)
-            .filter(|_| realm.plan.members.contains(&organization))
+            .filter(|_| realm.is_following(organization))
             .map(|time| time.max(body.confirmed_at));
         redacted_at.into_iter().chain(retention.map(|age| body.confirmed_at + age)).min()
     }

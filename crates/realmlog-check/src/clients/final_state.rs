@@ -24,16 +24,22 @@ impl Workload {
     }
 
     async fn wait_for_temporary_members(&self, realm: &Realm) -> Result<()> {
-        let target = self.get_confirmed_head(realm.id).commit_number;
+        let (target, reader) =
+            (self.get_confirmed_head(realm.id).commit_number, self.get_full_reader(realm));
         let list_members = async |node| {
-            let client = self.api.create_client(node, &realm.owner);
-            client.wait_for_commit(realm.id, target).await?;
+            let query =
+                EventQuery { min_commit: Some(target), limit: Some(1), ..EventQuery::default() };
+            self.api.read_page(node, reader, realm.id, query).await?;
+            let client = self.api.create_client(node, reader);
             Ok(client.list_members(realm.id, realm.circles[0]).await?.members)
         };
-        let members = self.retry_on_nodes(&realm.owner, list_members).await?;
-        for (index, node) in self.api.nodes.iter().enumerate() {
-            if members.iter().any(|view| view.member.organization == node.id().organization) {
-                self.api.wait_for_commits(index, &[(realm.id, target)]).await?;
+        let members = self.retry_on_nodes(reader, list_members).await?;
+        for (organization, node) in self.api.list_nodes() {
+            let id = self.api.organizations[organization].id();
+            if members.iter().any(|view| view.member.organization == id)
+                && !realm.is_diverged_at(organization)
+            {
+                self.api.wait_for_commits(node, &[(realm.id, target)]).await?;
             }
         }
         Ok(())
@@ -41,7 +47,7 @@ impl Workload {
 
     async fn record_node_state(&self, organization: usize, node: NodeIndex) -> Result<()> {
         for realm in &self.realms {
-            if realm.plan.members.contains(&organization) {
+            if realm.is_following(organization) {
                 let reader = &self.permanent_persons[organization];
                 let min_commit = self.get_confirmed_head(realm.id).commit_number;
                 retry_until_ok(LIVENESS_TIMEOUT, || self.read_log(node, reader, realm, min_commit))
@@ -59,6 +65,7 @@ impl Workload {
                 });
             }
         }
+        retry_until_ok(LIVENESS_TIMEOUT, || self.api.record_heads(node)).await?;
         let client = self.api.create_client(node, &self.administrators[organization]);
         let list_grants = || async { Ok(client.list_grants(GrantQuery::default()).await?) };
         let grants = retry_until_ok(LIVENESS_TIMEOUT, list_grants).await?;
@@ -100,15 +107,14 @@ impl Workload {
     /// Commits one more event and records the log through it. The event's basis is read from a
     /// node, so that it commits even if confirmed commits were lost.
     pub async fn record_final_log(&self, realm: &Realm) -> Result<()> {
+        let reader = self.get_full_reader(realm);
         let get_head =
-            async |node| Ok(self.api.create_client(node, &realm.owner).get_head(realm.id).await?);
+            async |node| Ok(self.api.create_client(node, reader).get_head(realm.id).await?);
         let mut draft = self.draft_post(realm, 0, 0);
-        draft.basis = self.retry_on_nodes(&realm.owner, get_head).await?.get_basis();
-        let receipt =
-            self.require_receipt(&realm.owner, &self.api.sign_event(&realm.owner, draft)).await?;
-        let read_log =
-            |node| self.read_log(node, &realm.owner, realm, receipt.cursor.commit_number);
-        let events = self.retry_on_nodes(&realm.owner, read_log).await?;
+        draft.basis = self.retry_on_nodes(reader, get_head).await?.get_basis();
+        let receipt = self.require_receipt(reader, &self.api.sign_event(reader, draft)).await?;
+        let read_log = |node| self.read_log(node, reader, realm, receipt.cursor.commit_number);
+        let events = self.retry_on_nodes(reader, read_log).await?;
         self.api.recorder.add_record(Record::FinalLog { realm: realm.id, events });
         Ok(())
     }

@@ -85,6 +85,10 @@ impl MessageTable {
         }
     }
 
+    pub fn forget_redactions_since(&mut self, start: Time) {
+        self.redaction_times.retain(|_, time| *time < start);
+    }
+
     /// Returns when the first redaction of `body` got its receipt.
     pub fn find_redaction_time(&self, body: &ConfirmedBody) -> Option<Time> {
         self.redaction_times.get(&body.message).copied()

@@ -11,5 +11,6 @@ mod population;
 mod reads;
 mod writes;
 
+pub use self::writes::PermanentRefusal;
 pub use api::{EventDraft, RecordedApi};
 pub use population::{Realm, Workload};

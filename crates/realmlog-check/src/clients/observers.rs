@@ -38,11 +38,12 @@ impl RecordedApi {
         };
         loop {
             let commits = feed.read_records().await?.into_iter().map(convert).collect();
-            self.recorder.add_record(Record::Applied { node, commits });
+            let time = Some(self.recorder.get_time());
+            self.recorder.add_record(Record::Applied { node, commits, time });
         }
     }
 
-    async fn record_heads(&self, node: NodeIndex) -> Result<Vec<(RealmId, Basis)>> {
+    pub async fn record_heads(&self, node: NodeIndex) -> Result<Vec<(RealmId, Basis)>> {
         let start = self.recorder.get_time();
         let views = self.nodes[node].operator().with_timeout(POLL_TIMEOUT).list_heads().await?;
         let convert = |HeadView { realm, commit_number, state_digest, .. }| {
@@ -92,8 +93,7 @@ impl Workload {
     /// Waits until the nodes of each realm's permanent members have every confirmed commit.
     pub async fn wait_for_members(&self) -> Result<()> {
         let wait_for_organization = async |organization| {
-            let realms =
-                self.realms.iter().filter(|realm| realm.plan.members.contains(&organization));
+            let realms = self.realms.iter().filter(|realm| realm.is_following(organization));
             let targets: Vec<_> = realms
                 .map(|realm| (realm.id, self.get_confirmed_head(realm.id).commit_number))
                 .collect();
@@ -116,7 +116,8 @@ impl Workload {
     /// Commits a post of each permanent member in each realm.
     pub async fn require_commits_from_all_members(&self) -> Result<()> {
         let posts = self.realms.iter().flat_map(|realm| {
-            let persons = realm.plan.members.iter().map(|index| &self.permanent_persons[*index]);
+            let members = realm.plan.members.iter().filter(|index| realm.is_following(**index));
+            let persons = members.map(|index| &self.permanent_persons[*index]);
             persons.map(|person| self.require_commit(person, self.draft_post(realm, 0, 0)))
         });
         try_join_all(posts).await.map(drop)

@@ -1,8 +1,8 @@
 //! The signers, realms and circles of the workload.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
 use foldhash::HashMap;
@@ -94,6 +94,19 @@ pub struct Realm {
     /// The root circle, its child and its grandchild.
     pub circles: Vec<CircleId>,
     pub owner: Credential,
+    /// The organization that holds commits which a reopening has replaced.
+    pub diverged_organization: OnceLock<usize>,
+}
+
+impl Realm {
+    pub fn is_diverged_at(&self, organization: usize) -> bool {
+        self.diverged_organization.get() == Some(&organization)
+    }
+
+    /// Returns whether `organization` is a permanent member that must get every commit.
+    pub fn is_following(&self, organization: usize) -> bool {
+        self.plan.members.contains(&organization) && !self.is_diverged_at(organization)
+    }
 }
 
 /// A temporary person or an agent. It keeps sending requests after it is revoked.
@@ -123,6 +136,8 @@ pub struct Workload {
     /// Per record, the newest version that a receipt named, and whether that write deleted it.
     pub(super) record_versions: Mutex<HashMap<(CircleId, RecordKey), (u64, bool)>>,
     pub(super) messages: Mutex<MessageTable>,
+    /// How often a station has lost history.
+    pub(super) loss_count: AtomicUsize,
     attempt_count: AtomicUsize,
 }
 
@@ -146,6 +161,7 @@ impl Workload {
             recent_commits: Mutex::default(),
             record_versions: Mutex::default(),
             messages: Mutex::default(),
+            loss_count: AtomicUsize::new(0),
             attempt_count: AtomicUsize::new(0),
         };
         for organization in &api.organizations {
@@ -195,6 +211,7 @@ impl Workload {
             plan: plan.clone(),
             circles: vec![root_circle],
             owner,
+            diverged_organization: OnceLock::new(),
         };
         for (depth, organizations) in plan.temporary_members.iter().enumerate() {
             if depth > 0 {
@@ -251,6 +268,12 @@ impl Workload {
             candidates.find(|node| self.api.nodes[*node].is_responsive()).unwrap_or(nodes.start)
         };
         retry_until_ok(LIVENESS_TIMEOUT, || attempt(select_node())).await
+    }
+
+    /// Returns a person who is in every circle of `realm`, and whose organization follows it.
+    pub fn get_full_reader(&self, realm: &Realm) -> &Credential {
+        let members = &realm.plan.members;
+        &self.permanent_persons[members[usize::from(realm.is_diverged_at(members[0]))]]
     }
 
     pub(super) fn choose_realm(&self, rng: &mut StdRng) -> &Realm {

@@ -80,13 +80,14 @@ impl Workload {
     /// Follows a realm, and resumes from the last cursor on other nodes.
     pub(super) async fn follow_random_subscription(&self, rng: &mut StdRng) {
         let (realm, reader) = (self.choose_realm(rng).id, self.choose_signer(rng));
-        let mut after = Some(self.choose_cursor(realm, rng));
+        let (position, mut after) = (self.choose_cursor(realm, rng), None);
         for _ in 0..NODES_PER_SUBSCRIPTION {
             if self.is_load_suspended() {
                 return;
             }
             let node = self.choose_own_node(&reader, rng);
             let duration = Duration::from_millis(rng.random_range(200..4_000));
+            after = after.or(Some(self.api.get_generation(node, realm).encode_cursor(position)));
             after = self.api.follow_subscription(node, &reader, realm, after, duration).await;
         }
     }

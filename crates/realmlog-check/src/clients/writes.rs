@@ -1,7 +1,8 @@
 //! Posts, record writes and membership changes, with retries and duplicates.
 
-use std::slice;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
+use std::{fmt, slice};
 
 use anyhow::{Result, anyhow};
 use rand::RngExt;
@@ -16,16 +17,38 @@ use tokio::time::sleep;
 
 use super::population::CIRCLE_SECRET;
 use super::{EventDraft, Realm, Workload};
-use crate::history::{Answer, NodeIndex, ReceiptSummary};
+use crate::history::{Answer, NodeIndex, ReceiptSummary, Time};
 
 const MAX_RECENT_COMMITS: usize = 128;
 const MAX_ATTEMPTS: usize = 4;
 const RECORD_KEY_COUNT: usize = 3;
 
+/// The error of [`Workload::require_receipt`] for an event that no retry commits.
+#[derive(Debug)]
+pub struct PermanentRefusal(String);
+
+impl fmt::Display for PermanentRefusal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
 impl Workload {
     /// Returns the newest commit of `realm` that a receipt has named.
     pub fn get_confirmed_head(&self, realm: RealmId) -> Basis {
         self.recent_commits.lock()[&realm].back().copied().unwrap_or_default()
+    }
+
+    pub fn get_loss_count(&self) -> usize {
+        self.loss_count.load(Ordering::SeqCst)
+    }
+
+    /// Makes the clients continue from `heads`, which a backup at `backup_time` has covered.
+    pub fn forget_lost_commits(&self, heads: &[(RealmId, Basis)], backup_time: Time) {
+        self.loss_count.fetch_add(1, Ordering::SeqCst);
+        let commits = heads.iter().map(|(realm, head)| (*realm, [*head].into()));
+        self.recent_commits.lock().extend(commits);
+        self.messages.lock().forget_redactions_since(backup_time);
     }
 
     pub(super) fn choose_recent_commit(&self, realm: RealmId, rng: &mut StdRng) -> Basis {
@@ -50,7 +73,11 @@ impl Workload {
 
     /// Sends one request, and uses its receipts for later events.
     pub async fn submit_events(&self, node: NodeIndex, submissions: &[Submission]) -> Vec<Answer> {
+        let loss_count = self.get_loss_count();
         let answers = self.api.submit_events(node, submissions).await;
+        if self.get_loss_count() != loss_count {
+            return answers;
+        }
         self.messages.lock().observe_answers(submissions, &answers, self.api.recorder.get_time());
         for (submission, answer) in submissions.iter().zip(&answers) {
             if let Answer::Committed(receipt) = answer {
@@ -98,11 +125,14 @@ impl Workload {
                 return Ok(Ok(receipt));
             }
             let (id, realm) = (submission.event.compute_id(), submission.event.realm);
-            let error = anyhow!(
+            let message = format!(
                 "{} did not commit event {id} in realm {realm}: {answer:?}",
                 self.api.nodes[node]
             );
-            if needs_retry(&answer) { Err(error) } else { Ok(Err(error)) }
+            match needs_retry(&answer) {
+                true => Err(anyhow!(message)),
+                false => Ok(Err(anyhow::Error::msg(PermanentRefusal(message)))),
+            }
         };
         self.retry_on_nodes(signer, attempt).await?
     }

@@ -49,6 +49,11 @@ pub enum FaultKind {
     PartitionedRevocation,
     InFlightRevocation,
     LostReply,
+    // This kind and all below it open the episodes that follow `--duration`.
+    FailedTransfer,
+    LossyRestore,
+    RepeatedRestore,
+    SkippedHolder,
 }
 
 impl FaultKind {
@@ -59,6 +64,11 @@ impl FaultKind {
     /// Returns whether the fault has steps that must succeed, so that it can only open an episode.
     pub fn needs_healthy_federation(self) -> bool {
         self as u8 >= Self::StationRestore as u8
+    }
+
+    /// Returns whether it has episodes of its own, which take no time from the other kinds.
+    pub fn has_own_episodes(self) -> bool {
+        self as u8 >= Self::FailedTransfer as u8
     }
 
     pub fn needs_simulation(self) -> bool {
@@ -80,5 +90,6 @@ impl FaultKind {
     /// Returns whether an operator performs it, while later faults are applied.
     pub fn is_procedure(self) -> bool {
         (Self::StationKeyRotation as u8..=Self::StationRestore as u8).contains(&(self as u8))
+            || self.has_own_episodes()
     }
 }

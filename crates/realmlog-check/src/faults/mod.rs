@@ -138,7 +138,8 @@ impl<'a> FaultInjector<'a> {
             InFlightRevocation => self.revoke_in_flight_event().await,
             LostReply => self.retry_after_lost_reply().await,
             StationKeyRotation | RootKeyRotation | RealmTransfer | StationResize
-            | NodeReplacement | StationRestore => unreachable!("{kind:?} is a procedure"),
+            | NodeReplacement | StationRestore | FailedTransfer | LossyRestore
+            | RepeatedRestore | SkippedHolder => unreachable!("{kind:?} is a procedure"),
         };
         description.map(Some)
     }

@@ -9,16 +9,30 @@ const CORRUPTION_MESSAGES: [&str; 2] = ["the ledger has failed", "discarded a co
 impl FaultInjector<'_> {
     /// Records a failure for each node whose log has an error that no fault explains.
     pub fn check_node_logs(&self) {
-        for node in &self.api.nodes {
+        for (organization, node) in self.api.list_nodes() {
+            let node = &self.api.nodes[node];
             let is_corrupted = self.corrupted_nodes.contains(&node.to_string());
             let log = std::fs::read_to_string(node.log_path()).unwrap_or_default();
             let lines = list_powered_lines(&log)
+                .filter(|line| !self.is_declared_divergence(line, organization))
                 .skip_while(|line| !is_unexplained_error(line, is_corrupted));
             let lines: Vec<_> = lines.take(2).collect();
             if !lines.is_empty() {
                 self.api.recorder.add_failure(format!("{node}: {}", lines.join(" ")));
             }
         }
+    }
+
+    /// After a reopening, the skipped holder stores the proof of its divergence, and so may the others.
+    fn is_declared_divergence(&self, line: &str, organization: usize) -> bool {
+        self.workload.realms.iter().any(|realm| {
+            let verdict = match realm.diverged_organization.get() {
+                None => return false,
+                Some(holder) if *holder == organization => "verdict=Diverged",
+                Some(_) => "verdict=MemberDiverged",
+            };
+            line.contains(verdict) && line.contains(&format!("realm={}", realm.id))
+        })
     }
 }
 

@@ -17,15 +17,18 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use realmlog_simulator::is_active;
 use realmlog_testkit::LocalFederation;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep};
 
+use super::FaultKind::{RealmTransfer, SkippedHolder};
 use super::procedures::{Operator, Procedure};
 use super::{FaultInjector, FaultKind};
 use crate::clients::Workload;
 use crate::history::Record;
 
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(250);
+/// The share of default runs that have an episode of each kind with its own episodes.
+const OWN_EPISODE_PROBABILITY: f64 = 0.3;
 
 #[derive(Args)]
 pub struct ScheduleArguments {
@@ -41,6 +44,20 @@ pub struct ScheduleArguments {
 }
 
 impl ScheduleArguments {
+    fn list_enabled_kinds(&self) -> Vec<FaultKind> {
+        let mut kinds = self.kinds.clone();
+        if kinds.is_empty() {
+            let is_available = |kind: &&FaultKind| !kind.needs_simulation() || is_active();
+            kinds.extend(FaultKind::value_variants().iter().filter(is_available));
+        }
+        // No episode can follow a divergence.
+        if kinds.contains(&SkippedHolder) {
+            kinds.retain(|kind| *kind != SkippedHolder);
+            kinds.push(SkippedHolder);
+        }
+        kinds
+    }
+
     pub fn refuse_simulated_kinds(&self) -> Result<()> {
         match self.kinds.iter().find(|kind| kind.needs_simulation()) {
             Some(kind) => bail!("--kinds {} needs `realmlog check simulate`", kind.get_name()),
@@ -54,16 +71,24 @@ pub struct Schedule<'a> {
     /// Procedures lock it only to take and return the nodes that they stop.
     pub injector: Mutex<FaultInjector<'a>>,
     pub(super) operator: Operator<'a>,
+    /// Notified once a procedure with its own episode tolerates further faults.
+    script_end: Notify,
 }
 
 impl<'a> Schedule<'a> {
     pub fn new(federation: &'a LocalFederation, workload: &'a Workload) -> Self {
         let injector = FaultInjector::new(federation, workload);
         let operator = Operator::new(workload, injector.get_scratch_path(""));
-        Self { workload, injector: Mutex::new(injector), operator }
+        Self { workload, injector: Mutex::new(injector), operator, script_end: Notify::new() }
     }
 
-    /// Starts episodes until `duration` has passed, and finishes the last one.
+    /// Lets the later faults of a procedure's own episode begin.
+    pub(super) fn allow_faults(&self) {
+        self.operator.set_heal_time(None);
+        self.script_end.notify_one();
+    }
+
+    /// Starts episodes until `duration` has passed, and then runs those of the kinds that have their own.
     pub async fn run_episodes(
         &self,
         arguments: &ScheduleArguments,
@@ -76,16 +101,45 @@ impl<'a> Schedule<'a> {
             self.injector.lock().await.copy_disk(node).await?;
         }
         let (mut rng, deadline) = (StdRng::seed_from_u64(seed), Instant::now() + duration);
-        while Instant::now() < deadline {
-            tokio::select! {
-                result = self.run_episode(arguments, &mut rng) => result?,
-                never = self.supervise_nodes() => match never {},
+        let (own_kinds, common_kinds): (Vec<_>, Vec<_>) =
+            arguments.list_enabled_kinds().into_iter().partition(|kind| kind.has_own_episodes());
+        while !common_kinds.is_empty() && Instant::now() < deadline {
+            let kinds = choose_kinds(&common_kinds, None, arguments.max_overlap, &mut rng);
+            self.run_episode(&kinds, arguments, &mut rng).await?;
+        }
+        // The number of episodes above depends on timing, and must not change those below.
+        let mut rng = StdRng::seed_from_u64(seed.rotate_left(16));
+        for kind in own_kinds {
+            if arguments.kinds.is_empty() && !rng.random_bool(OWN_EPISODE_PROBABILITY) {
+                continue;
             }
+            let mut kinds =
+                choose_kinds(&common_kinds, Some(kind), arguments.max_overlap, &mut rng);
+            // A diverged organization can neither sign nor accept a transfer.
+            kinds.retain(|other| (kind, *other) != (SkippedHolder, RealmTransfer));
+            self.run_episode(&kinds, arguments, &mut rng).await?;
         }
         Ok(())
     }
 
-    async fn run_episode(&self, arguments: &ScheduleArguments, rng: &mut StdRng) -> Result<()> {
+    async fn run_episode(
+        &self,
+        kinds: &[FaultKind],
+        arguments: &ScheduleArguments,
+        rng: &mut StdRng,
+    ) -> Result<()> {
+        tokio::select! {
+            result = self.run_faults_and_procedures(kinds, arguments, rng) => result,
+            never = self.supervise_nodes() => match never {},
+        }
+    }
+
+    async fn run_faults_and_procedures(
+        &self,
+        kinds: &[FaultKind],
+        arguments: &ScheduleArguments,
+        rng: &mut StdRng,
+    ) -> Result<()> {
         let (sender, procedures) = mpsc::unbounded();
         let run_procedure = async |(kind, procedure): (FaultKind, Procedure<'a>)| {
             let result = self.run_procedure(procedure).await;
@@ -95,7 +149,7 @@ impl<'a> Schedule<'a> {
             Ok(())
         };
         tokio::try_join!(
-            self.inject_faults(arguments, rng, sender),
+            self.inject_faults(kinds, arguments, rng, sender),
             procedures.map(Ok).try_for_each_concurrent(None, run_procedure),
         )?;
         self.workload.wait_for_recovery().await?;
@@ -107,13 +161,14 @@ impl<'a> Schedule<'a> {
     /// Applies an episode's faults and removes them. Sends each procedure to `procedures`.
     async fn inject_faults(
         &self,
+        kinds: &[FaultKind],
         arguments: &ScheduleArguments,
         rng: &mut StdRng,
         procedures: mpsc::UnboundedSender<(FaultKind, Procedure<'a>)>,
     ) -> Result<()> {
         let recorder = &self.workload.api.recorder;
         self.operator.set_heal_time(None);
-        for kind in choose_kinds(arguments, rng) {
+        for &kind in kinds {
             let max_delay_ms = if rng.random() { 100 } else { 1_500 };
             sleep(Duration::from_millis(rng.random_range(0..max_delay_ms))).await;
             let (rng, name, time) =
@@ -134,6 +189,9 @@ impl<'a> Schedule<'a> {
             if let Some(description) = description.with_context(|| format!("{name} failed"))? {
                 recorder.print_progress(&format!("{name}: {description}"));
                 recorder.add_record(Record::Fault { kind: name, description, time });
+            }
+            if kind.has_own_episodes() {
+                self.script_end.notified().await;
             }
         }
         let random_hold = Duration::from_millis(rng.random_range(200..3_000));
@@ -163,12 +221,12 @@ impl<'a> Schedule<'a> {
     }
 }
 
-fn choose_kinds(arguments: &ScheduleArguments, rng: &mut StdRng) -> Vec<FaultKind> {
-    let mut enabled = arguments.kinds.clone();
-    if enabled.is_empty() {
-        let is_available = |kind: &&FaultKind| !kind.needs_simulation() || is_active();
-        enabled.extend(FaultKind::value_variants().iter().filter(is_available));
-    }
+fn choose_kinds(
+    enabled: &[FaultKind],
+    first_kind: Option<FaultKind>,
+    max_overlap: u32,
+    rng: &mut StdRng,
+) -> Vec<FaultKind> {
     let (opening, overlapping): (Vec<FaultKind>, Vec<_>) =
         enabled.iter().partition(|kind| kind.needs_healthy_federation());
     // A uniform draw rarely gives two procedures on one realm, so some episodes favour procedures.
@@ -180,11 +238,11 @@ fn choose_kinds(arguments: &ScheduleArguments, rng: &mut StdRng) -> Vec<FaultKin
         FaultKind::ShortDisk => 3,
         _ => 1,
     };
-    let mut kinds = Vec::new();
-    if overlapping.is_empty() || rng.random_bool(0.6) {
+    let mut kinds = Vec::from_iter(first_kind);
+    if kinds.is_empty() && (overlapping.is_empty() || rng.random_bool(0.6)) {
         kinds.extend(opening.choose_weighted(rng, get_weight));
     }
-    for _ in kinds.len()..rng.random_range(1..=arguments.max_overlap) as usize {
+    for _ in kinds.len()..rng.random_range(1..=max_overlap) as usize {
         kinds.extend(overlapping.choose_weighted(rng, get_weight));
     }
     kinds

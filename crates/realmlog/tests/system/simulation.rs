@@ -49,6 +49,38 @@ async fn many_organizations_catch_up_after_lies_losses_and_slow_processes() {
     }
 }
 
+/// Runs one episode of `kind`, twice. The traces must be equal, and have each of `observations`.
+async fn run_own_episode(kind: &str, observations: &[&str]) {
+    let (cli, arguments) = (Cli::new(), format!("--seed 1 --organizations 4 --kinds {kind}"));
+    let (report, repetition) =
+        tokio::join!(run_simulation(&cli, &arguments), run_simulation(&cli, &arguments));
+    assert_eq!(report, repetition);
+    assert_eq!(report["faults"][kind], 1);
+    for name in observations {
+        assert!(report["observations"][name].as_u64() > Some(0), "no {name} in {report}");
+    }
+}
+
+#[tokio::test]
+async fn failed_transfer_leaves_the_realm_writable() {
+    run_own_episode("failed_transfer", &["failed_transfers", "committed_realm.transfer"]).await;
+}
+
+#[tokio::test]
+async fn restore_loses_only_commits_that_nobody_else_held() {
+    run_own_episode("lossy_restore", &["lost_commits", "lost_receipts"]).await;
+}
+
+#[tokio::test]
+async fn repeated_restores_lose_only_commits_that_nobody_else_held() {
+    run_own_episode("repeated_restore", &["lost_commits", "lost_receipts"]).await;
+}
+
+#[tokio::test]
+async fn skipped_holder_keeps_its_commits_after_a_reopening() {
+    run_own_episode("skipped_holder", &["lost_commits", "diverged_realms"]).await;
+}
+
 #[tokio::test]
 async fn real_processes_refuse_a_simulated_kind_of_fault() {
     let expected_text = "--kinds packet_loss needs `realmlog check simulate`";

@@ -247,8 +247,8 @@ impl HistoryBuilder {
     }
 
     pub fn add_applied_commit(&mut self, commit: Basis, entry_count: u32) {
-        self.records
-            .push(Record::Applied { node: OWNER, commits: vec![(REALM, commit, entry_count)] });
+        let (commits, time) = (vec![(REALM, commit, entry_count)], Some(self.time));
+        self.records.push(Record::Applied { node: OWNER, commits, time });
     }
 
     /// Heals, and `delay` later has both members' nodes report commit `number`.

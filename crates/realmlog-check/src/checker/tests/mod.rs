@@ -3,8 +3,10 @@
 mod bodies;
 mod builder;
 mod expiry;
+mod lost_history;
 mod records;
 mod served_order;
+mod transfers;
 
 use realmlog_client::EventOrder;
 use realmlog_protocol::{

@@ -1,18 +1,22 @@
 //! Operator procedures, through the CLI. They run beside each other and beside node faults.
 
+mod failed_transfer;
+mod loss;
 mod membership;
 mod operator;
 mod restore;
 mod rotation;
+mod skipped_holder;
 mod transfer;
 
 use std::fmt;
 use std::sync::Arc;
 
 use anyhow::Result;
-use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use realmlog_testkit::{Node, partition_nodes};
+use tokio::time::Instant;
 
 pub(super) use self::operator::Operator;
 use self::restore::Recovery;
@@ -41,12 +45,20 @@ pub(super) enum Procedure<'a> {
         node: Arc<Node>,
     },
     Recovery(Box<Recovery>),
+    /// A kind with its own episodes. Later faults wait for [`Schedule::allow_faults`].
+    Scripted {
+        kind: FaultKind,
+        target: Target,
+        rng: Box<StdRng>,
+    },
 }
 
 impl fmt::Display for Procedure<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Rotation { target, .. } => formatter.write_str(target.organization.name()),
+            Self::Rotation { target, .. } | Self::Scripted { target, .. } => {
+                formatter.write_str(target.organization.name())
+            }
             Self::Transfer { realm, offsets } => {
                 write!(formatter, "realm {} in {} steps", realm.id, offsets.len())
             }
@@ -82,6 +94,9 @@ impl<'a> Schedule<'a> {
             FaultKind::StationResize | FaultKind::NodeReplacement => {
                 self.injector.lock().await.plan_membership_change(kind, target, rng)
             }
+            _ if kind.has_own_episodes() => {
+                Some(Procedure::Scripted { kind, target, rng: Box::new(StdRng::from_rng(rng)) })
+            }
             _ => {
                 // Half of the rotations happen while the other organizations cannot learn of them.
                 if rng.random() {
@@ -107,6 +122,15 @@ impl<'a> Schedule<'a> {
             }
             Procedure::Replacement { target, node } => self.replace_node(&target, &node).await,
             Procedure::Recovery(recovery) => self.recover_station(*recovery).await,
+            Procedure::Scripted { kind, target, mut rng } => {
+                // No fault is applied yet, so each step has the liveness timeout.
+                self.operator.set_heal_time(Some(Instant::now()));
+                match kind {
+                    FaultKind::FailedTransfer => self.fail_transfer(&mut rng).await,
+                    FaultKind::SkippedHolder => self.skip_holder(&target, &mut rng).await,
+                    _ => self.lose_history(kind, &target, &mut rng).await,
+                }
+            }
         }
     }
 }

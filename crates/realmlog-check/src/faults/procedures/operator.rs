@@ -10,7 +10,7 @@ use realmlog_protocol::RealmId;
 use realmlog_testkit::Node;
 use serde_json::Value;
 use tokio::process::Command;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, RwLock};
 use tokio::time::{Instant, sleep};
 
 use super::transfer::Tenure;
@@ -28,6 +28,8 @@ pub struct Operator<'a> {
     pub(super) root_generations: Vec<Arc<Mutex<usize>>>,
     /// A transfer holds its realm's lock throughout.
     pub(super) tenures: HashMap<RealmId, Mutex<Tenure>>,
+    /// Write-locked while a commit that gets a receipt may still be lost.
+    pub(super) loss_gate: RwLock<()>,
     /// When the last fault was removed, unless faults are applied now.
     heal_time: parking_lot::Mutex<Option<Instant>>,
 }
@@ -43,6 +45,7 @@ impl<'a> Operator<'a> {
             directory,
             root_generations: workload.api.organizations.iter().map(|_| Arc::default()).collect(),
             tenures: tenures.collect(),
+            loss_gate: RwLock::default(),
             heal_time: parking_lot::Mutex::new(Some(Instant::now())),
         }
     }
@@ -118,6 +121,13 @@ impl<'a> Operator<'a> {
                 self.workload.api.recorder.print_progress(&format!("  repeating: {message}"));
                 last_message = message;
             }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Waits until the faults of the episode have been removed.
+    pub(super) async fn wait_for_heal(&self) {
+        while self.get_heal_time().is_none() {
             sleep(RETRY_INTERVAL).await;
         }
     }

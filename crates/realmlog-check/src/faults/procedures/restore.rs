@@ -77,7 +77,7 @@ impl Schedule<'_> {
     }
 
     /// Sometimes rotates a key and transfers a realm of the station, so that the backup lacks that.
-    async fn outdate_backup(&self, target: &Target, rng: &mut StdRng) -> Result<()> {
+    pub(super) async fn outdate_backup(&self, target: &Target, rng: &mut StdRng) -> Result<()> {
         let realms = self.workload.realms.iter();
         let realm = realms
             .filter(|realm| realm.plan.members.contains(&target.organization_index))
@@ -94,7 +94,7 @@ impl Schedule<'_> {
 
     /// A mirror is not durable, so one follower of the organization, which has every body, keeps
     /// running until the episode ends. Returns the leader.
-    async fn protect_follower(&self, organization_index: usize) -> Result<Arc<Node>> {
+    pub(super) async fn protect_follower(&self, organization_index: usize) -> Result<Arc<Node>> {
         let (workload, api) = (self.workload, &self.workload.api);
         let organization = &api.organizations[organization_index];
         let leader = organization.wait_for_leader().await?;

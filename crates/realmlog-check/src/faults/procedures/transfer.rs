@@ -1,10 +1,12 @@
 //! Transfers of a realm between its permanent members.
 
+use std::mem;
+
 use anyhow::{Result, ensure};
-use realmlog_protocol::{Action, Transfer};
+use realmlog_protocol::{Action, Submission, Transfer};
 
 use super::Operator;
-use crate::clients::Realm;
+use crate::clients::{PermanentRefusal, Realm};
 use crate::history::ReceiptSummary;
 
 /// A realm's tenure, with the index of its station.
@@ -34,16 +36,26 @@ impl Operator<'_> {
         Ok(())
     }
 
-    /// A rotation of the new station's key voids an acceptance, so this then obtains another.
-    async fn commit_transfer(&self, realm: &Realm, tenure: &Tenure) -> Result<ReceiptSummary> {
-        let (workload, mut transfer) = (self.workload, self.accept_transfer(realm, tenure).await?);
+    /// A rotation of the new station's key voids an acceptance, so this then obtains another. The
+    /// same holds if a station has lost the event's basis or the acceptance.
+    pub(super) async fn commit_transfer(
+        &self,
+        realm: &Realm,
+        tenure: &Tenure,
+    ) -> Result<ReceiptSummary> {
+        let workload = self.workload;
+        let mut loss_count = workload.get_loss_count();
+        let mut transfer = self.accept_transfer(realm, tenure).await?;
         loop {
             let certificate_id = transfer.acceptance.station_certificate;
-            let draft = workload.draft_event(realm, 0, Action::RealmTransfer(Box::new(transfer)));
-            let event = workload.api.sign_event(&realm.owner, draft);
+            let event = self.sign_transfer(realm, transfer);
             let submit = || async {
-                match workload.require_receipt(&realm.owner, &event).await {
-                    Err(error) if format!("{error:#}").contains("accept-transfer` again") => {
+                match self.submit_transfer(realm, &event).await {
+                    Err(error)
+                        if format!("{error:#}").contains("accept-transfer` again")
+                            || (workload.get_loss_count() != loss_count
+                                && error.is::<PermanentRefusal>()) =>
+                    {
                         Ok(None)
                     }
                     result => result.map(Some),
@@ -52,18 +64,41 @@ impl Operator<'_> {
             if let Some(receipt) = self.retry_step(submit).await? {
                 return Ok(receipt);
             }
+            let previous_loss_count = mem::replace(&mut loss_count, workload.get_loss_count());
             let accept_with_new_key = || async {
                 let transfer = self.accept_transfer(realm, tenure).await?;
                 let is_new = transfer.acceptance.station_certificate != certificate_id;
-                ensure!(is_new, "the station refused an acceptance under the current key");
+                ensure!(
+                    is_new || loss_count != previous_loss_count,
+                    "the station refused an acceptance under the current key"
+                );
                 Ok(transfer)
             };
             transfer = self.retry_step(accept_with_new_key).await?;
         }
     }
 
+    pub(super) fn sign_transfer(&self, realm: &Realm, transfer: Transfer) -> Submission {
+        let draft = self.workload.draft_event(realm, 0, Action::RealmTransfer(Box::new(transfer)));
+        self.workload.api.sign_event(&realm.owner, draft)
+    }
+
+    /// Fails if the commit that the receipt names may have been lost since.
+    async fn submit_transfer(&self, realm: &Realm, event: &Submission) -> Result<ReceiptSummary> {
+        let loss_count = self.workload.get_loss_count();
+        let receipt = self.workload.require_receipt(&realm.owner, event).await?;
+        let _guard = self.loss_gate.read().await;
+        ensure!(
+            self.workload.get_loss_count() == loss_count,
+            "a station was lost after the transfer at {} of realm {}",
+            receipt.cursor,
+            realm.id
+        );
+        Ok(receipt)
+    }
+
     /// A node that lacks the previous transfer accepts for an earlier tenure, so this repeats.
-    async fn accept_transfer(&self, realm: &Realm, tenure: &Tenure) -> Result<Transfer> {
+    pub(super) async fn accept_transfer(&self, realm: &Realm, tenure: &Tenure) -> Result<Transfer> {
         let accept = async |node| {
             let file = self.create_file_name("acceptance");
             let arguments = format!("station accept-transfer {} --output {file}", realm.id);
