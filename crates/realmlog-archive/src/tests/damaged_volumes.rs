@@ -129,10 +129,12 @@ async fn failed_upload_leaves_no_object() {
     fixture.commit_posts(14, BODY_LENGTH);
     fixture.write_round().await;
     let directory = fixture.get_listed_path(3, Part::Index).with_file_name("");
-    fs::remove_dir_all(&directory).unwrap();
     fixture.commit_posts(1, BODY_LENGTH);
+    // The manifest, which follows the other objects, then lacks its evidence.
+    let mut round = fixture.begin_round();
+    round.signer.checkpoint.revocation_hash.0.0 = [7; 32];
 
-    fixture.archive.prepare_update(&mut fixture.begin_round()).await.unwrap_err();
+    fixture.archive.prepare_update(&mut round).await.unwrap_err();
 
     assert_eq!(directory.with_file_name("000000015").read_dir().unwrap().count(), 0);
 }
