@@ -36,3 +36,11 @@ Each fix had added a condition under which a report is deferred, invalidated, re
 - The consortium's operator takes part in every recovery.
 - Each listed head costs one history request per node, because 0.3.0 lists numbers without hashes, and a shorter log can conflict too.
 - One realm's prefetches run one after another, so a slow holder delays the others of that realm.
+
+## A redaction that the backup lacks
+
+A backup has the bodies that are redacted after it. With a member in another organization the redaction returns as a claimed commit. In a realm without one, it reached the archive only after `min_local_history` and `interval`, 25 minutes by default, and a recovery in that time served the text again (`recovery_restores_redacted_text`).
+
+A round now starts within 10 s of a redaction, and archives that realm whatever the age of its commits, as it did for closed realms. Two alternatives were rejected. Waiting for the archive before the receipt would make redactions fail while the store does. Listing redactions in the revocation log would make every partner store each one.
+
+Without a member or an archive no fix exists. The restored state is the same, bit for bit, whether or not a redaction followed it, so a station could only withhold every text of the backup. `station recover` says that such redactions must be repeated.

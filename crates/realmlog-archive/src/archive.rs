@@ -61,6 +61,8 @@ pub struct Archive {
     unlisted_error: Mutex<Option<String>>,
     /// The realms whose logs may still grow by imported commits.
     unsettled_realms: Mutex<Vec<RealmId>>,
+    /// The commit count through the last redaction of each realm, until that is archived.
+    redacted_counts: Mutex<BTreeMap<RealmId, u64>>,
     governed: Weak<Ledger>,
     pub(crate) handle: Handle,
     runtime: Option<Runtime>,
@@ -109,6 +111,7 @@ impl Archive {
             write_error: Mutex::default(),
             unlisted_error: Mutex::default(),
             unsettled_realms: Mutex::default(),
+            redacted_counts: Mutex::default(),
             governed: Arc::downgrade(governed),
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
@@ -147,6 +150,24 @@ impl Archive {
     /// can be old by station time, so their last commits stay local.
     pub fn set_unsettled_realms(&self, realms: Vec<RealmId>) {
         *self.unsettled_realms.lock() = realms;
+    }
+
+    /// Makes the next round archive `realm` through a redaction in commit `number`, whatever its age. A
+    /// recovery that lost the redaction would serve the redacted body from the backup.
+    pub fn record_redaction(&self, realm: RealmId, number: u64) {
+        self.redacted_counts.lock().insert(realm, number + 1);
+    }
+
+    /// Lists the settled realms with a recorded redaction that is in no volume.
+    pub fn list_redacted_realms(&self) -> Vec<RealmId> {
+        let Some(governed) = self.governed.upgrade() else { return Vec::new() };
+        let mut finished = self.redacted_counts.lock().clone();
+        finished.retain(|realm, count| {
+            governed.get_head(realm).is_none() || governed.count_remote_commits(realm) >= *count
+        });
+        let counts = &mut *self.redacted_counts.lock();
+        counts.retain(|realm, count| finished.get(realm) != Some(count));
+        counts.keys().copied().filter(|realm| !self.is_unsettled(realm)).collect()
     }
 
     pub(crate) fn is_unsettled(&self, realm: &RealmId) -> bool {

@@ -51,6 +51,8 @@ pub struct Round {
     unwritten_redactions: BTreeMap<RealmId, Range<u64>>,
     /// The closed realms in which this round has erased bodies whose redactions are in no volume yet.
     unfinished_tasks: Vec<ErasureTask>,
+    /// The realms with a recent redaction that this round has yet to write. `None` at first.
+    redacted_realms: Option<Vec<RealmId>>,
 }
 
 impl Round {
@@ -71,6 +73,7 @@ impl Round {
             is_in_adoption: false,
             unwritten_redactions: BTreeMap::new(),
             unfinished_tasks: Vec::new(),
+            redacted_realms: None,
         }
     }
 
@@ -193,6 +196,9 @@ impl Session {
                 let (cutoff_time, mut unwritten) =
                     (builder.volume.cutoff_time, round.unwritten_redactions.clone());
                 builder.append_closed_realms(&mut unwritten)?;
+                if builder.commits.is_empty() && builder.closed_redactions.is_empty() {
+                    builder.append_redacted_realms(&mut round.redacted_realms)?;
+                }
                 if !builder.commits.is_empty() || !builder.closed_redactions.is_empty() {
                     let update = builder.write_volume().await?;
                     round.unwritten_redactions = unwritten;
@@ -427,6 +433,23 @@ impl<'a> VolumeBuilder<'a> {
             indexes.start += entries.len() as u64;
             self.evidence_ids.extend(entries.iter().flat_map(Entry::list_evidence_ids));
             self.closed_redactions.extend(entries);
+        }
+        Ok(())
+    }
+
+    /// Appends all commits of the realms with a recent redaction, until the volume is full. Each realm
+    /// is written once per round, so that further redactions cannot make the round endless.
+    fn append_redacted_realms(&mut self, realms: &mut Option<Vec<RealmId>>) -> Result<()> {
+        let pending_realms = self.session.archive.list_redacted_realms();
+        let realms = realms.get_or_insert_with(|| pending_realms.clone());
+        realms.retain(|realm| pending_realms.contains(realm));
+        self.volume.cutoff_time = Timestamp::MAX;
+        while let Some(&realm) = realms.last() {
+            self.append_realm(realm)?;
+            if self.is_full() {
+                break;
+            }
+            realms.pop();
         }
         Ok(())
     }

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use realmlog_archive::{Archive, ErasureContext, Round, VolumeSigner};
 use realmlog_consensus::Priority;
-use realmlog_protocol::{ErrorCode, Hash, RealmId, Rejection, decode, reject};
+use realmlog_ledger::{AppliedBatch, AppliedCommit};
+use realmlog_protocol::{Action, ErrorCode, Hash, RealmId, Rejection, decode, reject};
 use realmlog_transport::Link;
 
 use crate::Station;
@@ -20,7 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Listing the unsettled realms takes time in proportion to the number of realms.
 const UNSETTLED_REALMS_INTERVAL: Duration = Duration::from_secs(5);
-/// The interval between rounds while the disk is short, if the configured one is longer.
+/// The interval between rounds while the disk is short or a redaction is not archived, if the
+/// configured one is longer.
 const URGENT_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// The same while a revocation is not archived and no partner can store it.
 const REVOCATION_ROUND_INTERVAL: Duration = Duration::from_secs(10);
@@ -34,7 +36,20 @@ const UNLISTED_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 impl Station {
     /// Gives the station its archive. Call it before [`Self::set_peer_services`], which lets a recovery begin.
     pub fn set_archive(&self, archive: Arc<Archive>) {
-        self.node.maintenance.archive.get_or_init(|| archive);
+        let weak_archive = Arc::downgrade(self.node.maintenance.archive.get_or_init(|| archive));
+        self.node.ledgers.governed.add_listener(Arc::new(move |batch: &Arc<AppliedBatch>| {
+            for AppliedCommit { commit, .. } in
+                batch.runs.iter().flat_map(|run| &run.commits).map(|it| &**it)
+            {
+                let mut actions =
+                    commit.get_entries().iter().map(|entry| &entry.get_event().action);
+                if actions.any(|action| matches!(action, Action::MessageRedact(_)))
+                    && let Some(archive) = weak_archive.upgrade()
+                {
+                    archive.record_redaction(commit.get_header().realm, commit.get_header().number);
+                }
+            }
+        }));
     }
 
     /// Keeps the archive current, for as long as the returned future is polled.
@@ -140,6 +155,7 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
     let mut archived_revocation_count = 0;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
+        let has_redaction = !archive.list_redacted_realms().is_empty();
         if !node.is_leader() || node.require_adopted_archive().is_err() {
             (last_round, last_failure) = (None, None);
             archive.set_write_error(None);
@@ -150,6 +166,7 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
                 options.interval.min(AWAITED_ROUND_INTERVAL)
             }
             true => options.interval.min(URGENT_ROUND_INTERVAL),
+            false if has_redaction => options.interval.min(URGENT_ROUND_INTERVAL),
             false => options.interval,
         };
         let revocation_count = *node.shared_state.revocation_count.borrow();

@@ -171,7 +171,7 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         );
     }
     text += &match lost_revocation_count {
-        0 => "\na revocation after the backup is in force only if a peer that has reported or the archive had it; check recent ones".to_owned(),
+        0 => "\na revocation or redaction after the backup is in force only if a peer that has reported or the archive had it; check recent ones".to_owned(),
         count => format!("\n{count} revocations after the backup are not in force; repeat them now"),
     };
     let result = json!({
