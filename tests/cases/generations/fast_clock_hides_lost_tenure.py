@@ -1,8 +1,8 @@
 """A lost tenure gets no generation if no report shows its transfer and the former station's clock is ahead.
 
 READ-11. beta takes a realm over from alpha, and commits a post that no member gets. Its backup and its copy of
-`identity/` precede alpha's admission, so its recovery ends without alpha. Once beta has accepted the transfer again,
-the cursor of the lost post is valid, and skips a new post. With `--control` alpha's clock is correct.
+`identity/` precede alpha's admission, so it signs again without alpha. Once beta has accepted the transfer again,
+the cursor of the lost post must not skip a new post. With `--control` alpha's clock is correct.
 """
 
 import os
@@ -11,15 +11,16 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
+    certify_key,
     create_faketime_environment,
     create_organization,
     create_realm,
-    recover_station,
     restore_backup,
     retry_cli,
     run_case,
     run_cli,
     run_json,
+    run_recovery,
     set_clock_offset,
     transfer_realm,
     wait_until,
@@ -48,8 +49,10 @@ def run_scenario():
     shutil.rmtree(beta.directory / "identity")
     os.rename("beta-identity", beta.directory / "identity")
     restore_backup(beta, "beta.backup")
-    recover_station(beta, "beta")
+    key_path = certify_key(beta, "beta")
+    beta.run_command("station", "recover", key_path, "--skip-unreachable")
     alpha.start_server(env=environment)
+    run_recovery(beta, key_path)
     acceptance = ("station", "accept-transfer", realm, "--output", "acceptance.json", "--config", beta.directory)
     retry_cli(*acceptance, timeout_seconds=60)
     for index in range(3):

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
+    certify_key,
     create_archive_table,
     create_organization,
     create_realm,
@@ -54,7 +55,8 @@ def run_scenario():
     shutil.rmtree(alpha.directory / "identity")
     os.rename("older-identity", alpha.directory / "identity")
     restore_backup(alpha, "newer.backup" if IS_CONTROL else "older.backup")
-    recover_station(alpha, "alpha")
+    # A member list would name beta.
+    alpha.run_command("station", "recover", certify_key(alpha, "alpha"), "--skip-unreachable", "--reopen-all")
     if not IS_CONTROL:
         wait_until(lambda: find_files_with("archive", MARKER), 60, "the archiving of the post")
     alpha.run_command("consortium", "update", "consortium.json")

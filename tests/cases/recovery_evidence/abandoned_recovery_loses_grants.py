@@ -54,7 +54,7 @@ def run_scenario():
     recover_station(alpha, "alpha", "--wait", 2, *["--skip-archive"] * (not IS_CONTROL), check=False)
     if not IS_CONTROL:
         path = wait_until(lambda: find_files_with("archive", MARKER), 60, "the supplement")[0]
-        wait_until(lambda: list(path.parent.glob("0.1-*.manifest")), 30, "the supplement's manifest")
+        wait_until(lambda: list(path.parent.glob("0.[1-9]*-*.manifest")), 30, "the supplement's manifest")
     alpha.kill_server()
     for path, content in manifests.items():
         path.write_bytes(content)
