@@ -62,14 +62,10 @@ impl Node {
         result
     }
 
+    /// The admissions of the local log do not raise it, since they may follow a claim's fork.
     fn find_min_key_epoch(&self, realm: &RealmId) -> Result<KeyEpoch, Rejection> {
         let stored = self.read_state().openings.realms.get(realm).map(|it| it.min_key_epoch);
-        let min_key_epoch = stored.map_or_else(|| self.read_halt_key_epoch(), Ok)?;
-        // Without an opening, the admissions may follow the recovery.
-        Ok(match stored {
-            Some(_) => min_key_epoch.max(self.find_admission_epoch(&self.ledgers.governed, realm)),
-            None => min_key_epoch,
-        })
+        stored.map_or_else(|| self.read_halt_key_epoch(), Ok)
     }
 
     async fn collect_claim(&self, source: Source, number: u64) -> Result<(), Rejection> {

@@ -100,7 +100,7 @@ impl Node {
     }
 
     /// Returns [`LocalLog::admission_epoch`].
-    pub(super) fn find_admission_epoch(&self, ledger: &Ledger, realm: &RealmId) -> KeyEpoch {
+    fn find_admission_epoch(&self, ledger: &Ledger, realm: &RealmId) -> KeyEpoch {
         let read_frontier = |state: &RealmState| state.get_frontier(&self.organization).copied();
         let find_key = || {
             let id = ledger.read_state(realm, read_frontier)??.checkpoint.station_certificate;
