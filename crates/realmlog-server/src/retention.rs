@@ -136,9 +136,10 @@ pub(crate) async fn follow_retention(node: Arc<Node>) {
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         if follower.read_new_records().is_ok_and(|has_changed| has_changed) {
-            // A sibling that does not yet know this node's setting may have turned retention off.
-            while follower.setting.period_ms.is_some() && follower.publish_setting().await.is_err()
-            {
+            // A sibling that does not yet know this node's setting may have turned retention off, or
+            // have turned it on from its default.
+            let is_follower = setting.period_ms.is_none() && setting.default_period_ms.is_some();
+            while !is_follower && follower.publish_setting().await.is_err() {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
             follower.set_policy(follower.get_latest_record());

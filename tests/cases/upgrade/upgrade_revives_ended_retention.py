@@ -2,9 +2,11 @@
 
 Promise: OPS-6. The first node has lost its setting, and is upgraded first. The joined nodes must then stop deleting, and
 a new setting must give old messages a whole period. The control runs this version from the start.
+With `--no-ages`, no message is posted under retention, so no ledger shows it.
 """
 
 import json
+import sys
 import time
 
 from harness import (
@@ -23,6 +25,7 @@ from harness import (
 
 TABLE = "[storage]\ncheckpoint_interval_seconds = 1\n"
 RETENTION_SECONDS = 20
+HAS_NO_AGES = "--no-ages" in sys.argv
 
 
 def run_scenario():
@@ -32,8 +35,10 @@ def run_scenario():
     binary = BINARY if IS_CONTROL else BINARY_0_3_0
     nodes = create_organization("alpha", 3, prepare_node=configure_first_node, binary=binary)
     realm = create_realm("project", "alpha", binary=binary)
-    run_json("post", realm, "UNDER-RETENTION", "-c", "alpha")
-    wait_until(lambda: not find_files_with("alpha0/data/governed", "UNDER-RETENTION"), 60, "the first expiry")
+    if not HAS_NO_AGES:
+        run_json("post", realm, "UNDER-RETENTION", "-c", "alpha")
+        wait_until(lambda: find_files_with("alpha0/data/governed", "UNDER-RETENTION"), 30, "the stored message")
+        wait_until(lambda: not find_files_with("alpha0/data/governed", "UNDER-RETENTION"), 60, "the first expiry")
     nodes[0].restart_server(TABLE)
     for node in nodes:
         node.binary = BINARY
