@@ -32,7 +32,17 @@ pub async fn remove_address(email: &str, session: &Session) -> Result<()> {
     // Unlike the roster, the revocation log also returns from partners in a recovery.
     let code_subjects =
         entry.invitations.iter().map(|it| derive_code_subject(&it.invitation.code_id));
-    for subject in code_subjects.chain(approved_person) {
+    let mut subjects = Vec::from_iter(code_subjects.chain(approved_person));
+    // `grant issue` may have enrolled a person under the address. Their renewal would give it two ids.
+    let recorded_person =
+        entry.person_record.as_ref().and_then(|it| it.file_state?.enrolled_person);
+    let statuses = client.list_address_statuses(std::slice::from_ref(&address)).await?;
+    for person in recorded_person.into_iter().chain(statuses[0].person) {
+        if client.list_person_grants(Some(person)).await?.is_empty() {
+            subjects.push(person);
+        }
+    }
+    for subject in subjects {
         if !client.get_person_status(subject).await?.is_revoked {
             client.revoke_person(subject).await?;
         }
