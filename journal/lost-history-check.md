@@ -42,3 +42,6 @@ therefore exempts one node with each realm's newest commit from later faults, an
 | No simulated recovery ended | The lying member did not answer the request for used keys, which a report now requires |
 | `station recover` exited with 0 while the station signed nothing | The leader restarted, and the command took the status of a node that had not replayed its log for the end of the recovery |
 | A mirror ignored `before` in a page | The second succession arrived while the read waited for its commit. The old token was then decoded with the new offset, and only a station checked its distance from the head |
+| A realm reused the tokens of its lost commits | It was still closed when the recovery ended. The new, empty logs of heads became complete at that moment, and then proved it intact. They now wait for the last closed realm |
+
+The last fix changed the traces before the loss, so the passing seeds proved nothing. `realm_opened_after_recovery_reuses_tokens` fails without it.

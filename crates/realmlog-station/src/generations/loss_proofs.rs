@@ -34,13 +34,19 @@ pub(super) fn register_head_log_handlers(node: &Arc<Node>) {
 }
 
 /// Marks the head log as complete whenever this node has applied all commits of a whole station.
+/// A realm can stay closed after the recovery has ended, and the log must not prove it intact then.
 pub(super) async fn complete_head_log(node: Arc<Node>) {
     let (mut health, mut mode) =
         (node.consensus.watch_health(), node.shared_state.mode.subscribe());
     loop {
         let _ = mode.wait_for(|mode| mode.is_whole()).await;
         let _ = health.wait_for(|health| health.leader.is_some()).await;
-        if node.wait_for_barrier().await.is_ok() && mode.borrow().is_whole() {
+        let has_closed_realms = || !node.list_closed_realms().is_empty();
+        if !has_closed_realms()
+            && node.wait_for_barrier().await.is_ok()
+            && mode.borrow().is_whole()
+            && !has_closed_realms()
+        {
             node.generations.head_log.set_complete(true);
             let _ = mode.wait_for(|mode| !mode.is_whole()).await;
         }
