@@ -55,9 +55,11 @@ def create_pending_realm():
     return realm, person
 
 
-def transfer_realm(realm, target_node, owner_context):
+def transfer_realm(realm, target_node, owner_context, *acceptance_options):
     path = f"acceptance-{time.monotonic_ns()}.json"
-    retry_cli("station", "accept-transfer", realm, "--output", path, "--config", target_node.directory)
+    retry_cli(
+        "station", "accept-transfer", realm, "--output", path, "--config", target_node.directory, *acceptance_options
+    )
     run_cli("realm", "transfer", path, "-c", owner_context)
 
 

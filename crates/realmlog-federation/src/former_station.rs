@@ -111,6 +111,10 @@ impl Context {
         if is_member && !self.is_copy_stalled(&realm).await {
             return Ok(false);
         }
+        if is_member && self.may_expire_kept_messages(&station, &realm) {
+            tracing::warn!(%realm, "the new station's retention is shorter, so this node keeps its messages of the realm; raise disk_budget until a second copy fits");
+            return Ok(false);
+        }
         self.register_peer(station);
         let (link, request) = (
             Link::Organization(station),

@@ -38,7 +38,7 @@ def run_scenario():
     event_id = run_json("post", realm, MARKER, "-c", "beta")["event_id"]
     time.sleep(RETENTION_SECONDS)
     if not IS_CONTROL:
-        transfer_realm(realm, nodes[0], "alpha")
+        transfer_realm(realm, nodes[0], "alpha", "--shorten-retention")
     retry_cli("post", realm, "after the transfer", "-c", "beta")
     wait_until(lambda: read_body_status(realm, event_id, "beta", nodes[0]) == "gone", 90, "the leader's expiry", 1)
     time.sleep(35)

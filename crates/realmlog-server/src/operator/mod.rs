@@ -11,6 +11,7 @@ mod membership;
 mod routes;
 mod station;
 mod successions;
+mod transfer_retention;
 mod types;
 
 pub use archive::VerificationRequest;

@@ -21,6 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use super::routes::{NodeState, RouteError, RouteResult, run_blocking};
+use super::transfer_retention::check_transferred_retention;
 use crate::backup::write_backup;
 use crate::identity::StationSecret;
 use crate::node::Node;
@@ -101,10 +102,20 @@ async fn get_proof(
     Ok(encode(&proof))
 }
 
+#[derive(Deserialize)]
+struct AcceptanceQuery {
+    #[serde(default)]
+    shorten_retention: bool,
+}
+
 async fn accept_transfer(
     State(node): NodeState,
+    Query(query): Query<AcceptanceQuery>,
     Json(realm): Json<RealmId>,
 ) -> RouteResult<Transfer> {
+    if !query.shorten_retention {
+        check_transferred_retention(&node, &realm).await?;
+    }
     Ok(Json(node.station.accept_transfer(realm).await?))
 }
 

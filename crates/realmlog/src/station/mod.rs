@@ -71,6 +71,9 @@ pub struct AcceptArguments {
     /// its former station is gone for good. Bodies that no running member holds are lost
     #[arg(long)]
     skip_bodies: bool,
+    /// Accept although this station's message_retention is shorter, and erases the realm's older messages
+    #[arg(long)]
+    shorten_retention: bool,
     #[command(flatten)]
     config: ConfigArgument,
 }
@@ -120,9 +123,11 @@ async fn accept_state(
 }
 
 async fn accept_transfer(arguments: AcceptArguments, output: Output) -> Result<()> {
-    let AcceptArguments { realm, output: path, skip_bodies, config } = arguments;
+    let AcceptArguments { realm, output: path, skip_bodies, shorten_retention, config } = arguments;
     check_json_output_is_replaceable::<TransferAcceptance>(&path)?;
-    let transfer = config.connect()?.post("/operator/station/transfer-acceptance", &realm).await?;
+    let route =
+        format!("/operator/station/transfer-acceptance?shorten_retention={shorten_retention}");
+    let transfer = config.connect()?.post(&route, &realm).await?;
     if skip_bodies {
         config.connect()?.post::<()>("/operator/station/transfer-body-skip", &realm).await?;
     }

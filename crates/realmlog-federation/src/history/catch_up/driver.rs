@@ -116,6 +116,7 @@ impl Context {
                 let link = Link::Bulk(self.transport.local_node());
                 self.pull_commits(realm, link.into(), last_number).await
             }
+            _ if self.needs_own_bodies(&realm) => Err(FederationError::Unavailable),
             PullRoute::Bulk(source) => {
                 let pull = self.pull_from_nodes(realm, source, last_number);
                 self.pull_with_backups(realm, source, last_number, pull).await
@@ -143,6 +144,18 @@ impl Context {
             _ => FailureKind::Refused,
         };
         Err(PullFailure { kind, message: error.to_string() })
+    }
+
+    /// Returns whether the next commit must come from this node's governed copy of `realm`, because
+    /// the realm's new station may have expired its messages.
+    fn needs_own_bodies(&self, realm: &RealmId) -> bool {
+        let governed = &self.ledgers.governed;
+        governed.get_head(realm).is_some_and(|head| {
+            head.station != self.organization
+                && head.number >= self.get_next_number(realm)
+                && !governed.has_incoming_copy(realm)
+                && self.may_expire_kept_messages(&head.station, realm)
+        })
     }
 
     /// Continues a pull from `source` that has ended with `result`, at the station that removed this

@@ -84,7 +84,7 @@ async fn assert_size_refusal(storage_settings: &str, circle_name: Option<&str>, 
         Some(name) => owner.create_circle(realm, realm.get_root_circle(), name).await.unwrap(),
         None => realm.get_root_circle(),
     };
-    let arguments = format!("accept-transfer {realm} --output acceptance.json");
+    let arguments = format!("accept-transfer {realm} --shorten-retention --output acceptance.json");
     partners.run_station_command(1, &arguments).await;
 
     for _ in 0..post_count {
