@@ -101,7 +101,8 @@ impl Operator<'_> {
     pub(super) async fn accept_transfer(&self, realm: &Realm, tenure: &Tenure) -> Result<Transfer> {
         let accept = async |node| {
             let file = self.create_file_name("acceptance");
-            let arguments = format!("station accept-transfer {} --output {file}", realm.id);
+            let arguments =
+                format!("station accept-transfer {} --shorten-retention --output {file}", realm.id);
             let mut output = self.run_command(Some(node), &arguments).await?;
             let transfer: Transfer = serde_json::from_value(output["transfer"].take())?;
             ensure!(
