@@ -40,7 +40,11 @@ A node now asks the station in those cases, and keeps the answer in memory as a 
 For the first case I tried to avoid the question once the mirror had reached the receipt's commit. That is wrong: a retried event from before the loss gets a receipt under the new key, and the client then never reads the head again.
 So the node asks once for each realm and key. Receipts under a station's first key, or of the own station, cost one cache lookup.
 
+My first hint held until the mirror had passed the station's commit count. A second recovery can lose those commits, so any succession in the log now voids it.
+
 A member of 0.3.0 has the first problem for good, so the station refuses its expected versions from `first_commit` on. `member_of_0_3_0_cannot_use_lost_version` shows the overwrite without that rule.
+
+`needless_generation` survived the move of the decision to the opening. A skip marks each absent realm as lost, and that mark overwrote the realm's count in the logs of heads. The mark now only keeps the realm listed there.
 
 ## Late transfers
 

@@ -5,7 +5,6 @@ and serve history. With `--control` every node runs this version.
 """
 
 import time
-from pathlib import Path
 
 from harness import (
     BINARY,
@@ -82,10 +81,9 @@ def run_scenario():
         report = station.run_command("doctor", check=False).stdout
         assert warnings and "beta gets no commits" in report and "gamma gets no commits" in report, report
         assert "delta gets no commits" not in report, report
-        old.run_command("station", "accept-transfer", realm, "--output", "acceptance.json", check=False)
-        if Path("acceptance.json").exists():
-            transfer = run_cli("realm", "transfer", "acceptance.json", "-c", "alpha", check=False)
-            assert "upgrade_required" in transfer.stderr, summarize_result(transfer)
+        old.run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
+        transfer = run_cli("realm", "transfer", "acceptance.json", "-c", "alpha", check=False)
+        assert "upgrade_required" in transfer.stderr, summarize_result(transfer)
         time.sleep(6)
         retry_cli("post", other_realm, "unaffected", "-c", "delta")
         wait_for_head(other_realm, current, *waiting_nodes)

@@ -54,10 +54,12 @@ impl Reducer<'_> {
                     .get_circle(&circle)
                     .into_iter()
                     .flat_map(|circle| circle.members.keys());
-                let members: Vec<_> = members
+                let mut members: Vec<_> = members
                     .filter(|member| member.organization == *organization)
                     .copied()
                     .collect();
+                // The order of the writes must not depend on the table's random seed.
+                members.sort_unstable();
                 self.remove_members(circle, &members);
             }
             Action::CircleCreate => {

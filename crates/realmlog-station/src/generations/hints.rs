@@ -50,9 +50,30 @@ struct Hint {
     commit_count: u64,
 }
 
+/// A hint, and the generation of the mirror's log when the node asked for it.
+#[derive(Clone, Copy)]
+struct StoredHint {
+    hint: Hint,
+    logged: Option<Generation>,
+}
+
+impl StoredHint {
+    /// Returns the generation for a log of `commit_count` commits whose own is `logged`. A succession
+    /// voids the hint, because it can be of a later recovery that has lost the hinted commits.
+    fn select_generation(
+        self,
+        commit_count: u64,
+        logged: Option<Generation>,
+    ) -> Option<Generation> {
+        self.hint
+            .generation
+            .filter(|_| commit_count <= self.hint.commit_count && logged == self.logged)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Hints {
-    by_realm: RwLock<HashMap<RealmId, Hint>>,
+    by_realm: RwLock<HashMap<RealmId, StoredHint>>,
     /// For each realm, a station certificate under which this node has every succession or its hint.
     receipt_certificates: RwLock<HashMap<RealmId, EvidenceId>>,
     callers: CallCounts,
@@ -102,13 +123,14 @@ impl Node {
     pub(super) fn get_hinted_generation(&self, realm: &RealmId) -> Option<Generation> {
         let hint = *self.generations.hints.by_realm.read().get(realm)?;
         let commit_count = self.ledgers.get_head(realm).map_or(0, |head| head.number + 1);
-        hint.generation.filter(|_| commit_count <= hint.commit_count)
+        hint.select_generation(commit_count, self.ledgers.get_generation(realm))
     }
 
     /// Asks `station` for its generation of `realm`. Returns whether this node then has it.
     pub(super) async fn fetch_hint(&self, realm: RealmId, station: OrganizationId) -> bool {
         let head = self.ledgers.get_head(&realm);
         let head = head.map(|head| CommitId { number: head.number, hash: head.commit_hash });
+        let logged = self.ledgers.get_generation(&realm);
         let request = &encode(&HintRequest { realm, head });
         let call_node = async |(link, index): (Link, u32)| {
             sleep(HEDGE_DELAY * index).await;
@@ -127,7 +149,7 @@ impl Node {
         let Ok(Some(hint)) = timeout(CALL_TIMEOUT, hints.next()).await else { return false };
         let mut hints = self.generations.hints.by_realm.write();
         match hint.generation.filter(Generation::is_successor) {
-            Some(_) => hints.insert(realm, hint),
+            Some(_) => hints.insert(realm, StoredHint { hint, logged }),
             None => hints.remove(&realm),
         };
         true
@@ -209,5 +231,23 @@ impl Node {
         // This node converts no token of a realm that it lacks, but may be about to get a genesis.
         self.ledgers.get_head(&realm).is_none()
             && (receipt.header.number > 0 || receipt.handoff_hash.is_none())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hint_holds_until_the_log_passes_it_or_gets_a_succession() {
+        let [first, second, third] = [5, 6, 7]
+            .map(|billions| Some(Generation { first_commit: 8, offset: billions * 1_000_000_000 }));
+        let stored =
+            StoredHint { hint: Hint { generation: second, commit_count: 20 }, logged: first };
+        for (commit_count, logged, expected) in
+            [(10, first, second), (20, first, second), (21, first, None), (12, third, None)]
+        {
+            assert_eq!(stored.select_generation(commit_count, logged), expected, "{commit_count}");
+        }
     }
 }

@@ -119,8 +119,9 @@ impl Machine {
         realms: &[RealmId],
     ) -> Result<(), LedgerError> {
         if matches!(mark, RealmMark::Lost(_)) {
-            // A later recovery can start from a backup that lacks the mark.
-            self.head_log.raise_counts(realms.iter().map(|realm| (*realm, HeadLog::LOST_HISTORY)));
+            // A later recovery can start from a backup that lacks the mark. The logs keep the counts, which
+            // prove a realm intact if a skipped organization returns it whole.
+            self.head_log.raise_counts(realms.iter().map(|realm| (*realm, 1)));
         }
         let name = mark.get_kind().get_metadata_name();
         realms

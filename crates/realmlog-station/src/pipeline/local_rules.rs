@@ -53,41 +53,33 @@ pub(super) fn refuse_withdrawn_signers(node: &Node, cycle: &mut Cycle) {
     cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
 }
 
-/// Returns the organization that must decode a succession at or before the returned commit, for `entry`.
-/// Otherwise its client would take a version of the lost history for one of the present, or it could not
-/// take the realm over.
-fn find_succession_reader(entry: &VerifiedEntry) -> Option<(OrganizationId, u64)> {
-    Some(match &entry.get_event().action {
+/// Refuses an entry for which an organization must decode the realm's succession, and cannot. Its client
+/// would take a version of the lost history for one of the present, and it could not take the realm over.
+pub(super) fn check_succession_support(
+    node: &Node,
+    entry: &VerifiedEntry,
+) -> Result<(), Rejection> {
+    let (event, signer) = (entry.get_event(), entry.get_bundle().get_organization());
+    let (organization, commit_number) = match &event.action {
         Action::RecordPut { expected: ExpectedVersion::Exact(version), .. }
-        | Action::RecordDelete { expected: ExpectedVersion::Exact(version), .. } => (
-            entry.get_bundle().get_organization(),
-            Cursor::from_record_version(*version).commit_number,
-        ),
+        | Action::RecordDelete { expected: ExpectedVersion::Exact(version), .. } => {
+            (signer, Cursor::from_record_version(*version).commit_number)
+        }
         Action::RealmTransfer(transfer) => (transfer.station, u64::MAX),
-        _ => return None,
-    })
-}
-
-pub(super) fn refuse_outdated_organizations(node: &Node, cycle: &mut Cycle) {
-    let is_refused = |job: &mut Job<VerifiedEntry>| {
-        let Some((organization, number)) = find_succession_reader(&job.item) else { return false };
-        let (realm, governed) = (&job.item.get_event().realm, &node.ledgers.governed);
-        !node.has_peer_succession_support(&organization)
-            && (read_scheduled_generation(governed, realm).or(governed.get_generation(realm)))
-                .is_some_and(|generation| number >= generation.first_commit)
-            && governed.has_current_organization(realm, &job.item.get_bundle().get_organization())
+        _ => return Ok(()),
     };
-    let refuse_entry = |entry: VerifiedEntry| {
-        let (organization, _) = find_succession_reader(&entry).unwrap_or_default();
-        let rejection = reject!(
-            UpgradeRequired,
-            "realm {} has been recovered, and organization {organization} has not announced that all its nodes can follow it",
-            entry.get_event().realm
-        );
-        Lookup::new(entry.get_event(), entry.get_event_id(), rejection)
-    };
-    let refused_jobs = cycle.verified_entries.extract_if(.., is_refused);
-    cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
+    let (realm, governed) = (&event.realm, &node.ledgers.governed);
+    let is_outdated = organization != node.organization
+        && !node.has_peer_succession_support(&organization)
+        && (read_scheduled_generation(governed, realm).or(governed.get_generation(realm)))
+            .is_some_and(|generation| commit_number >= generation.first_commit);
+    // An outsider must learn nothing of the realm from the refusal.
+    require!(
+        !is_outdated || !governed.has_member(realm, &entry.get_bundle().get_identity()),
+        UpgradeRequired,
+        "realm {realm} has been recovered, and organization {organization} has not announced that all its nodes can follow it"
+    );
+    Ok(())
 }
 
 /// Refuses a hold that would have ended when it commits, only because station time is ahead of the

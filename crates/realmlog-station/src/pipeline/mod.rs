@@ -296,7 +296,6 @@ fn build_verified_cycle(node: &Arc<Node>, mut batch: Batch) -> Cycle {
     verification::verify_peer_entries(node, &mut cycle);
     local_rules::refuse_noncurrent_keys(node, &mut cycle);
     local_rules::refuse_withdrawn_signers(node, &mut cycle);
-    local_rules::refuse_outdated_organizations(node, &mut cycle);
     // Evidence that is absent now may have been applied by the end of the barrier.
     if let Ok((_pin, true)) = verification::load_event_evidence(node, &cycle) {
         verification::verify_bare_events(node, &mut cycle);

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::Lookup;
 use super::batch_order::{UndecidedGuard, refuse_overtaken_events};
 use super::full_disk::select_entries;
-use super::local_rules::check_hold;
+use super::local_rules::{check_hold, check_succession_support};
 use super::receipts::{EventKey, WaitingEvents, answer_without_proposal};
 use super::redaction_rules::{ProposedMessages, RedactionRules};
 use super::transfers::HeldTransfers;
@@ -161,6 +161,7 @@ fn assemble_sequence(
         let verdict = evidence_verdict
             .and_then(|()| redaction_rules.check_entry(node, &entry))
             .and_then(|()| check_hold(node, &entry.get_event().action))
+            .and_then(|()| check_succession_support(node, &entry))
             .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {
             if matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable) {
