@@ -42,7 +42,9 @@ So the node asks once for each realm and key. Receipts under a station's first k
 
 My first hint held until the mirror had passed the station's commit count. A second recovery can lose those commits, so any succession in the log now voids it.
 
-A member of 0.3.0 has the first problem for good, so the station refuses its expected versions from `first_commit` on. `member_of_0_3_0_cannot_use_lost_version` shows the overwrite without that rule.
+A member of 0.3.0 has the first problem for good, so the station refuses its expected versions from `first_commit` on. `member_of_0_3_0_cannot_use_lost_version` tests that.
+
+The simulation found a fourth way. A read waited for a commit of the first generation, that commit was the second succession, and the tokens were then decoded with the new offset and not checked again.
 
 `needless_generation` survived the move of the decision to the opening. A skip marks each absent realm as lost, and that mark overwrote the realm's count in the logs of heads. The mark now only keeps the realm listed there.
 

@@ -172,6 +172,14 @@ impl ApiState {
             return Err(reject!(ReplicaBehind, "{}", error.0.message).into());
         }
         let decoded = self.decode_query(&realm, query)?;
+        // A succession that has arrived during the wait gives the tokens other commit numbers.
+        if wait_result.is_ok()
+            && let Some(number) = decoded.get_required_commit()
+            && let Some(head) = self.ledgers.get_head(&realm)
+        {
+            let result = self.station.get_generation(&realm).check_distance(number, head.number);
+            result.map_err(|_| reject!(ReplicaBehind, "realm {realm} has been recovered"))?;
+        }
         // A retry would skip the events up to such a cursor.
         if wait_result.is_err()
             && let Some(head) = self.get_own_head_number(realm)
