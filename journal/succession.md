@@ -66,3 +66,4 @@ It now has late claims, the confirmation, diverged members and one forged transf
 | Bounds | States | CPU time | Violations |
 |---|---|---|---|
 | 3 commits, 2 restores, and the 14 planted bugs | 12,668,930 for the design | 3 minutes | None, and every bug is found |
+| 4 commits, 2 restores | 114,633,502 | 9 minutes, or 107 s on 12 cores | None |
