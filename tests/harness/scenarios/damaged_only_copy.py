@@ -2,15 +2,7 @@
 
 import signal
 
-from harness import (
-    IS_CONTROL,
-    Organization,
-    create_realm,
-    get_doctor_line,
-    read_body_status,
-    run_json,
-    wait_until,
-)
+from harness import IS_CONTROL, Organization, create_realm, get_doctor_line, read_body_status, run_json, wait_until
 
 POST_COUNT = 3
 # The distance from the end of the records to a byte of the last commit.
