@@ -13,6 +13,13 @@ def flip_bit(path, offset):
         file.write(bytes([byte ^ 1]))
 
 
+def damage_mirror_files(node, pattern):
+    """Flip one bit per 64 bytes in each file of the stopped node's mirror that matches `pattern`."""
+    for path in node.data_directory.glob(f"mirror/{pattern}"):
+        for offset in range(20, path.stat().st_size, 64):
+            flip_bit(path, offset)
+
+
 def flip_body_bit(node, text):
     (path,) = [path for path in find_files_with(node.directory / "data/mirror", text) if path.suffix == ".messages"]
     flip_bit(path, path.read_bytes().index(text.encode()))
