@@ -7,12 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use realmlog_client::files::read_json_file;
-use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId};
 use realmlog_server::identity::MembersFile;
 use realmlog_server::operator::{
     ClosedRealm, ClosedRealmState, MemberView, OperatorClient, RecoveryStatus, Reopening,
     StationStatus,
 };
+use realmlog_testkit::retry_until_ok;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -22,6 +23,7 @@ use crate::output::{Output, escape_text};
 use crate::setup::ConfigArgument;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_LISTED_REALMS: usize = 20;
 /// Longer than the station's delay between two attempts.
 const MIN_RETRY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -118,7 +120,7 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
     let mut text = format!("the station signs again in key epoch {key_epoch}");
     let (mut lost_revocation_count, mut may_skip_store) = (0, arguments.skip_archive);
     while let Some((recovery, closed_realms)) =
-        wait_for_reports(&nodes, timeout, arguments.skip_archive, &mut printer).await?
+        wait_for_reports(&nodes, key_epoch, timeout, arguments.skip_archive, &mut printer).await?
     {
         // The whole store may have failed since the import.
         if recovery.body_search_error.is_some() && std::mem::take(&mut may_skip_store) {
@@ -158,7 +160,7 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         node.post::<()>("/operator/station/reopening", &reopening).await?;
     }
     nodes.submit_resumes(&key).await?;
-    let status = wait_for_realms(&nodes, timeout).await?;
+    let status = wait_for_realms(&nodes, key_epoch, timeout).await?;
     let recovery = status.recovery.unwrap_or_default();
     let lost_revocation_count = recovery.lost_revocation_count.max(lost_revocation_count);
     let (waiting_realms, failed_realms): (Vec<_>, Vec<_>) = (status.closed_realms.iter())
@@ -244,8 +246,18 @@ async fn wait_for_archive(
     }
 }
 
-async fn get_recovering_status(nodes: &StationNodes) -> Result<StationStatus> {
-    let status = nodes.get_leader_status().await?;
+/// Returns the status of a leader that has applied `key_epoch`. A node that has restarted reports
+/// its last checkpoint, in which the recovery may not have begun.
+async fn get_recovering_status(nodes: &StationNodes, key_epoch: KeyEpoch) -> Result<StationStatus> {
+    let get_current_status = || async {
+        let status = nodes.get_leader_status().await?;
+        ensure!(
+            status.key_epoch >= Some(key_epoch) && (status.is_leader || status.is_halted),
+            "no node leads the station in key epoch {key_epoch}; repeat the command"
+        );
+        Ok(status)
+    };
+    let status = retry_until_ok(LEADER_TIMEOUT, get_current_status).await?;
     ensure!(
         !status.is_halted,
         "the station halted after this key committed; repeat the recovery with a new key, and give `station certify` a --counter above every one used"
@@ -258,15 +270,19 @@ fn has_state(realms: &[ClosedRealm], state: ClosedRealmState) -> bool {
 }
 
 /// Waits for as long as a realm is being imported, and `timeout` longer for those that fail.
-async fn wait_for_realms(nodes: &StationNodes, timeout: Duration) -> Result<StationStatus> {
+async fn wait_for_realms(
+    nodes: &StationNodes,
+    key_epoch: KeyEpoch,
+    timeout: Duration,
+) -> Result<StationStatus> {
     use ClosedRealmState::{Failing, Importing, MissingCommits};
     let mut deadline = Instant::now() + timeout.max(MIN_RETRY_TIMEOUT);
     loop {
-        let status = get_recovering_status(nodes).await?;
+        let status = get_recovering_status(nodes, key_epoch).await?;
         let is_retrying = [Failing, MissingCommits].map(|it| has_state(&status.closed_realms, it));
-        if has_state(&status.closed_realms, Importing) && status.is_leader {
+        if has_state(&status.closed_realms, Importing) {
             deadline = Instant::now() + timeout.max(MIN_RETRY_TIMEOUT);
-        } else if (is_retrying == [false; 2] && status.is_leader) || Instant::now() >= deadline {
+        } else if is_retrying == [false; 2] || Instant::now() >= deadline {
             return Ok(status);
         }
         sleep(POLL_INTERVAL).await;
@@ -276,6 +292,7 @@ async fn wait_for_realms(nodes: &StationNodes, timeout: Duration) -> Result<Stat
 /// Returns the state of a recovery that needs the operator's decision, or `None` once it has ended.
 async fn wait_for_reports(
     nodes: &StationNodes,
+    key_epoch: KeyEpoch,
     timeout: Duration,
     skips_archive: bool,
     printer: &mut SkipPrinter,
@@ -284,7 +301,7 @@ async fn wait_for_reports(
     let mut search_timeout = skips_archive.then_some(3 * timeout.max(MIN_RETRY_TIMEOUT));
     let mut deadline = Instant::now() + timeout;
     loop {
-        let status = get_recovering_status(nodes).await?;
+        let status = get_recovering_status(nodes, key_epoch).await?;
         printer.print_new_errors(&status.skipped_archive_errors);
         let Some(recovery) = status.recovery else { return Ok(None) };
         deadline +=
@@ -292,7 +309,7 @@ async fn wait_for_reports(
         let has_all_peers =
             recovery.unreported_organizations.is_empty() && recovery.archive.is_none();
         let is_importing = has_state(&status.closed_realms, ClosedRealmState::Importing);
-        if has_all_peers && is_importing && status.is_leader {
+        if has_all_peers && is_importing {
             deadline = deadline.max(Instant::now() + timeout.max(MIN_RETRY_TIMEOUT));
         }
         let lacks_revocations =
