@@ -14,6 +14,8 @@ Each note records one design decision: the problem, the options with their numbe
 - [What a retired key could still do](retired-key-review.md)
 - [Revoking and renewing agents](agent-revocation.md)
 - [Revocation logs in bounded memory](revocation-memory.md)
+- [An audit needs one trusted hash](audit-head.md)
+- [Offboarding as one replicated fact](person-revocation.md)
 
 ## Station and replication
 
@@ -26,6 +28,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Recovery from stale, empty and damaged disks](stale-disk-recovery.md)
 - [A running copy of a node](duplicated-nodes.md)
 - [Clock jumps, membership changes and openraft's contract](clock-jumps-and-membership.md)
+- [Asking the partners before signing without a silent voter](rollback-check.md)
 
 ## Recovery and transfer
 
@@ -35,6 +38,9 @@ Each note records one design decision: the problem, the options with their numbe
 - [Tokens of a lost history](lost-history.md)
 - [Key epochs from the clock](unique-key-epochs.md)
 - [Labels, names and acceptances in a recovery](restored-annotations.md)
+- [A recovery collects claims before it chooses a history](collect-before-choosing.md)
+- [The succession is in the log](succession.md)
+- [A transfer copies first and commits afterwards](copy-before-transfer.md)
 
 ## Federation
 
@@ -48,6 +54,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Replay of a history with uneven commits](uneven-pages.md)
 - [Limits on a peer's input](peer-limits.md)
 - [Evidence, relays and idle cost with 300 organizations](many-organizations.md)
+- [Refusing the programs of 0.1 and 0.2.0, and keeping their data](old-programs.md)
 
 ## Storage and erasure
 
@@ -59,6 +66,9 @@ Each note records one design decision: the problem, the options with their numbe
 - [Erasing record values, closed realms and expired bodies](erasure-outside-the-log.md)
 - [Bodies that will never come](gone-bodies.md)
 - [One expiry time per message](message-expiry.md)
+- [Damage in a mirror](mirror-damage.md)
+- [A trial restore must not change the live archive](archive-lease.md)
+- [Why a redacted body can stay in the leader's Raft log beyond 10 minutes](raft-log-erasure.md)
 
 ## Reads and clients
 
@@ -73,6 +83,8 @@ Each note records one design decision: the problem, the options with their numbe
 - [What subscribers cost](subscriber-cost.md)
 - [Paused subscribers](subscriber-isolation.md)
 - [What clients may hold](stalled-clients.md)
+- [What a mirror may refuse, and when its list is complete](refusals-of-a-mirror.md)
+- [Secrets in errors](secrets-in-errors.md)
 
 ## Speed and overload
 
@@ -100,3 +112,5 @@ Each note records one design decision: the problem, the options with their numbe
 - [Independent promise check of 0.2](promise-check-0.2.md)
 - [Independent promise check of the archive, the disk budget and pacing](promise-check-0.3.md)
 - [Promises that 0.3.0 narrowed](narrowed-promises.md)
+- [Checking recoveries that lose history](lost-history-check.md)
+- [One harness, and the time of CI](test-harness.md)
