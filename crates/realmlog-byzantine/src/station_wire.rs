@@ -12,6 +12,8 @@ pub const EVENT_CHANNEL: Channel = Channel::new(16, Priority::Normal);
 pub const NOTICE_CHANNEL: Channel = Channel::new(19, Priority::High);
 /// Carries a restored station's call for the checkpoints that it signed, answered with a list.
 pub const CHECKPOINT_CHANNEL: Channel = Channel::new(21, Priority::Normal);
+/// Carries a member's call for a realm's generation, answered with it and the log's length.
+pub const HINT_CHANNEL: Channel = Channel::new(10, Priority::Normal);
 pub const USED_KEYS_CHANNEL: Channel = Channel::new(53, Priority::Normal);
 
 #[derive(BorshSerialize, BorshDeserialize)]

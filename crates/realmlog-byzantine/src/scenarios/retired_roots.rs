@@ -9,15 +9,15 @@ use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_federation::FederationStatus;
 use realmlog_federation::wire::HeadsKind;
 use realmlog_protocol::{
-    Action, CommitHeader, ErrorCode, Event, KeyEpoch, Outcome, ReceiptBuilder, Role, Signable,
-    Submission,
+    Action, CommitHeader, ErrorCode, Event, Generation, KeyEpoch, Outcome, ReceiptBuilder, Role,
+    Signable, Submission, encode,
 };
 use realmlog_testkit::{
     FederationOptions, LocalFederation, MemberView, Organization, StationSecret, StationStatus,
     retry_until_ok,
 };
 use realmlog_transport::testing::start_unlisted_node;
-use realmlog_transport::{ConsortiumRoot, Link, NodeIndex, TransportError};
+use realmlog_transport::{ConsortiumRoot, Frame, Link, NodeIndex, Session, TransportError};
 
 use super::forks::build_fork_proof;
 use super::tenures::build_resume;
@@ -27,6 +27,7 @@ use crate::harness::{Harness, derive_seed};
 use crate::observer::{Expected, Violation};
 use crate::peer::MockPeer;
 use crate::runs::{build_body, compute_last_header};
+use crate::station_wire::HINT_CHANNEL;
 
 const UNLISTED_NODE_INDEX: NodeIndex = 7;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -201,6 +202,15 @@ pub async fn check_retired_key_transfer(harness: &Harness, seed: u64) -> Result<
 pub async fn check_retired_key_receipt(harness: &Harness, seed: u64) -> Result<()> {
     let (station, target) = (harness.start_peer(seed, "station").await?, &harness.beta);
     let relay = harness.start_peer(seed, "relay").await?;
+    // A node confirms the realm's generation before it passes on a receipt under a later key.
+    let report_no_succession = |_: &Session, frames: Vec<Frame>| {
+        let hint = encode(&Some((None::<Generation>, 0u64)));
+        frames
+            .into_iter()
+            .filter_map(|frame| frame.responder)
+            .for_each(|responder| responder.respond(&hint));
+    };
+    station.transport.register(HINT_CHANNEL, Arc::new(report_no_succession));
     let client = target.enroll_person("relaying-client").await?;
     let mut fixture = harness.publish_realm(&station, target, &[relay.id], seed).await?;
     let stolen_keys = retire_two_roots(&mut fixture.station, seed);
