@@ -10,7 +10,15 @@ from harness.certificates import (
     publish_client_url,
 )
 from harness.child_processes import processes, run_process, run_program, start_process, summarize_result
-from harness.cli import build_cli_command, retry_cli, run_cli, run_json, run_shell_script, set_default_binary
+from harness.cli import (
+    build_cli_command,
+    create_shell_environment,
+    retry_cli,
+    run_cli,
+    run_json,
+    run_shell_script,
+    set_default_binary,
+)
 from harness.clocks import build_faketime_environment, create_faketime_environment, enable_faketime, set_clock_offset
 from harness.delayed_link import DelayedLink
 from harness.environment import (

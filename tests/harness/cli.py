@@ -3,6 +3,7 @@
 import json
 import os
 import time
+from pathlib import Path
 
 from harness.child_processes import run_process, run_program
 from harness.environment import BINARY
@@ -37,7 +38,15 @@ def retry_cli(*arguments, timeout_seconds=30, **options):
     return result
 
 
+def create_shell_environment(**variables):
+    """Return the environment with `variables`, and with BINARY in PATH as `realmlog`, whatever its file name."""
+    link_path = Path("shell-bin/realmlog").absolute()
+    if not link_path.exists():
+        link_path.parent.mkdir()
+        link_path.symlink_to(BINARY)
+    return dict(os.environ, PATH=f"{link_path.parent}:{os.environ['PATH']}", **variables)
+
+
 def run_shell_script(shell, source, **variables):
     """Run `source` with `realmlog` in PATH, and return its standard output."""
-    environment = dict(os.environ, PATH=f"{BINARY.parent}:{os.environ['PATH']}", **variables)
-    return run_program([shell, "-c", source], env=environment)
+    return run_program([shell, "-c", source], env=create_shell_environment(**variables))

@@ -9,11 +9,11 @@ import subprocess
 from pathlib import Path
 
 from harness import (
-    BINARY,
     IS_CONTROL,
     add_person,
     create_organization,
     create_realm,
+    create_shell_environment,
     run_case,
     run_cli,
     start_process,
@@ -33,7 +33,7 @@ def run_scenario():
     for key in ("task", "counter"):
         run_cli("record", "put", "project", key, "waiting", "-c", "other")
     os.environ.update(REALMLOG_CONTEXT="alpha", **({"REALMLOG_WORKER": "only"} if IS_CONTROL else {}))
-    environment = dict(os.environ, PATH=f"{BINARY.parent}:{os.environ['PATH']}")
+    environment = create_shell_environment()
     shell = start_process(["bash", "-c", SCRIPT], "shell.log", stdout=subprocess.PIPE, text=True, env=environment)
     wait_until(Path("polled").exists, 20, "the first poll")
     run_cli("record", "put", "project", "task", "ready", "-c", "other")
