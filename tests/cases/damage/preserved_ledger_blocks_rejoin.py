@@ -16,9 +16,15 @@ from harness import (
     post_filler,
     run_case,
     run_cli,
+    wait_until,
 )
 
 MARKER = "CONFIRMED-MARKER"
+
+
+def has_equal_ledgers(nodes):
+    event_counts = {sum(copy["event_count"] for copy in node.get_disk_usage()["realms"]) for node in nodes}
+    return len(event_counts) == 1
 
 
 def run_scenario():
@@ -26,6 +32,8 @@ def run_scenario():
     realm = create_realm("project", "alpha")
     run_cli("post", realm, MARKER, "-c", "alpha")
     post_filler(realm, "alpha", 36 << 20)
+    # A follower that falls behind the filler discards its ledger to make space for a snapshot.
+    wait_until(lambda: has_equal_ledgers(nodes), 60, "equal event counts on all nodes")
     time.sleep(3)
     leader = find_leader(nodes)
     follower = next(node for node in nodes if node is not leader)
