@@ -12,6 +12,7 @@ from harness import (
     commit_transfers_before_copy,
     create_organization,
     create_realm,
+    get_doctor_line,
     invite_person,
     post_filler,
     retry_cli,
@@ -55,7 +56,8 @@ def run_scenario():
     station.restart_server("")
     retry_cli("post", other_realm, "alpha leads", "-c", "alpha")
     member.start_server()
-    retry_cli("post", realm, "at alpha", "-c", "beta", timeout_seconds=120)
+    if not wait_until(lambda: run_cli("post", realm, "at alpha", "-c", "beta", check=False).returncode == 0, 120):
+        return False, f"no commit within 120 s; {get_doctor_line(station, 'realms')}"
     head = json.loads(retry_cli("realm", "show", realm, "-c", "alpha", "--json").stdout)["head"]
     return not head.get("generation"), f"generation {head.get('generation')}"
 
