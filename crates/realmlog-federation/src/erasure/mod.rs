@@ -6,12 +6,12 @@
 mod closed_realms;
 mod retention;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
-use realmlog_transport::{Frame, Link, Session, SessionId, create_frame_handler};
+use realmlog_transport::{Frame, Handler, Link, Session, SessionId};
 
 pub(crate) use self::closed_realms::CLOSED_REDACTION_BYTES;
 use self::closed_realms::RedactionCursors;
@@ -34,21 +34,44 @@ struct ReceivedSummary {
     cursors: Arc<tokio::sync::Mutex<RedactionCursors>>,
 }
 
+struct ErasureHandler(Weak<Context>);
+
+impl Handler for ErasureHandler {
+    fn handle_frames(&self, session: &Session, frames: Vec<Frame>) {
+        let Some(context) = self.0.upgrade() else { return };
+        for Frame { payload, responder } in frames {
+            let result = match responder {
+                Some(responder) => decode(&payload).map(|request| {
+                    context.answer_in_background(session, responder, move |context, caller| {
+                        encode(&context.serve_closed_redactions(caller, request).ok())
+                    })
+                }),
+                None => decode(&payload).map(|summary| context.keep_summary(session, summary)),
+            };
+            context.counters.messages_malformed.add(usize::from(result.is_err()));
+        }
+    }
+
+    /// A member must know the retention before it gets a message that it could pass on.
+    fn handle_session_up(&self, session: &Session) {
+        if let (Some(context), Link::Organization(_)) = (self.0.upgrade(), session.link())
+            && let Some(retention_ms) = context.get_own_retention()
+        {
+            let retentions = vec![(context.organization, Some(retention_ms))];
+            let summary = ErasureSummary {
+                retentions,
+                closed_realms: Vec::new(),
+                connected_stations: Vec::new(),
+            };
+            // After a failure, `announce_erasures` sends it.
+            let _ = session.send(ERASURE_CHANNEL, &encode(&summary));
+        }
+    }
+}
+
 impl Context {
     pub fn register_erasure_handler(self: &Arc<Self>) {
-        let handler =
-            create_frame_handler(self, |context, session, Frame { payload, responder }| {
-                let result = match responder {
-                    Some(responder) => decode(&payload).map(|request| {
-                        context.answer_in_background(session, responder, move |context, caller| {
-                            encode(&context.serve_closed_redactions(caller, request).ok())
-                        })
-                    }),
-                    None => decode(&payload).map(|summary| context.keep_summary(session, summary)),
-                };
-                context.counters.messages_malformed.add(usize::from(result.is_err()));
-            });
-        self.transport.register(ERASURE_CHANNEL, handler);
+        self.transport.register(ERASURE_CHANNEL, Arc::new(ErasureHandler(Arc::downgrade(self))));
     }
 
     fn keep_summary(&self, session: &Session, summary: ErasureSummary) {
@@ -58,9 +81,16 @@ impl Context {
         let mut received = self.erasures.received.lock();
         let previous = received.remove(&session.link());
         let previous = previous.filter(|previous| previous.session.id() == session.id());
+        let is_first = previous.is_none() && !session.is_own_organization();
         let cursors = previous.map(|previous| previous.cursors).unwrap_or_default();
         let (session, summary) = (session.clone(), Arc::new(summary));
-        received.insert(session.link(), ReceivedSummary { session, summary, cursors });
+        let link = session.link();
+        received.insert(link, ReceivedSummary { session, summary: summary.clone(), cursors });
+        drop(received);
+        if is_first {
+            // After a failure, `follow_announced_erasures` stores them.
+            let _ = self.store_retentions(link, &summary.retentions);
+        }
     }
 
     /// Returns whether the own gateway has a session with `station`, as far as this node knows.

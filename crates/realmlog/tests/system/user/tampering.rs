@@ -52,7 +52,7 @@ async fn lost_response_is_retried_without_a_duplicate() {
 }
 
 #[tokio::test]
-async fn wide_invitation_is_sent_plain_only_after_malformed() {
+async fn wide_invitation_is_sent_compressed_and_only_once() {
     let project = Project::start(1).await;
     let requests = Arc::new(std::sync::Mutex::new(Vec::new()));
     let recorded_requests = requests.clone();
@@ -76,7 +76,7 @@ async fn wide_invitation_is_sent_plain_only_after_malformed() {
 
     Connection::new(options).unwrap().submit_once(&vec![event; 4096]).await.unwrap_err();
 
-    let expected = [("/v1/batch?encoding=zlib".to_owned(), false), (BATCH_PATH.to_owned(), true)];
+    let expected = [("/v1/batch?encoding=zlib".to_owned(), false)];
     assert_eq!(*requests.lock().unwrap(), expected);
 }
 
