@@ -9,3 +9,5 @@
 **Fix.** The request names the transfer's hash, and the new station must have that transfer.
 
 **Test.** `recovery_transfer/diverged_target_triggers_release`, which fails without the comparison of the hash.
+
+**Coverage.** A transfer of a recovered realm to a station that is down is now refused, so the case asserts that refusal and no longer reaches the comparison of hashes.

@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use realmlog_byzantine::MockPeer;
 use realmlog_byzantine::fixture::Fixture;
-use realmlog_byzantine::station_wire::CHECKPOINT_CHANNEL;
 use realmlog_client::files::save_key;
 use realmlog_client::{Client, Connection, ConnectionOptions, Draft, EventQuery};
 use realmlog_core::testing::{TestOrganization, TestRealm};
@@ -69,11 +68,7 @@ impl Cluster {
         let key = federation.derive_consortium_key();
         let mock =
             MockPeer::start(&federation, &key, Ipv4Addr::LOCALHOST.into(), MOCK_SEED).await?;
-        let report_no_checkpoint = |_: &Session, frames: Vec<Frame>| {
-            let responders = frames.into_iter().filter_map(|frame| frame.responder);
-            responders.for_each(|responder| responder.respond(&encode(&Vec::<u8>::new())));
-        };
-        mock.transport.register(CHECKPOINT_CHANNEL, Arc::new(report_no_checkpoint));
+        mock.report_nothing_to_recoveries();
         let (organizations, mut persons) = (federation.list_organizations(), Vec::new());
         for organization in &organizations {
             persons.push(organization.enroll_person("person").await?);
@@ -392,7 +387,10 @@ async fn run_false_generation(arguments: &Arguments) -> Result<bool> {
     cluster.mock.transport.register(GENERATION_CHANNEL, Arc::new(answer_exchange));
     restore_station(&cluster).await?;
     cluster
-        .require_command(&format!("station recover key.json {}", cluster.format_config(0)))
+        .require_command(&format!(
+            "station recover key.json --members key.json.members {}",
+            cluster.format_config(0)
+        ))
         .await?;
     println!(
         "expected: no commit was lost, so the generation starts at commit {}, and cursor {} and its record version stay valid",
@@ -723,10 +721,15 @@ async fn run_late_report(arguments: &Arguments) -> Result<bool> {
     beta.node(0).stop().await?;
     restore_station(&cluster).await?;
     let config = cluster.format_config(0);
-    let (status, _) =
-        cluster.run_command(&format!("station recover key.json --wait 5 {config}")).await?;
+    let (status, _) = cluster
+        .run_command(&format!(
+            "station recover key.json --members key.json.members --wait 5 {config}"
+        ))
+        .await?;
     ensure!(status != 0, "the recovery has not waited for beta");
-    let skip_command = format!("station recover key.json --skip-unreachable --wait 10 {config}");
+    let skip_command = format!(
+        "station recover key.json --members key.json.members --skip-unreachable --wait 10 {config}"
+    );
     cluster.require_command(&skip_command).await?;
     if !cluster.is_control {
         gamma.node(0).stop().await?;
@@ -776,7 +779,7 @@ async fn restore_backup(cluster: &Cluster) -> Result<()> {
     certify_key(cluster, "key.json").await
 }
 
-/// Writes a new station key of organization 0 to `file_name`.
+/// Writes a new station key of organization 0 to `file_name`, and its member list to `file_name`.members.
 async fn certify_key(cluster: &Cluster, file_name: &str) -> Result<()> {
     let (config, root_key) = (cluster.format_config(0), cluster.organizations[0].root_key());
     save_key(cluster.federation.directory().join(format!("{file_name}.root")), root_key)?;
@@ -784,10 +787,17 @@ async fn certify_key(cluster: &Cluster, file_name: &str) -> Result<()> {
         .require_command(&format!("station request-key --output {file_name}.request {config}"))
         .await?;
     let options = format!("--root-key {file_name}.root --output {file_name}");
-    cluster
-        .require_command(&format!("station certify {file_name}.request {options}"))
-        .await
-        .map(drop)
+    cluster.require_command(&format!("station certify {file_name}.request {options}")).await?;
+    let directory = cluster.federation.directory();
+    cluster.federation.save_consortium_files(directory)?;
+    let key: serde_json::Value =
+        realmlog_client::files::read_json_file(&directory.join(file_name))?;
+    let id = anyhow::Context::context(
+        key["certificate_id"].as_str(),
+        "the key file has no certificate_id",
+    )?;
+    let command = format!("consortium sign-members {id} --output {file_name}.members");
+    cluster.require_command(&command).await.map(drop)
 }
 
 /// A non-member certifies an invented commit with a retired station key, and reports it as dropped.
@@ -836,10 +846,15 @@ async fn run_retired_key_report(arguments: &Arguments) -> Result<bool> {
         };
         (Duration::ZERO, response)
     });
-    let recovery =
-        cluster.run_command(&format!("station recover key.json --wait 15 {config}")).await?;
+    let recovery = cluster
+        .run_command(&format!(
+            "station recover key.json --members key.json.members --wait 15 {config}"
+        ))
+        .await?;
     let options = format!("--skip-unreachable --reopen {realm} --wait 5 {config}");
-    let reopening = cluster.run_command(&format!("station recover key.json {options}")).await?;
+    let reopening = cluster
+        .run_command(&format!("station recover key.json --members key.json.members {options}"))
+        .await?;
     let limit = Duration::from_secs(10);
     let result = cluster.measure_post(realm, limit).await;
     println!("expected: the realm takes commits, at the latest after `--reopen`");
@@ -954,10 +969,15 @@ async fn run_slow_report(arguments: &Arguments) -> Result<bool> {
         _ => (Duration::ZERO, Response::NotFound),
     });
     let config = cluster.format_config(0);
-    let (status, _) =
-        cluster.run_command(&format!("station recover key.json --wait 15 {config}")).await?;
+    let (status, _) = cluster
+        .run_command(&format!(
+            "station recover key.json --members key.json.members --wait 15 {config}"
+        ))
+        .await?;
     ensure!(status != 0, "the recovery has not waited for beta");
-    let skip_command = format!("station recover key.json --skip-unreachable --wait 10 {config}");
+    let skip_command = format!(
+        "station recover key.json --members key.json.members --skip-unreachable --wait 10 {config}"
+    );
     cluster.require_command(&skip_command).await?;
     beta.start().await?;
     let limit = Duration::from_secs(60);

@@ -37,12 +37,9 @@ pub struct LyingMember {
     recent_runs: Mutex<VecDeque<RunWithBodies>>,
 }
 
-impl LyingMember {
-    /// Connects to every organization of `federation`.
-    pub async fn start(federation: &LocalFederation) -> Result<Self> {
-        let (key, address) = (federation.derive_consortium_key(), Ipv4Addr::LOCALHOST.into());
-        let peer = MockPeer::start(federation, &key, address, rand::random()).await?;
-        // A station's recovery waits until every organization has reported.
+impl MockPeer {
+    /// A station's recovery waits until every organization has reported.
+    pub fn report_nothing_to_recoveries(&self) {
         let empty_reports = [
             (CHECKPOINT_CHANNEL, encode(&Vec::<u8>::new())),
             (USED_KEYS_CHANNEL, encode(&Some(Vec::<u8>::new()))),
@@ -52,8 +49,17 @@ impl LyingMember {
                 let responders = frames.into_iter().filter_map(|frame| frame.responder);
                 responders.for_each(|responder| responder.respond(&report));
             };
-            peer.transport.register(channel, Arc::new(send_report));
+            self.transport.register(channel, Arc::new(send_report));
         }
+    }
+}
+
+impl LyingMember {
+    /// Connects to every organization of `federation`.
+    pub async fn start(federation: &LocalFederation) -> Result<Self> {
+        let (key, address) = (federation.derive_consortium_key(), Ipv4Addr::LOCALHOST.into());
+        let peer = MockPeer::start(federation, &key, address, rand::random()).await?;
+        peer.report_nothing_to_recoveries();
         let organizations =
             Vec::from_iter(federation.list_organizations().iter().map(|member| member.id()));
         try_join_all(organizations.iter().map(|id| peer.connect(*id))).await?;
