@@ -14,6 +14,7 @@ use realmlog_transport::Link;
 
 use super::MAX_CONCURRENT_REALMS;
 use super::decision::{Settlement, settle_claims};
+use super::local_log::list_tenures;
 use crate::machine::{Claim, Command, OpeningUpdate, RealmPhase, StationState};
 use crate::maintenance::transfer_records::SignedLeaf;
 use crate::node::Node;
@@ -72,10 +73,9 @@ impl Node {
         let Source { link, realm, min_key_epoch, .. } = source;
         let peers = self.get_peers()?;
         let head = match peers.fetch_certified_commit(link, realm, number).await {
-            // A node that has dropped that commit, or that is recovering too, may wait for this one.
+            // A node that is recovering too cannot certify a commit, and may wait for this station.
             Err(Rejection { code: ErrorCode::ReplicaBehind, .. })
-                if number < self.count_final_commits(&realm)?
-                    || number < self.ledgers.mirror.get_commit_count(&realm) =>
+                if !self.can_head_be_claim(source, number)? =>
             {
                 return Ok(());
             }
@@ -126,6 +126,19 @@ impl Node {
         }
         self.add_mirrored_claim(realm, Some(source.organization)).await?;
         result
+    }
+
+    /// Returns `false` if commit `number` is in a released log, or is the transfer from `source` to this
+    /// station. A longer local log is not enough: a shorter branch under a later key outranks it.
+    fn can_head_be_claim(&self, source: Source, number: u64) -> Result<bool, Rejection> {
+        let is_takeover = |pair: &[(u64, OrganizationId)]| {
+            pair[0].1 == source.organization
+                && (pair[1].0.checked_sub(1), pair[1].1) == (Some(number), self.organization)
+        };
+        let has_takeover = [&self.ledgers.governed, &self.ledgers.mirror]
+            .into_iter()
+            .any(|ledger| list_tenures(ledger, &source.realm).windows(2).any(is_takeover));
+        Ok(!has_takeover && Some(number) >= self.find_released_count(&source.realm)?)
     }
 
     /// Returns `None` unless an own key that can have signed lost data has certified `commit`.
