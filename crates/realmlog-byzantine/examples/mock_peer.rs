@@ -851,13 +851,13 @@ async fn run_retired_key_report(arguments: &Arguments) -> Result<bool> {
             "station recover key.json --members key.json.members --wait 15 {config}"
         ))
         .await?;
-    let options = format!("--skip-unreachable --reopen {realm} --wait 5 {config}");
+    let options = format!("--skip-unreachable --reopen {realm}@1 --wait 5 {config}");
     let reopening = cluster
         .run_command(&format!("station recover key.json --members key.json.members {options}"))
         .await?;
     let limit = Duration::from_secs(10);
     let result = cluster.measure_post(realm, limit).await;
-    println!("expected: the realm takes commits, at the latest after `--reopen`");
+    println!("expected: the realm takes commits, at the latest after `--reopen REALM_ID@COUNT`");
     println!(
         "got: {}\nrecover: {recovery:?}\nwith `--reopen`: {reopening:?}",
         format_result(&result, limit)
