@@ -206,6 +206,16 @@ async fn recovery_waits_for_a_member_that_the_restored_directory_lacks() {
 
     let config = organizations[0].node(0).directory().display();
     let without_list = format!("station recover key.json --wait 1 --config {config}");
+    cli.assert_failure(&without_list, "the station signs nothing").await;
+    // The station learns of those members from its realms' openings, which it creates in the background.
+    let has_opening = || async {
+        let operator = organizations[0].node(0).operator();
+        let status: realmlog_testkit::StationStatus =
+            operator.get("/operator/station/status").await?;
+        ensure!(status.closed_realms.iter().any(|closed| closed.realm == *realm), "no opening");
+        Ok(())
+    };
+    retry_until_ok(TIMEOUT, has_opening).await.unwrap();
     cli.assert_failure(&without_list, "(not in the directory)").await;
     cli.run_json(&format!("{without_list} --skip-unreachable")).await;
     partners.assert_realm_is_closed(*realm).await;
