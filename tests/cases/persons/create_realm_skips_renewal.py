@@ -28,6 +28,8 @@ async def get_outcome(call):
         return error.code
 
 async def main():
+    print("null", flush=True)
+    await asyncio.to_thread(input)
     async with realmlog.connect(credential="worker.json") as client:
         circle = await client.open_circle("project")
         print("null", flush=True)
@@ -40,6 +42,8 @@ asyncio.run(main())
 """
 TYPESCRIPT_SOURCE = """
 import { once } from "node:events";
+console.log("null");
+await once(process.stdin, "data");
 const client = realmlog.connect(undefined, "worker.json");
 const circle = await client.openCircle("project");
 console.log("null");
@@ -57,13 +61,18 @@ fn describe_result<T>(result: Result<T>) -> String {
     result.map_or_else(|error| error.code().to_string(), |_| "succeeded".to_owned())
 }
 
+fn wait_for_next_step() {
+    println!("null");
+    std::io::stdin().read_line(&mut String::new()).expect("standard input is readable");
+}
+
 #[tokio::main]
 async fn main() -> Result<()> {
+    wait_for_next_step();
     let options = Contexts::load_default()?.get("alpha")?.load_connection_options()?;
     let client = Client::from_file(Connection::new(options)?, "worker.json")?;
     let (realm, circle) = client.resolve_circle("project").await?;
-    println!("null");
-    std::io::stdin().read_line(&mut String::new()).expect("standard input is readable");
+    wait_for_next_step();
     let station = client.credential().organization_id();
     let (post, creation) = tokio::join!(client.post_message(realm, circle, "hello"), client.create_realm("rust", station));
     println!(r#"{{"post": "{}", "create_realm": "{}"}}"#, describe_result(post), describe_result(creation));
@@ -81,11 +90,14 @@ def run_scenario():
         "TypeScript": build_typescript_command(TYPESCRIPT_SOURCE),
         "Rust": [build_rust_client("create-realm", RUST_SOURCE)],
     }
-    run_cli("grant", "issue", "worker", "--action", "any", "--lifetime", "8s", "-o", "worker.json")
-    expiry_time = time.monotonic() + 9
+    # Loading a client program can take longer than the grant's lifetime.
     clients = {name: SteppedClient(command, f"{name}.log") for name, command in commands.items()}
     for client in clients.values():
         client.read_result()
+    run_cli("grant", "issue", "worker", "--action", "any", "--lifetime", "8s", "-o", "worker.json")
+    expiry_time = time.monotonic() + 9
+    for client in clients.values():
+        client.run_step()
     time.sleep(max(expiry_time - time.monotonic(), 0))
     if IS_CONTROL:
         run_cli("grant", "renew", "worker.json", "--lifetime", "1h")
