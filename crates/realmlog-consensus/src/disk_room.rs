@@ -64,8 +64,11 @@ pub(crate) fn reserve_append_room(replica: &Replica, byte_count: usize) -> Optio
     }
     let (disk, byte_count) = (&replica.node.config.disk, 2 * byte_count as u64);
     let segment_bytes = limit_to_budget(disk, SEGMENT_BYTES) as u64;
-    let has_room = disk.get_budget().has_room(WriteClass::Replication, byte_count + segment_bytes);
-    has_room.then(|| disk.get_budget().reserve_room(byte_count))
+    let budget = disk.get_budget();
+    // Without a writable quorum the leader proposes no content, and a refusal would block revocations.
+    let has_room = budget.has_room(WriteClass::Replication, byte_count + segment_bytes)
+        || (!replica.has_writable_quorum() && budget.has_room(WriteClass::Removal, byte_count));
+    has_room.then(|| budget.reserve_room(byte_count))
 }
 
 /// Tells the leader if `request` uses the file system's reserve for entries that have already committed.

@@ -112,10 +112,29 @@ async fn erasures_leave_room_for_a_segment_and_removals_for_revocations() {
     let limits = [
         (920, Priority::Normal, Priority::Erasure),
         (950, Priority::Erasure, Priority::Removal),
-        (980, Priority::Removal, Priority::High),
+        (995, Priority::Removal, Priority::High),
     ];
     assert_limits(&start_stable_station().await, limits).await;
     assert_limits(&Station::start(1).await, limits).await;
+}
+
+/// Erasures stop at 93.8%, and one more segment and a checkpoint can then take every node to 98%.
+#[tokio::test]
+async fn removal_commits_after_every_log_has_grown_by_a_segment() {
+    let (station, budget_bytes) = (start_stable_station().await, 16 << 20);
+    for index in 0..3 {
+        let budget = station.get_node(index).disk.get_budget().clone();
+        // A node whose first measurement is above the limit has no limit for log entries.
+        for used_bytes in [0, budget_bytes * 98 / 100] {
+            budget.update_usage(Some(budget_bytes), || Ok((used_bytes, u64::MAX))).unwrap();
+        }
+    }
+
+    let propose_removal = async || {
+        let leader = station.get_node(station.wait_for_leader().await);
+        leader.propose("removal", Priority::Removal).await.ok()
+    };
+    station.wait_for("the removal", propose_removal).await;
 }
 
 /// Each of `limits` is a use in permille of 16 MiB, a refused priority and an accepted one.

@@ -41,10 +41,10 @@ pub enum WriteClass {
     Mirror = 50,
     /// Redactions and removals of authority.
     Erasure = 35,
-    /// Valid removals of members and releases of realms.
-    Removal = 30,
     /// What the leader has already accepted: log entries and snapshots.
     Replication = 25,
+    /// Valid removals of members, releases of realms, and log entries that cannot commit without this node.
+    Removal = 10,
     /// The output of a compaction, before its input is removed. Beyond its limit, only it can help.
     Compaction = 5,
 }
