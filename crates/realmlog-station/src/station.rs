@@ -302,8 +302,6 @@ impl Station {
 
     /// Signs this station's consent to become the next station of `realm`.
     pub async fn accept_transfer(&self, realm: RealmId) -> Result<Transfer, Rejection> {
-        // The next station must know the realm's generation, which it passes on to later members.
-        self.node.wait_for_generation(&realm).await?;
         self.node.call_leader(LeaderRequest::AcceptTransfer(realm)).await
     }
 

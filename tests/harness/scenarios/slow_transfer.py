@@ -103,7 +103,8 @@ class SlowTransfer:
 
     def wait_for_partial_copy(self, nodes=None):
         leader = find_leader(nodes or self.next_nodes)
-        wait_until(lambda: self.has_copy(leader), 30, "the copy begins", 0.05)
+        wait_until(lambda: self.has_copy(leader) or self.command.poll(), 30, "the copy begins", 0.05)
+        assert not self.command.poll(), f"the transfer has ended before its copy: {self.wait_for_result()}"
 
     def wait_for_deletion(self):
         """Return whether every node of beta deletes its copy, and erases the private message from its ledgers."""

@@ -113,6 +113,7 @@ async fn accept_transfer(
     Query(query): Query<AcceptanceQuery>,
     Json(realm): Json<RealmId>,
 ) -> RouteResult<Transfer> {
+    node.station.wait_for_transferable_state(&realm).await?;
     if !query.shorten_retention {
         check_transferred_retention(&node, &realm).await?;
     }

@@ -282,6 +282,7 @@ impl Node {
     /// transfer has committed.
     pub async fn accept_transfer(&self, realm: RealmId) -> Result<Transfer, Rejection> {
         self.wait_for_authority().await?;
+        self.wait_for_transferable_state(&realm).await?;
         let read_tenure = |state: &RealmState| {
             let settings = state.get_settings()?;
             let is_pending = settings.station == self.organization && state.needs_handoff();

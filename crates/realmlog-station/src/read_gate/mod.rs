@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 use realmlog_consensus::{ConsensusConfig, is_log_left_open};
+use realmlog_core::RealmState;
 use realmlog_ledger::{Ledger, LedgerKind, RealmHead, RedactionChain};
 use realmlog_protocol::{OrganizationId, RealmId, Rejection, reject, require};
 use tokio::sync::{Notify, watch};
@@ -133,10 +134,26 @@ impl Node {
         self.check_generation_known(head, floor.unwrap_or(0))
     }
 
-    /// Waits up to 3 s until this organization knows the generation of `realm`, if this node holds it.
-    pub(crate) async fn wait_for_generation(&self, realm: &RealmId) -> Result<(), Rejection> {
-        let check_head = |head| self.check_generation(&head);
-        wait_until_ok(|| self.ledgers.get_head(realm).map_or(Ok(()), check_head)).await
+    /// Waits up to 3 s until this node's state of `realm` can be the basis of an acceptance: it passes the
+    /// gate, or it ends with a transfer to this station. The generation must be known in both cases,
+    /// because the next station passes it on to later members.
+    pub(crate) async fn wait_for_transferable_state(
+        &self,
+        realm: &RealmId,
+    ) -> Result<(), Rejection> {
+        let is_transferred_here = |state: &RealmState| {
+            state.needs_handoff()
+                && state.get_settings().is_some_and(|it| it.station == self.organization)
+        };
+        wait_until_ok(|| {
+            let ledger = self.ledgers.select_ledger(realm);
+            if ledger.and_then(|ledger| ledger.read_state(realm, is_transferred_here)) != Some(true)
+            {
+                self.check_floor(realm)?;
+            }
+            self.ledgers.get_head(realm).map_or(Ok(()), |head| self.check_generation(&head))
+        })
+        .await
     }
 
     /// Like [`Self::check_readable`], without regard to the realm's generation.
@@ -319,6 +336,11 @@ impl Station {
             None => self.node.check_list_readable(),
         })
         .await
+    }
+
+    /// Fails with `replica_behind` if this node is still fetching `realm`, and so may not know its station.
+    pub async fn wait_for_transferable_state(&self, realm: &RealmId) -> Result<(), Rejection> {
+        self.node.wait_for_transferable_state(realm).await
     }
 
     /// Returns whether this node may have served a realm, or a state of one, that it now lacks.
