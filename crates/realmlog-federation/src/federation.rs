@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use realmlog_core::EvidenceCache;
 use realmlog_ledger::{
     AppliedBatch, CertifiedCommit, CommitId, Fork, LateTransfer, Ledgers, RealmHead,
-    RedactionChain, RepairScope, ThreadPriority,
+    RedactionChain, RepairScope, ThreadPriority, UnconfirmedTakeover,
 };
 use realmlog_protocol::{
     Body, CommitCertificate, CommitHeader, Cursor, Entry, ErrorCode, EvidenceId, Hash, KeyEpoch,
@@ -274,7 +274,7 @@ impl Federation {
         realm: RealmId,
         number: u64,
         min_key_epoch: KeyEpoch,
-    ) -> Result<()> {
+    ) -> Result<Option<UnconfirmedTakeover>> {
         self.0.copy_lost_commits(link, realm, number, min_key_epoch).await
     }
 

@@ -34,6 +34,14 @@ pub struct CertifiedCommit {
     pub certifier: Arc<VerifiedStation>,
 }
 
+/// A valid transfer to a recovering station, in a log that it cannot copy until a former station
+/// confirms a transfer that its retired key has certified.
+#[derive(Clone, Copy, Debug)]
+pub struct UnconfirmedTakeover {
+    pub commit: CommitId,
+    pub acceptance_epoch: realmlog_protocol::KeyEpoch,
+}
+
 /// The part of another node's log that conflicts with the local log.
 #[derive(Clone)]
 pub struct Fork {

@@ -74,7 +74,7 @@ pub use entry_reads::{
 pub use error::{LedgerError, Result};
 pub use evidence_closure::{EvidenceClosure, EvidenceReader};
 pub use failure::{DamageHandler, FailureHandler, LedgerFailure};
-pub use forks::{CertifiedCommit, CommitId, Fork};
+pub use forks::{CertifiedCommit, CommitId, Fork, UnconfirmedTakeover};
 pub use history::LedgerHistory;
 pub use history_reads::{HistoryPage, HistoryRequest, OversizedRun, StoredCommit};
 pub use late_transfer::LateTransfer;

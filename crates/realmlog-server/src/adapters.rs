@@ -10,7 +10,9 @@ use realmlog_api::{NodeView, SiblingDenials};
 use realmlog_federation::{
     Federation, FederationError, RealmCondition, StationLink, probe_commit_count,
 };
-use realmlog_ledger::{CertifiedCommit, CommitId, Fork, LateTransfer, RealmHead, RedactionChain};
+use realmlog_ledger::{
+    CertifiedCommit, CommitId, Fork, LateTransfer, RealmHead, RedactionChain, UnconfirmedTakeover,
+};
 use realmlog_protocol::{
     Body, CommitCertificate, CommitHeader, Cursor, Entry, EvidenceId, GrantId, Hash, KeyEpoch,
     OrganizationId, RealmId, Rejection, Timestamp, reject,
@@ -227,7 +229,7 @@ impl PeerServices for FederationAdapter {
         realm: RealmId,
         number: u64,
         min_key_epoch: KeyEpoch,
-    ) -> PeerCall<'_, ()> {
+    ) -> PeerCall<'_, Option<UnconfirmedTakeover>> {
         convert_call(self.0.copy_lost_commits(link, realm, number, min_key_epoch))
     }
 

@@ -1,7 +1,9 @@
 //! What the station needs from the federation layer.
 
 use futures::future::BoxFuture;
-use realmlog_ledger::{CertifiedCommit, CommitId, Fork, RealmHead, RedactionChain};
+use realmlog_ledger::{
+    CertifiedCommit, CommitId, Fork, RealmHead, RedactionChain, UnconfirmedTakeover,
+};
 use realmlog_protocol::{
     Body, Cursor, Entry, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp,
 };
@@ -112,7 +114,7 @@ pub trait PeerServices: Send + Sync + 'static {
         realm: RealmId,
         number: u64,
         min_key_epoch: KeyEpoch,
-    ) -> PeerCall<'_, ()>;
+    ) -> PeerCall<'_, Option<UnconfirmedTakeover>>;
 
     /// Empties the mirror of `realm`, once a dry run has verified the log at `link` through `commit`.
     fn drop_outranked_mirror(

@@ -1,6 +1,7 @@
 """A recovery must open a realm whose last commit transfers it to the station, also if an earlier station recovers.
 
-The realm moves from alpha to beta to gamma, and alpha and gamma lose their disks. With `--control` only gamma does.
+The realm moves from alpha to beta to gamma, and alpha and gamma lose their disks. alpha cannot confirm its transfer
+until it gets its member list, which happens after gamma has all reports. With `--control` only gamma loses its disk.
 """
 
 from harness import (
@@ -14,6 +15,7 @@ from harness import (
     summarize_result,
     transfer_realm,
     wait_for_head,
+    wait_until,
 )
 
 
@@ -31,12 +33,16 @@ def run_scenario():
     for station in lost_stations:
         station.restore_backup(f"{station.name}.backup")
     recoveries = [(station.nodes[0], station.certify_key()) for station in lost_stations]
-    for recovery in recoveries:
-        run_recovery(*recovery, "--wait", 0, check=False)
+    if not IS_CONTROL:
+        alpha.nodes[0].run_command("station", "recover", recoveries[0][1], "--wait", 0, check=False)
+    run_recovery(*recoveries[-1], "--wait", 0, check=False)
     beta.start_servers()
-    statuses = [run_recovery(*recovery, "--wait", 10, check=False).returncode for recovery in recoveries]
+    wait_until(lambda: node.get_operator_json("/station/status")["recovery"] is None, 60, "gamma's reports")
+    is_early_success = not IS_CONTROL and run_recovery(*recoveries[-1], "--wait", 1, check=False).returncode == 0
+    statuses = [run_recovery(*recovery, "--wait", 90, check=False).returncode for recovery in recoveries]
     post = run_cli("post", realm, "after the recovery", "-c", "gamma", "--retry-timeout", "10s", check=False)
-    return post.returncode == 0, f"recover: {statuses=}; post: {summarize_result(post)}"
+    is_recovered = not is_early_success and not any(statuses) and post.returncode == 0
+    return is_recovered, f"recover: {is_early_success=}, {statuses=}; post: {summarize_result(post)}"
 
 
-run_case(run_scenario, "the realm takes a post after the recovery")
+run_case(run_scenario, "`station recover` succeeds only with the realm, which then takes a post")

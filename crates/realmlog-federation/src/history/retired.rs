@@ -181,8 +181,6 @@ impl Context {
         source: Origin,
         last_number: u64,
     ) -> Result<()> {
-        let route = Route::CoveredHistory { is_recovery: source.route.is_recovery() };
-        let origin = Origin { route, ..source };
         let organization = self.get_link_organization(source.link);
         let pages = async {
             // The dry run would end at the same transfer, after downloading the history again.
@@ -192,10 +190,34 @@ impl Context {
             {
                 self.require_confirmations(&[transfer], source).await?;
             }
-            self.find_covered_pages(realm, source, last_number).await
+            self.find_covered_pages(realm, source, last_number, None).await
         };
         let record_error = |error: &_| self.refusals.record_error(organization, realm, error);
-        for (request, expected_end) in pages.await.inspect_err(record_error)? {
+        self.apply_covered_pages(source, pages.await.inspect_err(record_error)?).await
+    }
+
+    /// Pulls the commits through `commit`, a transfer to this recovering station, which has certified
+    /// none of them. Fails with a [`Refusal`] only if they are valid.
+    pub async fn pull_takeover(
+        self: &Arc<Self>,
+        realm: RealmId,
+        source: Origin,
+        commit: CommitId,
+    ) -> Result<()> {
+        let organization = self.get_link_organization(source.link);
+        let record_error = |error: &_| self.refusals.record_error(organization, realm, error);
+        let pages = self.find_covered_pages(realm, source, commit.number, Some(commit.hash)).await;
+        self.apply_covered_pages(source, pages.inspect_err(record_error)?).await
+    }
+
+    async fn apply_covered_pages(
+        self: &Arc<Self>,
+        source: Origin,
+        pages: Vec<(PageRequest, PageEnd)>,
+    ) -> Result<()> {
+        let route = Route::CoveredHistory { is_recovery: source.route.is_recovery() };
+        let origin = Origin { route, ..source };
+        for (request, expected_end) in pages {
             let page = self.clone().fetch_page(origin, request).await?;
             if PageEnd::new(&page) != expected_end {
                 let message = format!("the page at commit {} has changed", request.first_number);
@@ -296,12 +318,14 @@ impl Context {
     }
 
     /// Returns the request and the end of each page from the mirror's head through the
-    /// first page whose key covers the history, or that ends with a confirmed transfer.
+    /// first page whose key covers the history, or that ends with a confirmed transfer. A last
+    /// commit with `takeover_hash` covers it once every retired key's transfer is confirmed.
     async fn find_covered_pages(
         self: &Arc<Self>,
         realm: RealmId,
         source: Origin,
         last_number: u64,
+        takeover_hash: Option<Hash>,
     ) -> Result<Vec<(PageRequest, PageEnd)>> {
         let mirror = self.ledgers.mirror.clone();
         let copy_state = move || mirror.read_state(&realm, RealmState::clone);
@@ -346,6 +370,20 @@ impl Context {
             }
             request.first_number = end_number + 1;
         }
-        Err(FederationError::RetiredKey)
+        // An own transfer without a record has a key whose commits the recovery refuses.
+        let is_forged = |transfer: &TransferCommit| {
+            transfer.former_station == self.organization
+                && !self.is_own_transfer(&realm, transfer.number, transfer.hash)
+                && !self.config.confirmed_transfers.contains(&transfer.hash)
+        };
+        if takeover_hash.is_none()
+            || dry_run.unreduced_head.is_some()
+            || state.get_head().map(|head| head.hash) != takeover_hash
+            || dry_run.retired_transfers.iter().any(is_forged)
+        {
+            return Err(FederationError::RetiredKey);
+        }
+        self.require_confirmations(&dry_run.retired_transfers, source).await?;
+        Ok(pages)
     }
 }

@@ -46,7 +46,7 @@ impl Context {
         certificate.map_or(Response::NotFound, Response::TransferCertificate)
     }
 
-    fn is_own_transfer(&self, realm: &RealmId, number: u64, hash: Hash) -> bool {
+    pub(super) fn is_own_transfer(&self, realm: &RealmId, number: u64, hash: Hash) -> bool {
         let is_match =
             |own: &TransferCommit| own.hash == hash && own.former_station == self.organization;
         self.station.get().is_some_and(|station| station.has_transfer_record(&hash))

@@ -43,7 +43,7 @@ impl Context {
         Ok(describe_commit(&self.fetch_commit(link, realm, number).await?))
     }
 
-    async fn fetch_commit(
+    pub(super) async fn fetch_commit(
         self: &Arc<Self>,
         link: Link,
         realm: RealmId,

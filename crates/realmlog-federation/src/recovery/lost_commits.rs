@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use realmlog_core::{RealmState, Verifier};
-use realmlog_ledger::{CommitId, HistoryRequest};
-use realmlog_protocol::{Commit, EvidenceId, KeyEpoch, RealmId};
+use realmlog_ledger::{CommitId, HistoryRequest, UnconfirmedTakeover};
+use realmlog_protocol::{Action, Commit, EvidenceId, KeyEpoch, RealmId};
 use realmlog_transport::Link;
 
 use super::forks::build_inspection_origin;
@@ -25,7 +25,7 @@ impl Context {
         realm: RealmId,
         number: u64,
         min_key_epoch: KeyEpoch,
-    ) -> Result<()> {
+    ) -> Result<Option<UnconfirmedTakeover>> {
         let _recovering = self.recovery_lock.read().await;
         let min_key_epoch = min_key_epoch.max(self.find_min_key_epoch(&realm));
         let origin = Origin { link, route: Route::Recovery { min_key_epoch } };
@@ -35,21 +35,51 @@ impl Context {
                 && self.fetch_certified_commit(link, realm, number).await?.certifier.organization
                     != self.organization
             {
-                return Ok(());
+                return Ok(None);
             }
             self.exempt_from_policy(realm, number);
         }
         match self.pull_lost_commits(realm, origin, number).await {
             Err(FederationError::Dropped) => {
-                return self.require_own_key(link, realm, number).await;
+                return self.require_own_key(link, realm, number).await.map(|()| None);
             }
             result => result?,
         }
+        let takeover = self.recover_takeover(realm, origin, number).await?;
         self.enforce_realm_policy(realm);
         match self.repair_bodies(realm, vec![link]).await {
             // Other peers hold the bodies of the circles that this one is not in.
-            Err(FederationError::BodiesUnavailable { .. }) => Ok(()),
-            result => result,
+            Err(FederationError::BodiesUnavailable { .. }) => Ok(takeover),
+            result => result.map(|()| takeover),
+        }
+    }
+
+    /// Pulls the rest of the log at `origin`, if its commit `number` is a transfer that this station
+    /// may have accepted in the lost period. Returns that commit if a former station has yet to
+    /// confirm a transfer, as it cannot during its own recovery.
+    async fn recover_takeover(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        number: u64,
+    ) -> Result<Option<UnconfirmedTakeover>> {
+        if self.get_next_number(&realm) > number || self.incidents.get_condition(&realm).is_some() {
+            return Ok(None);
+        }
+        let commit = self.fetch_commit(origin.link, realm, number).await?;
+        let action = commit.get_entries().last().map(|entry| &entry.get_event().action);
+        let Some(Action::RealmTransfer(transfer)) = action else { return Ok(None) };
+        let key = self.load_station(&transfer.acceptance.station_certificate);
+        let Some(key) = key.filter(|key| self.covers_history(origin.route, key)) else {
+            return Ok(None);
+        };
+        let id = CommitId { number, hash: commit.get_hash() };
+        match self.pull_takeover(realm, origin, id).await {
+            Ok(()) | Err(FederationError::RetiredKey) => Ok(None),
+            Err(FederationError::HistoryRefused(_)) => {
+                Ok(Some(UnconfirmedTakeover { commit: id, acceptance_epoch: key.key_epoch }))
+            }
+            Err(error) => Err(error),
         }
     }
 

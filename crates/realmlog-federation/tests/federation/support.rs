@@ -560,7 +560,7 @@ pub async fn recover_from_peer(
             Some(_) => {
                 federation.answer_conflicting_claim(link, realm, number, min_key_epoch).await?
             }
-            None => federation.copy_lost_commits(link, realm, number, min_key_epoch).await?,
+            None => _ = federation.copy_lost_commits(link, realm, number, min_key_epoch).await?,
         }
     }
     Ok(())

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
-use realmlog_ledger::{CertifiedCommit, CommitId, Fork};
+use realmlog_ledger::{CertifiedCommit, CommitId, Fork, UnconfirmedTakeover};
 use realmlog_protocol::{
     ErrorCode, KeyEpoch, KeyStanding, OrganizationId, RealmId, Rejection, require,
 };
@@ -125,7 +125,25 @@ impl Node {
             self.add_claims(realm, claim).await?;
         }
         self.add_mirrored_claim(realm, Some(source.organization)).await?;
-        result
+        match result? {
+            Some(takeover) => self.add_takeover_claim(source, takeover).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Keeps the realm closed until the mirror has `takeover`. The report still counts, because the
+    /// station that has to confirm a transfer may be waiting for this one to sign.
+    async fn add_takeover_claim(
+        &self,
+        Source { organization, realm, .. }: Source,
+        UnconfirmedTakeover { commit, acceptance_epoch }: UnconfirmedTakeover,
+    ) -> Result<(), Rejection> {
+        if self.get_opening(&realm).is_none() && self.is_later_acceptance(acceptance_epoch)? {
+            return Ok(());
+        }
+        let holders = BTreeSet::from([organization]);
+        let claim = Claim { is_takeover: true, holders, ..Claim::new(commit, acceptance_epoch) };
+        self.add_claims(realm, [claim]).await
     }
 
     /// Returns `false` if commit `number` is in a released log, or is the transfer from `source` to this
@@ -266,7 +284,8 @@ impl Node {
         if Some(commit.number + 1) == released_count
             && peers.find_fork(link, realm, commit).await?.is_none()
         {
-            return peers.copy_lost_commits(link, realm, commit.number, min_key_epoch).await;
+            peers.copy_lost_commits(link, realm, commit.number, min_key_epoch).await?;
+            return Ok(());
         }
         peers.answer_conflicting_claim(link, realm, commit.number, min_key_epoch).await
     }
