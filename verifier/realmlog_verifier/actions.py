@@ -26,7 +26,7 @@ def get_required_role(state: State, event: Event, signer: Identity) -> Role:
             return max(Role.ADMIN, role, state.roles.get((event.circle, member), Role.READER))
         case objects.MemberRemove(member=member):
             return max(Role.ADMIN, state.roles.get((event.circle, member), Role.READER))
-        case objects.MemberLeave():
+        case objects.MemberLeave() | objects.RecordCheck():
             return Role.READER
         case objects.CircleCreate():
             return Role.ADMIN
@@ -38,6 +38,16 @@ def get_required_role(state: State, event: Event, signer: Identity) -> Role:
             return Role.ADMIN if event.action.override_hold else Role.WRITER
         case _:
             return Role.OWNER
+
+
+def _check_version(
+    record: Record | None, action: objects.RecordPut | objects.RecordDelete | objects.RecordCheck
+) -> None:
+    match action.expected:
+        case objects.AbsentVersion():
+            check_rule(record is None, "version_conflict")
+        case objects.ExactVersion(version=version):
+            check_rule(record and record.version == version, "version_conflict")
 
 
 @dataclass(frozen=True)
@@ -83,6 +93,8 @@ class Transition:
                 check_rule(action.author == self.actor.identity, "not_author")
             case objects.RecordPut() | objects.RecordDelete():
                 self._change_record(action)
+            case objects.RecordCheck():
+                _check_version(state.records.get((self.event.circle, action.key)), action)
         root_roles = [role for key, role in state.roles.items() if key[0] == self.header.realm]
         check_rule(Role.OWNER in root_roles, "last_owner")
 
@@ -130,11 +142,7 @@ class Transition:
     def _change_record(self, action: objects.RecordPut | objects.RecordDelete) -> None:
         records, key = self.state.records, (self.event.circle, action.key)
         record = records.pop(key, None)
-        match action.expected:
-            case objects.AbsentVersion():
-                check_rule(record is None, "version_conflict")
-            case objects.ExactVersion(version=version):
-                check_rule(record and record.version == version, "version_conflict")
+        _check_version(record, action)
         if record and record.hold and self.header.timestamp < record.hold.until:
             check_rule(action.override_hold or record.hold.holder == self.actor, "record_held")
         if isinstance(action, objects.RecordDelete):

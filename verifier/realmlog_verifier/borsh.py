@@ -7,8 +7,16 @@ from typing import Annotated, Any, Union, get_args, get_origin
 
 # The metadata of an `Annotated` integer or byte string is its size in bytes.
 U8 = Annotated[int, 1]
+U16 = Annotated[int, 2]
 U32 = Annotated[int, 4]
 U64 = Annotated[int, 8]
+
+
+@dataclass(frozen=True)
+class Prefix:
+    """In `Annotated[T | None, Prefix(tag)]`, None has no bytes, and a value follows `tag`."""
+
+    tag: int
 
 
 class DecodeError(ValueError):
@@ -18,6 +26,8 @@ class DecodeError(ValueError):
 def encode_value(schema: Any, value: Any) -> bytes:
     """Encodes `value`. `T | None` is an Option, another union an enum, and a tuple a Vec."""
     origin, arguments = get_origin(schema), get_args(schema)
+    if origin is Annotated and isinstance(arguments[1], Prefix):
+        return b"" if value is None else bytes([arguments[1].tag]) + encode_struct(value)
     if origin is Annotated:
         return bytes(value.to_bytes(arguments[1], "little") if arguments[0] is int else value)
     if origin is tuple:
@@ -63,11 +73,19 @@ class _Reader:
             raise DecodeError(f"tag {tag} at offset {self.offset - 1} is not below {variant_count}")
         return tag
 
+    def _read_annotated(self, schema: Any, metadata: int | Prefix) -> Any:
+        if not isinstance(metadata, Prefix):
+            data = self.read_bytes(metadata)
+            return int.from_bytes(data, "little") if schema is int else data
+        if not self.data.startswith(bytes([metadata.tag]), self.offset):
+            return None
+        self.offset += 1
+        return self.read_value(get_args(schema)[0])
+
     def read_value(self, schema: Any) -> Any:
         origin, arguments = get_origin(schema), get_args(schema)
         if origin is Annotated:
-            data = self.read_bytes(arguments[1])
-            return int.from_bytes(data, "little") if arguments[0] is int else data
+            return self._read_annotated(*arguments)
         if origin is tuple:
             return tuple(self.read_value(arguments[0]) for _ in range(self.read_value(U32)))
         if origin in (Union, UnionType):

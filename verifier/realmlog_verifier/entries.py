@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 from typing import get_args
 
-from . import objects
-from .actions import Transition, get_required_role
+from . import objects, transactions
+from .actions import MAX_COMMIT_ENTRIES, Transition, get_required_role
 from .borsh import U64, encode_value
 from .evidence import Evidence, verify_batch_signature
 from .hashing import ZERO, Domain, compute_hash
@@ -47,6 +47,7 @@ class EntryCheck:
     state: State
     entry: Entry
     follows_final_entry: bool
+    ends_read_only_transaction: bool
 
     @property
     def _header(self) -> CommitHeader:
@@ -77,15 +78,23 @@ class EntryCheck:
             check_rule(self._header.timestamp <= event.not_after, "event_expired")
         is_duplicate = any(event_id in earlier.event_ids for earlier in self.commits)
         check_rule(not is_duplicate, "duplicate_event")
-        if not self._is_genesis:
-            self._check_role(actor.identity)
-        check_rule(all(self._is_in_scope(link.scope) for link in chain), "out_of_scope")
+        link, time = event.transaction, self._header.timestamp
+        if link and link.idempotency:
+            transactions.check_key_unused(self.state, actor, link.idempotency, time)
+        role = get_required_role(self.state, event, actor.identity)
+        permission = Permission(get_args(objects.Action).index(type(event.action)))
+        self._check_rights(chain, role, permission)
+        if self.ends_read_only_transaction:
+            self._check_rights(chain, objects.Role.WRITER, Permission.RECORD_PUT)
         check_rule(not self.state.settings.closed, "realm_closed")
         check_rule(not self.follows_final_entry, "entry_after_final")
         entry_index = len(commit.event_ids)
         Transition(
             self.evidence, self._header, entry_index, event, actor, self.state
         ).apply_action()
+        if link:
+            position = MAX_COMMIT_ENTRIES * self._header.number + entry_index
+            transactions.apply_link(self.state, actor, link, position, time)
         commit.event_ids.append(event_id)
         commit.states.append(self.state)
 
@@ -96,6 +105,7 @@ class EntryCheck:
             check_rule((event.realm, event.circle, event.basis) == zero_fields, "malformed")
         if isinstance(event.action, _ROOT_CIRCLE_ACTIONS):
             check_rule(event.circle == event.realm, "malformed")
+        transactions.check_link(event)
         if isinstance(event.action, _ACTIONS_WITH_BODY):
             check_rule(event.body, "malformed")
         check_rule(event.body is None or event.body.length <= _MAX_BODY_LENGTH, "body_too_large")
@@ -159,22 +169,25 @@ class EntryCheck:
         check_rule(entry_count <= _BASIS_WINDOW_ENTRIES, "stale_basis")
         check_rule(age_ms <= _BASIS_WINDOW_MS, "stale_basis")
 
-    def _check_role(self, signer: Identity) -> None:
+    def _check_rights(self, chain: list[Grant], role: objects.Role, permission: Permission) -> None:
+        if not self._is_genesis:
+            self._check_role(Identity(chain[-1].organization, chain[-1].person), role)
+        check_rule(all(self._is_in_scope(link.scope, permission) for link in chain), "out_of_scope")
+
+    def _check_role(self, signer: Identity, role: objects.Role) -> None:
         """Looks the role up in every state since the basis, instead of using `held_since`."""
         event = self.entry.event
         membership = (event.circle, signer)
         check_rule((event.realm, signer) in self.state.roles, "not_realm_member")
         check_rule(membership in self.state.roles, "not_circle_member")
-        role = get_required_role(self.state, event, signer)
         check_rule(self.state.has_role(membership, role), "insufficient_role")
         basis_commit, *later_commits = self.commits[event.basis.commit_number :]
         later_states = [state for commit in later_commits for state in commit.states]
         for state in (basis_commit.states[-1], *later_states):
             check_rule(state.has_role(membership, role), "role_newer_than_basis")
 
-    def _is_in_scope(self, scope: objects.Scope) -> bool:
+    def _is_in_scope(self, scope: objects.Scope, permission: Permission) -> bool:
         event = self.entry.event
-        permission = Permission(get_args(objects.Action).index(type(event.action)))
         if scope.actions is not None and permission not in scope.actions:
             return False
         if self._is_genesis:

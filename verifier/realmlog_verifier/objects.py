@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated
 
-from .borsh import U8, U32, U64
+from .borsh import U8, U16, U32, U64, Prefix
 from .merkle import Hash, MapProof, MerklePath
 
 PublicKey = Annotated[bytes, 32]
@@ -292,6 +292,12 @@ class RecordDelete:
     override_hold: bool
 
 
+@dataclass(frozen=True)
+class RecordCheck:
+    key: Hash
+    expected: AnyVersion | AbsentVersion | ExactVersion
+
+
 Action = (
     RealmCreate
     | RealmClose
@@ -308,6 +314,7 @@ Action = (
     | MessageRedact
     | RecordPut
     | RecordDelete
+    | RecordCheck
 )
 
 
@@ -324,6 +331,20 @@ class BodyDigest:
 
 
 @dataclass(frozen=True)
+class Idempotency:
+    key: Hash
+    fingerprint: Hash
+
+
+@dataclass(frozen=True)
+class TransactionLink:
+    id: Hash
+    index: U16
+    count: U16
+    idempotency: Idempotency | None
+
+
+@dataclass(frozen=True)
 class Event:
     realm: Hash
     circle: Hash
@@ -331,6 +352,7 @@ class Event:
     basis: Basis
     nonce: Annotated[bytes, 8]
     not_after: U64 | None
+    transaction: Annotated[TransactionLink | None, Prefix(0x80)]
     action: Action
     body: BodyDigest | None
 

@@ -20,9 +20,10 @@ from .objects import (
     Succession,
 )
 from .state import AppliedCommit, Settings, State, compute_state_root
+from .transactions import check_transactions, ends_without_write
 from .verdicts import RejectionError, UndecidedError, check_rule, override_code
 
-RULES_VERSION = 1
+RULES_VERSIONS = (1, 2)
 GENERATION_OFFSETS = range(5_000_000_000, 1_005_000_000_000)
 
 
@@ -84,7 +85,7 @@ class Realm:
         head = self.commits[-1].header if self.commits else None
         head_hash = compute_hash(Domain.COMMIT, head) if head else ZERO
         check_rule(header.previous_hash == head_hash, "wrong_previous_hash")
-        if state.settings.rules_version != RULES_VERSION:
+        if state.settings.rules_version not in RULES_VERSIONS:
             raise UndecidedError("upgrade_required")
         check_rule(1 <= len(commit.entries) <= MAX_COMMIT_ENTRIES, "invalid_entry_count")
         check_rule(head is None or head.timestamp <= header.timestamp, "decreasing_timestamp")
@@ -105,13 +106,18 @@ class Realm:
 
     def _apply_entries(self, commit: Commit, commits: list[AppliedCommit], state: State) -> None:
         follows_final_entry = False
+        events = [entry.event for entry in commit.entries]
         for entry_index, entry in enumerate(commit.entries):
             state = state.copy_for_commit(commits[-1].header.number)
+            is_read_only = ends_without_write(events[: entry_index + 1])
             try:
-                EntryCheck(self.evidence, commits, state, entry, follows_final_entry).apply_entry()
+                EntryCheck(
+                    self.evidence, commits, state, entry, follows_final_entry, is_read_only
+                ).apply_entry()
             except RejectionError as error:
                 raise RejectionError(error.code, entry_index) from error
             follows_final_entry = isinstance(entry.event.action, RealmUpgrade | RealmTransfer)
+        check_transactions(events)
 
 
 def _start_generation(state: State, generation: Generation, commit_number: int) -> State:

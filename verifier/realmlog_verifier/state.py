@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from .borsh import U8, U32, U64
+from .borsh import U8, U16, U32, U64
 from .hashing import Domain, compute_hash
 from .merkle import Hash, compute_map_root
 from .objects import (
@@ -63,6 +63,14 @@ class Record:
     hold: Hold | None
 
 
+@dataclass(frozen=True)
+class IdempotencyRecord:
+    position: U64
+    operation_count: U16
+    fingerprint: Hash
+    expires_at: U64
+
+
 @dataclass
 class State:
     """The state after one entry of commit `commit_number`.
@@ -78,6 +86,7 @@ class State:
     frontiers: dict[bytes, Frontier] = field(default_factory=dict)
     records: dict[tuple[bytes, bytes], Record] = field(default_factory=dict)
     generation: Generation | None = None
+    idempotency_keys: dict[tuple[bytes, bytes], IdempotencyRecord] = field(default_factory=dict)
 
     def copy_for_commit(self, commit_number: int) -> "State":
         """Returns a copy for an entry of commit `commit_number` to change."""
@@ -89,6 +98,7 @@ class State:
             dict(self.frontiers),
             dict(self.records),
             self.generation,
+            dict(self.idempotency_keys),
         )
 
     def list_ancestors(self, circle: bytes) -> list[bytes]:
@@ -132,6 +142,7 @@ def compute_state_root(commits: list[AppliedCommit]) -> bytes:
         *((3, (key,), frontier) for key, frontier in state.frontiers.items()),
         *((4, key, record) for key, record in state.records.items()),
         *([(6, (), state.generation)] if state.generation else []),
+        *((7, key, record) for key, record in state.idempotency_keys.items()),
     ]
     return compute_map_root([_hash_item(*item) for item in items])
 

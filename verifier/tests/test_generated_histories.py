@@ -20,6 +20,7 @@ def generate_history(seed, step_count):
 def test_every_verdict_and_digest_matches(seed):
     verdict_counts = compare_history(generate_history(seed, 200))
     assert verdict_counts["accepted"] >= 50
+    assert verdict_counts["invalid_transaction"] >= 1
     assert len(verdict_counts) >= 15
 
 

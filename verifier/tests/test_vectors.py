@@ -18,13 +18,16 @@ from realmlog_verifier.signatures import verify_cofactored
 VECTORS = json.loads((Path(__file__).parents[2] / "vectors/format-1.json").read_bytes())
 HISTORY, CLIENT = VECTORS["history"], VECTORS["client_objects"]
 SUCCESSIONS = json.loads((Path(__file__).parents[2] / "vectors/successions.json").read_bytes())
+TRANSACTIONS = json.loads((Path(__file__).parents[2] / "vectors/transactions.json").read_bytes())
 REALM_ID = bytes.fromhex(HISTORY["realm"])
 RUN_BYTES = bytes.fromhex(HISTORY["certified_run_bytes"])
 EVIDENCE = Evidence(
-    bytes.fromhex(item["bytes"]) for item in HISTORY["evidence"] + SUCCESSIONS["evidence"]
+    bytes.fromhex(item["bytes"])
+    for history in (HISTORY, SUCCESSIONS, TRANSACTIONS)
+    for item in history["evidence"]
 )
 for_each_history = pytest.mark.parametrize(
-    "history", [HISTORY, SUCCESSIONS], ids=["actions", "successions"]
+    "history", [HISTORY, SUCCESSIONS, TRANSACTIONS], ids=["actions", "successions", "transactions"]
 )
 
 
@@ -77,7 +80,7 @@ def test_wrong_length_is_a_decode_error(data):
 @pytest.mark.parametrize(
     ("domain", "schema", "vectors"),
     [
-        (Domain.EVENT, objects.Event, HISTORY["events"]),
+        (Domain.EVENT, objects.Event, HISTORY["events"] + TRANSACTIONS["events"]),
         (Domain.GRANT, objects.Grant, [CLIENT["grant"]]),
         (Domain.CONTROL_EVENT, None, CLIENT["control_events"]),
         (Domain.READ_TOKEN, None, [CLIENT["read_token"]]),

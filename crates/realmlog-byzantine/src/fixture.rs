@@ -129,6 +129,7 @@ impl Fixture {
             basis: self.get_head().get_basis(),
             nonce: self.draw_number().to_le_bytes(),
             not_after: None,
+            transaction: None,
             action,
             body: Some(build_body().compute_digest()),
         }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use realmlog_client::EventOrder;
 use realmlog_protocol::{
     Action, AgentId, Basis, CircleId, Cursor, ErrorCode, EventId, GrantId, Hash, Hold, Identity,
-    OrganizationId, Permission, RealmId, RecordKey, Scope, Timestamp,
+    OrganizationId, Permission, RealmId, RecordKey, Scope, Timestamp, TransactionLink,
 };
 use serde::{Deserialize, Serialize};
 
@@ -204,6 +204,8 @@ pub struct SentEvent {
     pub grant: GrantId,
     pub basis: Basis,
     pub not_after: Option<Timestamp>,
+    #[serde(default)]
+    pub transaction: Option<TransactionLink>,
     pub action: Action,
     /// The CRC-32 of the content that readers must get.
     pub content_checksum: Option<u32>,

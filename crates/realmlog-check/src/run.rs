@@ -27,6 +27,9 @@ pub struct LoadArguments {
     /// New write requests per second, with 4 events on average. A simulation scales it by --load
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     write_rate: u32,
+    /// New requests with transactions per second, beside the other writes
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=10_000))]
+    transaction_rate: u32,
 }
 
 /// Runs the workload and returns its history. Without `arguments`, faults come from outside and
@@ -53,7 +56,7 @@ pub async fn record_history(
     let schedule = Schedule::new(federation, &workload);
     let result = tokio::select! {
         result = run_under_load(&workload, &schedule, settings, load, arguments) => result,
-        never = workload.generate_load(load.seed, load.write_rate) => match never {},
+        never = workload.generate_load(load.seed, load.write_rate, load.transaction_rate) => match never {},
         never = api.observe_nodes() => match never {},
     };
     let final_results = tokio::select! {

@@ -166,6 +166,7 @@ impl Credential {
             basis,
             nonce: rand::random(),
             not_after: None,
+            transaction: None,
             action,
             body: body.as_ref().map(Body::compute_digest),
         };

@@ -1,11 +1,12 @@
-//! Which peers may be sent a commit with a succession. A node of 0.3.0 cannot decode one, and would
-//! close the session.
+//! Which peers may be sent a commit in the extended format: with a succession, or with an event of
+//! rules version 2. A node of 0.3.0 cannot decode one, and would close the session.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use foldhash::HashSet;
 use parking_lot::RwLock;
+use realmlog_ledger::Ledger;
 use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_transport::{Frame, Handler, ProtocolVersion, Session};
 
@@ -75,8 +76,15 @@ impl Context {
                 || self.has_succession_support(&session.peer().organization))
     }
 
+    fn has_later_rules(&self, realm: &RealmId) -> bool {
+        let read_settings =
+            |ledger: &Arc<Ledger>| ledger.read_state(realm, |state| state.get_settings().copied());
+        let settings = self.ledgers.select_ledger(realm).and_then(read_settings).flatten();
+        settings.is_some_and(|settings| settings.rules_version > 1)
+    }
+
     /// Lists the connected organizations without support, and for each the realms
-    /// in which it waits before a succession.
+    /// in which it waits before such a commit.
     pub fn list_members_awaiting_upgrade(&self) -> Vec<(OrganizationId, Vec<RealmId>)> {
         let mut sessions = self.transport.list_sessions();
         sessions.retain(|session| !self.can_send_succession(session));
@@ -86,7 +94,7 @@ impl Context {
         let list_realms = |peer: OrganizationId| {
             let mut realms = self.ledgers.list_realms_of_organization(&peer);
             realms.retain(|realm| {
-                self.ledgers.get_generation(realm).is_some()
+                (self.ledgers.get_generation(realm).is_some() || self.has_later_rules(realm))
                     && self.is_current_receiver(realm, &peer)
             });
             (!realms.is_empty()).then_some((peer, realms))

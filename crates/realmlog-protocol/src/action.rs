@@ -54,20 +54,40 @@ pub enum Action {
     },
     #[serde(rename = "record.delete")]
     RecordDelete { key: RecordKey, expected: ExpectedVersion, override_hold: bool },
+    /// Makes its transaction depend on a record's version. It has no effect.
+    #[serde(rename = "record.check")]
+    RecordCheck { key: RecordKey, expected: ExpectedVersion },
 }
 
 impl Action {
     /// Returns whether a refusal with `code` also holds for a copy that reaches the station later.
     pub fn is_refusal_permanent(&self, code: crate::ErrorCode) -> bool {
-        use crate::ErrorCode::{BodyMismatch, RealmClosed, VersionConflict};
-        match (code, self) {
-            (
-                VersionConflict,
-                Self::RecordPut { expected, .. } | Self::RecordDelete { expected, .. },
-            ) => matches!(expected, ExpectedVersion::Exact(_)),
-            (RealmClosed | BodyMismatch, _) => true,
+        use crate::ErrorCode::{
+            BodyMismatch, DuplicateTransaction, IdempotencyConflict, RealmClosed, VersionConflict,
+        };
+        match code {
+            VersionConflict => self.get_expected_version().is_some(),
+            RealmClosed | BodyMismatch | DuplicateTransaction | IdempotencyConflict => true,
             // A right that V8 found missing can only be gained after the event's basis.
             _ => matches!(code.get_rule(), Some(1..=3 | 8)),
+        }
+    }
+
+    /// Returns the exact record version that the action expects.
+    pub const fn get_expected_version(&self) -> Option<u64> {
+        match self {
+            Self::RecordPut { expected: ExpectedVersion::Exact(version), .. }
+            | Self::RecordDelete { expected: ExpectedVersion::Exact(version), .. }
+            | Self::RecordCheck { expected: ExpectedVersion::Exact(version), .. } => Some(*version),
+            _ => None,
+        }
+    }
+
+    /// Returns the `type` of the action in JSON.
+    pub const fn get_name(&self) -> &'static str {
+        match self {
+            Self::RecordCheck { .. } => "record.check",
+            _ => self.get_permission().as_str(),
         }
     }
 
@@ -89,6 +109,7 @@ impl Action {
             Self::MessageRedact(_) => Permission::MessageRedact,
             Self::RecordPut { .. } => Permission::RecordPut,
             Self::RecordDelete { .. } => Permission::RecordDelete,
+            Self::RecordCheck { .. } => Permission::Read,
         }
     }
 

@@ -186,9 +186,11 @@ impl Commit {
         self.handoff.as_ref()?.get_certificate()
     }
 
-    /// Returns whether this commit carries a [`crate::Succession`].
-    pub fn has_succession(&self) -> bool {
+    /// Returns whether this commit has a [`crate::Succession`] or an event of rules version 2, which
+    /// release 0.3.0 cannot decode.
+    pub fn has_extended_format(&self) -> bool {
         matches!(self.handoff.as_deref(), Some(Handoff::Succession(_)))
+            || self.entries.iter().any(|entry| entry.event.get_rules_version() > 1)
     }
 
     /// Returns the evidence that the handoff and the entries name, with repetitions.

@@ -89,6 +89,8 @@ define_error_codes! {
     StaleBasis = 62 "stale_basis",
     EventExpired = 63 "event_expired",
     DuplicateEvent = 70 "duplicate_event",
+    DuplicateTransaction = 71 "duplicate_transaction",
+    IdempotencyConflict = 72 "idempotency_conflict",
     NotRealmMember = 80 "not_realm_member",
     NotCircleMember = 81 "not_circle_member",
     InsufficientRole = 82 "insufficient_role",
@@ -108,6 +110,7 @@ define_error_codes! {
     LimitExceeded = 101 "limit_exceeded",
     InvalidUpgrade = 102 "invalid_upgrade",
     InvalidTransfer = 103 "invalid_transfer",
+    InvalidTransaction = 104 "invalid_transaction",
     // Commits.
     InvalidCertificate = 120 "invalid_certificate",
     WrongStation = 121 "wrong_station",
@@ -134,6 +137,7 @@ define_error_codes! {
     InvalidCursor = 169 "invalid_cursor",
     Quarantined = 170 "quarantined",
     Diverged = 171 "diverged",
+    TransactionAborted = 172 "transaction_aborted",
     // Transient conditions.
     Overloaded = 200 "overloaded",
     AuthorityUnavailable = 201 "authority_unavailable",

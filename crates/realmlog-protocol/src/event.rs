@@ -1,12 +1,15 @@
 //! Events: the producer-signed headers that a realm's log orders.
 
+use std::io;
+
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_crypto::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Action, Body, BodyDigest, CircleId, Domain, EventId, EvidenceId, RealmId, Rejection, Signable,
-    Signed, Timestamp, limits::MAX_BODY_BYTES, require,
+    Signed, Timestamp, TransactionLink, limits::MAX_BODY_BYTES, require,
 };
 
 /// The committed state that an event claims to follow.
@@ -23,7 +26,7 @@ impl Basis {
 }
 
 /// An event's header. A genesis has zero `realm`, `circle` and `basis`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
     pub realm: RealmId,
     pub circle: CircleId,
@@ -33,8 +36,35 @@ pub struct Event {
     pub nonce: [u8; 8],
     /// The last commit time at which the event may commit.
     pub not_after: Option<Timestamp>,
+    /// `None` has no bytes in the encoding, so other events keep their ids.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transaction: Option<Box<TransactionLink>>,
     pub action: Action,
     pub body: Option<BodyDigest>,
+}
+
+impl BorshSerialize for Event {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.serialize_with_link(self.transaction.as_deref(), writer)
+    }
+}
+
+impl BorshDeserialize for Event {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (realm, circle, evidence_id, basis, nonce, not_after) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (transaction, action) = match u8::deserialize_reader(reader)? {
+            TransactionLink::TAG => {
+                let link = TransactionLink::deserialize_reader(reader)?;
+                (Some(Box::new(link)), Action::deserialize_reader(reader)?)
+            }
+            variant_index => (None, Action::deserialize_variant(reader, variant_index)?),
+        };
+        let body = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { realm, circle, evidence_id, basis, nonce, not_after, transaction, action, body })
+    }
 }
 
 impl Signable for Event {
@@ -46,6 +76,36 @@ pub type SignedEvent = Signed<Event>;
 impl Event {
     pub fn compute_id(&self) -> EventId {
         EventId(self.compute_hash())
+    }
+
+    #[inline]
+    pub(crate) fn serialize_with_link(
+        &self,
+        link: Option<&TransactionLink>,
+        writer: &mut impl io::Write,
+    ) -> io::Result<()> {
+        let Self { realm, circle, evidence_id, basis, nonce, not_after, action, body, .. } = self;
+        BorshSerialize::serialize(&(realm, circle, evidence_id, basis, nonce, not_after), writer)?;
+        if let Some(link) = link {
+            BorshSerialize::serialize(&(TransactionLink::TAG, link), writer)?;
+        }
+        BorshSerialize::serialize(&(action, body), writer)
+    }
+
+    /// Returns the lowest `rules_version` that has this event. A build without that version cannot
+    /// decode it.
+    #[inline]
+    pub fn get_rules_version(&self) -> u32 {
+        match self.transaction.is_some() || matches!(self.action, Action::RecordCheck { .. }) {
+            true => 2,
+            false => 1,
+        }
+    }
+
+    /// Returns whether the event is an operation of a transaction, and not its first.
+    #[inline]
+    pub fn continues_transaction(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|link| !link.is_first())
     }
 
     /// Returns the realm whose log this event belongs in. `event_id` is this event's id.
@@ -99,7 +159,7 @@ impl Event {
     /// Checks the part of rule V1 that needs only this header.
     pub fn check_structure(&self) -> Result<(), Rejection> {
         use Action::*;
-        let name = self.action.get_permission();
+        let name = self.action.get_name();
         match self.action {
             RealmCreate(_) => require!(
                 self.realm == RealmId::ZERO
@@ -116,7 +176,15 @@ impl Event {
                     self.circle
                 );
             }
+            RecordCheck { .. } => require!(
+                self.transaction.is_some() && self.body.is_none(),
+                Malformed,
+                "{name} must be an operation of a transaction, and have no body"
+            ),
             _ => {}
+        }
+        if let Some(link) = &self.transaction {
+            link.check_structure(&self.action)?;
         }
         let needs_body = matches!(
             self.action,

@@ -124,7 +124,8 @@ impl Generation {
     /// Replaces the token that `action` expects with its version, which is what must be signed.
     pub fn decode_action(&self, action: &mut Action) -> Result<(), Rejection> {
         if let Action::RecordPut { expected: ExpectedVersion::Exact(version), .. }
-        | Action::RecordDelete { expected: ExpectedVersion::Exact(version), .. } = action
+        | Action::RecordDelete { expected: ExpectedVersion::Exact(version), .. }
+        | Action::RecordCheck { expected: ExpectedVersion::Exact(version), .. } = action
         {
             *version = self.decode_version(*version)?;
         }

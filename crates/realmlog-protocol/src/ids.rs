@@ -69,6 +69,8 @@ define_ids! {
     MessageId,
     /// A record's plaintext key, hashed with its circle's secret.
     RecordKey,
+    /// The hash of a transaction's operations.
+    TransactionId,
 }
 
 impl OrganizationId {

@@ -24,6 +24,7 @@ mod receipt;
 mod scope;
 mod signature;
 mod state;
+mod transaction;
 
 pub use action::{Action, ExpectedVersion, Genesis, MessageReference, Predecessor, Transfer};
 pub use admission::{Admission, AuthorityCheckpoint};
@@ -45,7 +46,7 @@ pub use grant::{Grant, GrantKind, GrantTerms, hash_name};
 pub use handoff::{Handoff, Succession};
 pub use ids::{
     Actor, AgentId, CircleId, EventId, EvidenceId, GrantId, Identity, MessageId, OrganizationId,
-    PersonId, RealmId, RecordKey,
+    PersonId, RealmId, RecordKey, TransactionId,
 };
 pub use key_standing::{KeyLineage, KeyStanding, judge_key};
 pub use organization::{
@@ -61,9 +62,13 @@ pub use state::{
     CircleRecord, Frontier, Hold, Membership, RealmSettings, Record, Role, StateKey, StateProof,
     StateSummary, StateValue,
 };
+pub use transaction::{
+    Idempotency, IdempotencyRecord, TransactionLink, check_transaction, find_failed_operation,
+    link_transaction,
+};
 
 /// Milliseconds since the Unix epoch.
 pub type Timestamp = u64;
 
 /// The highest `rules_version` that this build implements. Versions start at 1.
-pub const RULES_VERSION: u32 = 1;
+pub const RULES_VERSION: u32 = 2;

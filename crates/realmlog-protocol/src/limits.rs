@@ -22,3 +22,13 @@ pub const MAX_ROOT_GENERATION: u32 = 255;
 pub const BASIS_WINDOW_MILLISECONDS: u64 = 10 * 60 * 1_000;
 /// Events between an event's basis and its position.
 pub const BASIS_WINDOW_EVENTS: u64 = 1 << 22;
+/// Operations in one transaction.
+pub const MAX_TRANSACTION_OPERATIONS: usize = 1_000;
+/// Bytes of content in all bodies of one transaction.
+pub const MAX_TRANSACTION_BYTES: usize = 4 << 20;
+/// Commit time for which an idempotency key stays used.
+pub const IDEMPOTENCY_WINDOW_MILLISECONDS: u64 = 24 * 60 * 60 * 1_000;
+/// Idempotency keys in one realm. An organization can add one while it has fewer than remain free.
+pub const MAX_IDEMPOTENCY_KEYS: usize = 1 << 22;
+/// Expired idempotency keys that each new one deletes.
+pub const MAX_SWEPT_IDEMPOTENCY_KEYS: usize = 8;

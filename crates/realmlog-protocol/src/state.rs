@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Actor, AuthorityCheckpoint, BodyDigest, CircleId, CommitCertificate, CommitHeader, Domain,
-    EvidenceId, Generation, GrantId, Identity, KeyEpoch, OrganizationId, Predecessor, RealmId,
-    RecordKey, Rejection, Timestamp, reject,
+    EvidenceId, Generation, GrantId, IdempotencyRecord, Identity, KeyEpoch, OrganizationId,
+    Predecessor, RealmId, RecordKey, Rejection, Timestamp, reject,
 };
 
 /// A member's role in one circle. Each role includes the rights of those before it.
@@ -61,6 +61,8 @@ pub enum StateKey {
     LiveGrant(GrantId),
     /// Present from the first [`crate::Succession`] on.
     Generation,
+    /// The actor's organization, and [`crate::Idempotency::hash_actor_key`].
+    IdempotencyKey(OrganizationId, Hash),
 }
 
 impl StateKey {
@@ -79,6 +81,7 @@ pub enum StateValue {
     Record(Record),
     LiveGrant,
     Generation(Generation),
+    IdempotencyKey(IdempotencyRecord),
 }
 
 impl StateValue {

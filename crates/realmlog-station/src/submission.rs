@@ -2,10 +2,11 @@
 
 mod parts;
 
+use realmlog_consensus::NodeIndex;
 use realmlog_protocol::{
     Action, Outcome, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES, reject, require,
 };
-use realmlog_transport::{Channel, Priority, TransportError, create_call_handler};
+use realmlog_transport::{Channel, Link, Priority, TransportError, create_call_handler};
 use std::sync::Arc;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -14,6 +15,7 @@ use tokio::time::Instant;
 use self::parts::{BlockedRealms, count_part_events, refuse_oversized_event};
 use crate::errors::weaken_refusal;
 use crate::node::Node;
+use crate::pipeline::check_receiver;
 use crate::scheduling::{
     ClientId, MAX_REQUEST_BYTES, OutcomeHandler, Reply, Sender, Work, estimate_event_bytes,
 };
@@ -176,6 +178,9 @@ impl Node {
             let Some(leader) = self.wait_for_leader(deadline).await? else {
                 break self.submit_locally(client, submissions).await;
             };
+            if let Err(rejection) = self.check_leader_support(leader, &submissions) {
+                break refuse_undecodable_request(&submissions, &rejection);
+            }
             match self.call_leader_node(leader, channel, &payload, deadline).await {
                 Ok(response) => {
                     break decode(&response)
@@ -185,6 +190,19 @@ impl Node {
             }
         };
         Ok(if is_in_doubt { outcomes.into_iter().map(weaken_refusal).collect() } else { outcomes })
+    }
+
+    /// Fails if `leader` could not decode one of `submissions`.
+    fn check_leader_support(
+        &self,
+        leader: NodeIndex,
+        submissions: &[Submission],
+    ) -> Result<(), Rejection> {
+        let Some(item) = submissions.iter().find(|item| item.event.get_rules_version() > 1) else {
+            return Ok(());
+        };
+        let session = self.transport.get_session(Link::Sibling(leader));
+        session.map_or(Ok(()), |session| check_receiver(&session, &item.event))
     }
 
     fn queue_submissions(&self, client: ClientId, submissions: Vec<Submission>, reply: Reply) {
@@ -201,6 +219,18 @@ impl Node {
             reply,
         );
     }
+}
+
+/// The other events of the request can be sent again without the refused ones.
+fn refuse_undecodable_request(submissions: &[Submission], rejection: &Rejection) -> Vec<Outcome> {
+    let build_outcome = |item: &Submission| match item.event.get_rules_version() {
+        1 => Outcome::Unknown(reject!(
+            Timeout,
+            "the event was not sent, because another of its request got {rejection}"
+        )),
+        _ => Outcome::Refused(rejection.clone()),
+    };
+    submissions.iter().map(build_outcome).collect()
 }
 
 fn identify_sender(client: ClientId, submissions: &[Submission]) -> Sender {

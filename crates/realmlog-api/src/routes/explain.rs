@@ -96,6 +96,7 @@ fn check_request(
         basis: build_head(state)?.get_basis(),
         nonce: [0; 8],
         not_after: None,
+        transaction: None,
         action,
         body: Some(BodyDigest { hash: Hash::ZERO, length: 0 }),
     };

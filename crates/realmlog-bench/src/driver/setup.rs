@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use realmlog_client::{Credential, GrantRequest};
 use realmlog_protocol::{
-    Action, Basis, CircleDescriptor, CircleId, EvidenceBundle, Genesis, Identity, RULES_VERSION,
-    RealmId, SigningKey, encode,
+    Action, Basis, CircleDescriptor, CircleId, EvidenceBundle, Genesis, Identity, RealmId,
+    SigningKey, encode,
 };
 
 use super::churn::{create_addition, list_ancestors};
@@ -121,7 +121,7 @@ impl Driver {
         let genesis = Genesis {
             station: identity.organization,
             owner: identity,
-            rules_version: RULES_VERSION,
+            rules_version: 1,
             predecessor: None,
         };
         let (action, content) =

@@ -147,6 +147,7 @@ impl Realm {
             basis: self.basis,
             nonce: nonce.to_le_bytes(),
             not_after: None,
+            transaction: None,
             action: Action::MessagePost,
             body: Some(body.compute_digest()),
         };

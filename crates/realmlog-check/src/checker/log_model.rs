@@ -296,5 +296,6 @@ fn get_requirements(action: &Action, signer: Identity) -> (Role, Permission) {
         Action::RecordDelete { override_hold, .. } => {
             (get_content_role(*override_hold), Permission::RecordDelete)
         }
+        Action::RecordCheck { .. } => (Role::Reader, Permission::Read),
     }
 }

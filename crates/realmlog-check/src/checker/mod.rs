@@ -18,6 +18,7 @@ mod served_order;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod transactions;
 mod transfers;
 mod voters;
 
@@ -125,13 +126,14 @@ pub fn check_history(records: &[Record]) -> Result<Report> {
     let logs = log_model::replay_logs(&history, &mut report);
     report.committed_event_count = logs.values().map(|log| log.entries.len()).sum();
     for entry in logs.values().flat_map(|log| &log.entries) {
-        report.add_observations(&format!("committed_{}", entry.sent.action.get_permission()), 1);
+        report.add_observations(&format!("committed_{}", entry.sent.action.get_name()), 1);
     }
     agreement::check_commits(&history, &logs, &mut report);
     served_order::check_served_order(&history, &logs, &mut report);
     bodies::check_bodies(&history, &logs, &mut report);
     expiry::check_expiries(&history, &logs, &mut report);
     voters::check_removals(&history, &mut report);
+    transactions::check_transactions(&history, &logs, &mut report);
     outcomes::check_requests(&history, &logs, &mut report);
     authority::check_revocations(&history, &logs, &mut report);
     confidentiality::check_disclosures(&history, &logs, &mut report);

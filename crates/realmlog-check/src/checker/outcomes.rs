@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use realmlog_protocol::{Action, ErrorCode, EventId, Hash};
 
 use super::log_model::{LogModel, Logs};
+use super::transactions::has_used_key;
 use super::{HistoryIndex, Report, check_rule};
 use crate::history::{Answer, ReceiptSummary, Request, SentEvent};
 
@@ -114,6 +115,12 @@ fn check_refusal(
                             .find_misdirected_post(entry.sent)
                             .is_some_and(|post| post.id == id)
                 })
+        }
+        // Another operation has the cause, or got no verdict. A realm's first transaction also needs
+        // the announcement of every member.
+        TransactionAborted | InvalidTransaction | UpgradeRequired => event.transaction.is_some(),
+        DuplicateTransaction | IdempotencyConflict => {
+            has_used_key(history, log, event, code == DuplicateTransaction)
         }
         GrantExpired => history.may_be_expired(event.grant, request.interval.end),
         GrantRevoked => history.may_be_revoked(event.grant),

@@ -16,7 +16,7 @@ type Change = (u64, Option<ReadRecord>);
 pub struct RecordModel(HashMap<(CircleId, RecordKey), Vec<Change>>);
 
 impl RecordModel {
-    /// Checks and applies the event if it writes a record.
+    /// Checks and applies the event if it writes or checks a record.
     pub fn apply_event(
         &mut self,
         read: &ReadEvent,
@@ -24,10 +24,13 @@ impl RecordModel {
         actor: Actor,
         report: &mut Report,
     ) {
-        let (Action::RecordPut { key, expected, override_hold, .. }
-        | Action::RecordDelete { key, expected, override_hold }) = sent.action
-        else {
-            return;
+        let (key, expected, override_hold) = match sent.action {
+            Action::RecordPut { key, expected, override_hold, .. }
+            | Action::RecordDelete { key, expected, override_hold } => {
+                (key, expected, Some(override_hold))
+            }
+            Action::RecordCheck { key, expected } => (key, expected, None),
+            _ => return,
         };
         let ReadEvent { id, cursor, timestamp, .. } = *read;
         let changes = self.0.entry((sent.circle, key)).or_default();
@@ -40,6 +43,7 @@ impl RecordModel {
             expected == ExpectedVersion::Any || expected == actual,
             "event {id} at {cursor} expects version {expected:?}, but the record has {actual:?}"
         );
+        let Some(override_hold) = override_hold else { return };
         let hold = previous.and_then(|record| record.hold);
         check_rule!(
             report,

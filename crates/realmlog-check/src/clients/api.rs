@@ -13,7 +13,8 @@ use realmlog_client::{
 };
 use realmlog_protocol::{
     Action, Basis, Body, CircleId, Cursor, ErrorCode, Event, Generation, GrantId, GrantKind,
-    Outcome, RealmId, Receipt, Scope, Signable, SigningKey, Submission, Timestamp,
+    Idempotency, Outcome, RealmId, Receipt, Scope, Signable, SigningKey, Submission, Timestamp,
+    link_transaction,
 };
 use realmlog_testkit::{LocalFederation, Node, Organization};
 use tokio::time::{Instant, timeout_at};
@@ -49,6 +50,23 @@ impl EventDraft {
             content_checksum: None,
             serial_number: None,
         }
+    }
+
+    /// Takes the body out of the draft.
+    fn build_event(&mut self, signer: &Credential) -> (Event, Option<Body>) {
+        let body = self.body.take().map(Body::new);
+        let event = Event {
+            realm: self.realm,
+            circle: self.circle,
+            evidence_id: signer.evidence_id(),
+            basis: self.basis,
+            nonce: rand::random(),
+            not_after: self.not_after,
+            transaction: None,
+            action: self.action.clone(),
+            body: body.as_ref().map(Body::compute_digest),
+        };
+        (event, body)
     }
 
     pub fn with_body(self, body: Vec<u8>, content: &[u8]) -> Self {
@@ -114,29 +132,43 @@ impl RecordedApi {
         Client::new(self.connections[node].clone(), credential.clone())
     }
 
-    pub fn sign_event(&self, signer: &Credential, draft: EventDraft) -> Submission {
-        let EventDraft { realm, circle, basis, not_after, action, content_checksum, .. } = draft;
-        let body = draft.body.map(Body::new);
-        let event = Event {
-            realm,
-            circle,
-            evidence_id: signer.evidence_id(),
-            basis,
-            nonce: rand::random(),
-            not_after,
-            action: action.clone(),
-            body: body.as_ref().map(Body::compute_digest),
-        };
+    pub fn sign_event(&self, signer: &Credential, mut draft: EventDraft) -> Submission {
+        let (event, body) = draft.build_event(signer);
+        self.sign_built_event(signer, event, body, &draft)
+    }
+
+    /// Signs `drafts`, which share their basis and `not_after`, as one transaction.
+    pub fn sign_transaction(
+        &self,
+        signer: &Credential,
+        mut drafts: Vec<EventDraft>,
+        idempotency: Option<Idempotency>,
+    ) -> Vec<Submission> {
+        let (mut events, bodies): (Vec<_>, Vec<_>) =
+            drafts.iter_mut().map(|draft| draft.build_event(signer)).unzip();
+        link_transaction(&mut events, idempotency);
+        let sign = |((event, body), draft)| self.sign_built_event(signer, event, body, draft);
+        events.into_iter().zip(bodies).zip(&drafts).map(sign).collect()
+    }
+
+    fn sign_built_event(
+        &self,
+        signer: &Credential,
+        event: Event,
+        body: Option<Body>,
+        draft: &EventDraft,
+    ) -> Submission {
         let id = event.compute_id();
         self.recorder.add_record(Record::Event(SentEvent {
             id,
             realm: event.get_target_realm(id),
-            circle,
+            circle: event.circle,
             grant: signer.grant_id(),
-            basis,
-            not_after,
-            action,
-            content_checksum,
+            basis: event.basis,
+            not_after: event.not_after,
+            transaction: event.transaction.as_deref().copied(),
+            action: event.action.clone(),
+            content_checksum: draft.content_checksum,
             serial_number: draft.serial_number,
             signed_at: self.recorder.get_time(),
         }));

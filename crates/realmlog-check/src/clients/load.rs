@@ -28,11 +28,17 @@ enum Operation {
     ReadHead,
     ListRecords,
     Subscribe,
+    WriteTransactions,
 }
 
 impl Workload {
-    /// Runs until it is dropped. `write_rate` is the mean number of new batches per second.
-    pub async fn generate_load(self: &Arc<Self>, seed: u64, write_rate: u32) -> Infallible {
+    /// Runs until it is dropped. The rates are the mean numbers of new requests per second.
+    pub async fn generate_load(
+        self: &Arc<Self>,
+        seed: u64,
+        write_rate: u32,
+        transaction_rate: u32,
+    ) -> Infallible {
         let rates = [
             (Operation::WriteBatch, f64::from(write_rate)),
             (Operation::ChangeMembership, 8.0),
@@ -43,6 +49,7 @@ impl Workload {
             (Operation::ReadHead, 30.0),
             (Operation::ListRecords, 6.0),
             (Operation::Subscribe, 1.5),
+            (Operation::WriteTransactions, f64::from(transaction_rate)),
         ];
         let total_rate = rates.iter().map(|(_, rate)| rate).sum::<f64>() * self.size.load_factor;
         let (mut rng, mut tasks) = (StdRng::seed_from_u64(!seed), JoinSet::new());
@@ -75,6 +82,7 @@ impl Workload {
         let Ok(_guard) = self.load_gate.try_read() else { return };
         match operation {
             Operation::WriteBatch => self.write_random_batch(&mut rng).await,
+            Operation::WriteTransactions => self.write_random_transactions(&mut rng).await,
             Operation::ChangeMembership => self.change_random_membership(&mut rng).await,
             Operation::IssueGrant => self.issue_random_grant(&mut rng).await,
             Operation::RevokeGrant => self.revoke_random_grant(&mut rng).await,

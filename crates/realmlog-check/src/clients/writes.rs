@@ -10,8 +10,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use realmlog_client::{Credential, get_time_after};
 use realmlog_protocol::{
-    Action, Basis, EventId, ExpectedVersion, GrantKind, Hash, RealmId, RecordBody, Role,
-    Submission, encode,
+    Action, Basis, EventId, ExpectedVersion, GrantKind, Hash, Idempotency, RealmId, RecordBody,
+    Role, Submission, encode,
 };
 use tokio::time::sleep;
 
@@ -146,6 +146,38 @@ impl Workload {
             .collect();
         self.messages.lock().add_posts(&signer, &submissions);
         self.submit_with_duplicates(&signer, &submissions, rng).await;
+    }
+
+    /// Sends up to three transactions, some of which fail a precondition or repeat an idempotency key.
+    pub(super) async fn write_random_transactions(&self, rng: &mut StdRng) {
+        let (realm, signer) = (self.choose_realm(rng), self.choose_signer(rng));
+        let mut submissions = Vec::new();
+        for _ in 0..rng.random_range(1..=3) {
+            let first = self.draft_random_event(realm, rng);
+            let (basis, not_after, mut drafts) = (first.basis, first.not_after, vec![first]);
+            for _ in 0..rng.random_range(0..5) {
+                drafts.push(EventDraft { basis, not_after, ..self.draft_operation(realm, rng) });
+            }
+            let [key, fingerprint] = [8, 2].map(|count| Hash([rng.random_range(0..count); 32]));
+            let idempotency = rng.random_bool(0.3).then_some(Idempotency { key, fingerprint });
+            submissions.extend(self.api.sign_transaction(&signer, drafts, idempotency));
+        }
+        self.messages.lock().add_posts(&signer, &submissions);
+        self.submit_with_duplicates(&signer, &submissions, rng).await;
+    }
+
+    fn draft_operation(&self, realm: &Realm, rng: &mut StdRng) -> EventDraft {
+        let depth = [0, 0, 0, 1][rng.random_range(0..4)];
+        if rng.random_bool(0.5) {
+            return self.draft_post(realm, depth, rng.random_range(0..300));
+        }
+        let draft = self.draft_record_write(realm, depth, rng);
+        match draft.action {
+            Action::RecordPut { key, expected, .. } if rng.random_bool(0.3) => {
+                self.draft_event(realm, depth, Action::RecordCheck { key, expected })
+            }
+            _ => draft,
+        }
     }
 
     fn draft_random_event(&self, realm: &Realm, rng: &mut StdRng) -> EventDraft {

@@ -34,15 +34,23 @@ impl RealmState {
         Ok(self.find_membership(&realm.get_root_circle(), &bundle.get_identity())?.role)
     }
 
-    pub(super) fn check_authorization(
+    pub(super) fn check_authorization(&self, candidate: Candidate<'_>) -> Result<(), Rejection> {
+        let Candidate { event, facts, .. } = candidate;
+        let role = self.get_required_role(event, &facts.bundle.get_identity());
+        self.check_rights(candidate, role, event.action.get_permission())
+    }
+
+    /// Checks that the signer has `role` and `permission` in the event's circle.
+    #[inline]
+    pub(super) fn check_rights(
         &self,
         Candidate { event, facts, .. }: Candidate<'_>,
+        role: Role,
+        permission: Permission,
     ) -> Result<(), Rejection> {
-        let permission = event.action.get_permission();
         if permission != Permission::RealmCreate {
             let signer = facts.bundle.get_identity();
             let membership = self.find_membership(&event.circle, &signer)?;
-            let role = self.get_required_role(event, &signer);
             require!(
                 membership.role >= role,
                 InsufficientRole,
@@ -81,7 +89,7 @@ impl RealmState {
                 .map_or(Role::Reader, |membership| membership.role)
         };
         match &event.action {
-            Action::MemberLeave => Role::Reader,
+            Action::MemberLeave | Action::RecordCheck { .. } => Role::Reader,
             Action::MessageRedact(message) if message.author != *signer => Role::Admin,
             Action::RecordPut { override_hold: true, .. }
             | Action::RecordDelete { override_hold: true, .. }

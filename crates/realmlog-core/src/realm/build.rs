@@ -44,7 +44,8 @@ struct UnhashedCommit<'a> {
 }
 
 impl RealmState {
-    /// Applies the valid ones of `entries` as the next commit of `station`.
+    /// Applies the valid ones of `entries` as the next commit of `station`. The operations of a
+    /// transaction must be consecutive, and are valid only together.
     ///
     /// `timestamp` is raised to the head's if it is lower. The certificate in `handoff` is used only
     /// in the first commit after a transfer, and must be the former station's for the head. Its
@@ -170,19 +171,35 @@ impl<H: History> BuildJob<'_, H> {
             state.open_commit(timestamp.max(state.log.get_head_timestamp()), &mut new_ids);
         let first_write_index = write_log.count_writes();
         let mut verdicts = Vec::with_capacity(entries.len());
-        for entry in entries.iter() {
+        while let remaining_entries @ [entry, ..] = &entries[verdicts.len()..] {
             let entry_index = open.cursor.entry_index;
-            verdicts.push(match state.apply_entry(entry, &mut open, write_log, *history) {
-                Ok(()) => Ok(entry_index),
-                Err(CheckError::Invalid(rejection)) => {
-                    Err(state.restrict_refusal(entry.get_event(), entry.get_bundle(), rejection))
-                }
+            let result = match entry.get_event().transaction {
+                Some(_) => state
+                    .apply_transaction(
+                        remaining_entries,
+                        &mut open,
+                        write_log,
+                        *history,
+                        &mut verdicts,
+                    )
+                    .map_err(CheckError::Pending),
+                None => state
+                    .apply_entry(entry, &mut open, write_log, *history)
+                    .map(|()| verdicts.push(Ok(entry_index))),
+            };
+            match result {
+                Ok(()) => {}
+                Err(CheckError::Invalid(rejection)) => verdicts.push(Err(state.restrict_refusal(
+                    entry.get_event(),
+                    entry.get_bundle(),
+                    rejection,
+                ))),
                 Err(CheckError::Pending(pending)) => {
                     write_log
                         .roll_back(&mut state.map, first_write_index..write_log.count_writes());
                     return Err(pending);
                 }
-            });
+            }
         }
         let mut remaining_verdicts = verdicts.iter();
         entries.retain(|_| remaining_verdicts.next().is_some_and(Result::is_ok));

@@ -5,6 +5,7 @@ use realmlog_protocol::{Hash, Rejection, limits::MAX_ENTRIES_PER_COMMIT, reject,
 use super::{
     History, RealmState,
     open_commit::{NewEventIds, is_supported},
+    transactions::check_transactions,
     write_log::WriteLog,
 };
 use crate::{CheckError, CommitError, Head, Pending, VerifiedCommit};
@@ -40,6 +41,9 @@ impl RealmState {
                 entry_index: Some(open.cursor.entry_index),
                 rejection,
             });
+        }
+        if open.has_transaction {
+            check_transactions(&commit.entries)?;
         }
         let head = Head {
             header: commit.header,

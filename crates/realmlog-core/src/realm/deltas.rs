@@ -108,6 +108,7 @@ impl RealmState {
             (StateKey::Settings, Some(StateValue::Settings(_)))
             | (StateKey::Generation, Some(StateValue::Generation(_)))
             | (StateKey::Frontier(_), Some(StateValue::Frontier(_))) => true,
+            (StateKey::IdempotencyKey(..), None | Some(StateValue::IdempotencyKey(_))) => true,
             (StateKey::Circle(id), Some(StateValue::Circle(_))) => self.get_circle(id).is_none(),
             (StateKey::Member(id, _), None | Some(StateValue::Member(_)))
             | (StateKey::Record(id, _), None | Some(StateValue::Record(_))) => {

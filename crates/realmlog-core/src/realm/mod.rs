@@ -3,26 +3,29 @@
 mod apply;
 mod authorization;
 mod build;
+mod chunked_map;
 mod commit_rules;
 mod deltas;
 mod disclosure;
 mod history;
+mod idempotency;
 mod leaf_update;
 mod memory_history;
 mod open_commit;
 mod preconditions;
 mod prefetch;
-mod record_map;
 mod reducer;
 mod removals;
 mod snapshot;
 mod state_map;
+mod transactions;
 mod window_history;
 mod write_log;
 
 pub use apply::{RunJob, RunOutcome};
 use borsh::BorshDeserialize;
 pub use build::{BuildJob, BuiltCommit};
+pub use chunked_map::RecordMap;
 pub use deltas::StateDelta;
 pub(crate) use history::check_basis;
 pub use history::{CommitSummary, History};
@@ -31,7 +34,6 @@ use realmlog_protocol::{
     CircleId, CommitCertificate, Cursor, Event, Frontier, Generation, Identity, Membership,
     OrganizationId, RealmId, RealmSettings, StateKey, StateProof, Timestamp,
 };
-pub use record_map::RecordMap;
 pub use removals::RemovalWork;
 pub use snapshot::StateSnapshot;
 pub use state_map::Circle;

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use foldhash::{HashSet, HashSetExt};
 use realmlog_protocol::{
-    Action, Cursor, ErrorCode, Event, EventId, Generation, Genesis, OrganizationId, RULES_VERSION,
-    Rejection, StateKey, StateValue, Timestamp, limits::MAX_ENTRIES_PER_COMMIT, require,
+    Action, Cursor, ErrorCode, Event, EventId, Generation, Genesis, OrganizationId, Permission,
+    RULES_VERSION, Rejection, Role, StateKey, StateValue, Timestamp,
+    limits::MAX_ENTRIES_PER_COMMIT, require,
 };
 
 use super::{Candidate, History, RealmState, reducer::Reducer, write_log::WriteLog};
@@ -20,8 +21,28 @@ pub(super) struct OpenCommit<'a> {
     pub cursor: Cursor,
     pub timestamp: Timestamp,
     pub has_authority_change: bool,
+    /// Whether an operation of a transaction has been applied.
+    pub has_transaction: bool,
+    /// Whether the latest transaction has had only `record.check` operations.
+    has_only_checks: bool,
     has_final_entry: bool,
     new_ids: &'a mut NewEventIds,
+}
+
+impl OpenCommit<'_> {
+    /// Takes back the last applied `entries`, which are content.
+    pub fn remove_entries(&mut self, entries: &[VerifiedEntry]) {
+        self.cursor.entry_index -= entries.len() as u32;
+        if let Some(ids) = &mut self.new_ids.0 {
+            entries.iter().for_each(|entry| _ = ids.remove(&entry.facts.id));
+        }
+    }
+
+    /// Returns whether `event` and the operations before it in its transaction are all checks.
+    fn has_only_checks_through(&self, event: &Event) -> bool {
+        matches!(event.action, Action::RecordCheck { .. })
+            && (self.has_only_checks || !event.continues_transaction())
+    }
 }
 
 /// The applied events that the [`History`] does not hold yet. A sole entry needs no set.
@@ -151,6 +172,14 @@ impl RealmState {
                 Some(StateValue::Frontier(frontier)),
             );
         }
+        if let Some(link) = &entry.event.transaction {
+            reducer.raise_rules_version(entry.event.get_rules_version());
+            if let Some(idempotency) = link.idempotency {
+                reducer.use_idempotency_key(candidate, idempotency, link.count);
+            }
+            open.has_only_checks = open.has_only_checks_through(&entry.event);
+            open.has_transaction = true;
+        }
         reducer.apply_action(candidate);
         if let Some(ids) = &mut open.new_ids.0 {
             ids.insert(facts.id);
@@ -168,8 +197,18 @@ impl RealmState {
         history: &impl History,
     ) -> Result<(), CheckError> {
         self.check_position(candidate, open.new_ids, history)?;
+        let Some(link) = &candidate.event.transaction else {
+            self.check_authorization(candidate)?;
+            return Ok(self.check_preconditions(candidate, open.has_final_entry)?);
+        };
+        link.idempotency.iter().try_for_each(|it| self.check_key_unused(candidate, it))?;
         self.check_authorization(candidate)?;
-        Ok(self.check_preconditions(candidate, open.has_final_entry)?)
+        // A reader must not be able to extend the log.
+        if link.is_last() && open.has_only_checks_through(candidate.event) {
+            self.check_rights(candidate, Role::Writer, Permission::RecordPut)?;
+        }
+        self.check_preconditions(candidate, open.has_final_entry)?;
+        Ok(link.idempotency.map_or(Ok(()), |_| self.check_key_capacity(candidate))?)
     }
 
     pub(super) fn open_commit<'a>(
@@ -181,6 +220,8 @@ impl RealmState {
             cursor: Cursor { commit_number: self.log.get_next_number(), entry_index: 0 },
             timestamp,
             new_ids,
+            has_transaction: false,
+            has_only_checks: false,
             has_final_entry: false,
             has_authority_change: false,
         }

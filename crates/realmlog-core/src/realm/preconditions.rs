@@ -1,7 +1,7 @@
 //! Rule V9: the preconditions of each action.
 
 use realmlog_protocol::{
-    Action, ExpectedVersion, Identity, RealmSettings, RecordKey, Rejection, Role, Transfer,
+    Action, ExpectedVersion, Identity, RealmSettings, Record, RecordKey, Rejection, Role, Transfer,
     limits::{MAX_CIRCLE_DEPTH, MAX_CIRCLES, MAX_MEMBERS, MAX_RECORDS},
     reject, require,
 };
@@ -104,6 +104,9 @@ impl RealmState {
                 let exists = check_record_write(candidate, circle, key, *expected, *override_hold)?;
                 require!(exists, UnknownRecord, "record {key} does not exist");
             }
+            Action::RecordCheck { key, expected } => {
+                check_version(circle.records.get(key), key, *expected)?
+            }
             Action::RealmCreate(_)
             | Action::RealmClose
             | Action::MessagePost
@@ -185,15 +188,11 @@ fn format_version(version: ExpectedVersion) -> String {
     }
 }
 
-/// Checks the expected version and the hold, and returns whether the record exists.
-fn check_record_write(
-    candidate: Candidate<'_>,
-    circle: &Circle,
+fn check_version(
+    record: Option<&Record>,
     key: &RecordKey,
     expected: ExpectedVersion,
-    override_hold: bool,
-) -> Result<bool, Rejection> {
-    let record = circle.records.get(key);
+) -> Result<(), Rejection> {
     let actual =
         record.map_or(ExpectedVersion::Absent, |record| ExpectedVersion::Exact(record.version));
     require!(
@@ -203,6 +202,19 @@ fn check_record_write(
         format_version(actual),
         format_version(expected)
     );
+    Ok(())
+}
+
+/// Checks the expected version and the hold, and returns whether the record exists.
+fn check_record_write(
+    candidate: Candidate<'_>,
+    circle: &Circle,
+    key: &RecordKey,
+    expected: ExpectedVersion,
+    override_hold: bool,
+) -> Result<bool, Rejection> {
+    let record = circle.records.get(key);
+    check_version(record, key, expected)?;
     if let Some(hold) = record.and_then(|record| record.hold.as_deref()) {
         require!(
             override_hold

@@ -77,7 +77,17 @@ impl Reducer<'_> {
             Action::RecordDelete { key, .. } => {
                 self.write_value(StateKey::Record(circle, *key), None)
             }
-            Action::MessagePost | Action::MessageEdit(_) | Action::MessageRedact(_) => {}
+            Action::MessagePost
+            | Action::MessageEdit(_)
+            | Action::MessageRedact(_)
+            | Action::RecordCheck { .. } => {}
+        }
+    }
+
+    /// Upgrades the realm to `rules_version`, unless it has that or a later one.
+    pub fn raise_rules_version(&mut self, rules_version: u32) {
+        if self.map.get_settings().is_some_and(|settings| settings.rules_version < rules_version) {
+            self.update_settings(|settings| settings.rules_version = rules_version);
         }
     }
 

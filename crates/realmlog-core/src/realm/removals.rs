@@ -50,7 +50,8 @@ impl RealmState {
             | Action::MessageEdit(_)
             | Action::MessageRedact(_)
             | Action::RecordPut { .. }
-            | Action::RecordDelete { .. } => RemovalWork::default(),
+            | Action::RecordDelete { .. }
+            | Action::RecordCheck { .. } => RemovalWork::default(),
         }
     }
 

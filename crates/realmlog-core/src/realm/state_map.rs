@@ -9,6 +9,7 @@ use realmlog_protocol::{
     RealmSettings, Role, StateKey, StateValue,
 };
 
+use super::idempotency::{IdempotencyIndex, IdempotencyRecords};
 use super::{RecordMap, leaf_update::LeafUpdate};
 use crate::table::{Table, prefetch_item};
 
@@ -16,6 +17,8 @@ use crate::table::{Table, prefetch_item};
 const LOAD_GROUP_LENGTH: usize = 256;
 /// In a snapshot, it replaces the tag of `Some(settings)` if the generation follows them.
 const SETTINGS_AND_GENERATION_TAG: u8 = 2;
+/// Added to that tag if idempotency keys follow the circles.
+const HAS_IDEMPOTENCY_KEYS: u8 = 4;
 
 /// A circle and everything in it.
 #[derive(Clone, Debug)]
@@ -81,6 +84,8 @@ pub(super) struct StateMap {
     circles: Table<CircleId, Circle>,
     frontiers: Table<OrganizationId, Frontier>,
     record_count: usize,
+    /// `None` until the first key, so that other realms have no memory for it.
+    idempotency_index: Option<Box<IdempotencyIndex>>,
     /// Set when the settings change, or the root circle gains or loses an organization.
     pub has_organization_change: bool,
 }
@@ -117,6 +122,10 @@ impl StateMap {
 
     pub fn get_record_count(&self) -> usize {
         self.record_count
+    }
+
+    pub fn get_idempotency_index(&self) -> Option<&IdempotencyIndex> {
+        self.idempotency_index.as_deref()
     }
 
     /// See [`MerkleMap::plan_root`].
@@ -188,6 +197,14 @@ impl StateMap {
                 self.record_count -= usize::from(previous.is_some());
                 previous.map(Value::Record)
             }
+            (Key::IdempotencyKey(id, hash), Some(Value::IdempotencyKey(record))) => {
+                let index = self.idempotency_index.get_or_insert_default();
+                index.replace_record((id, hash), Some(record)).map(Value::IdempotencyKey)
+            }
+            (Key::IdempotencyKey(id, hash), None) => {
+                let index = self.idempotency_index.as_mut()?;
+                index.replace_record((id, hash), None).map(Value::IdempotencyKey)
+            }
             (key, value) => unreachable!("the reducer never writes {value:?} under {key:?}"),
         }
     }
@@ -234,6 +251,7 @@ pub(super) struct MapSnapshot {
     generation: Option<Generation>,
     frontiers: Vec<(OrganizationId, Frontier)>,
     circles: Vec<CircleSnapshot>,
+    idempotency_records: Option<IdempotencyRecords>,
 }
 
 type CircleSnapshot = (CircleId, CircleRecord, Vec<(Identity, Membership)>, RecordMap);
@@ -248,6 +266,9 @@ impl StateMap {
             generation: self.generation,
             frontiers: copy_items(&self.frontiers),
             circles: self.circles.iter().map(copy_circle).collect(),
+            idempotency_records: (self.idempotency_index.as_ref())
+                .map(|index| index.records.clone())
+                .filter(|records| !records.is_empty()),
         }
     }
 }
@@ -264,11 +285,16 @@ impl MapSnapshot {
         for (_, _, members, _) in &mut self.circles {
             members.sort_unstable_by_key(|(member, _)| *member);
         }
-        match self.settings.zip(self.generation) {
-            Some(values) => (SETTINGS_AND_GENERATION_TAG, values).serialize(writer)?,
-            None => self.settings.serialize(writer)?,
+        let flags = u8::from(self.idempotency_records.is_some()) * HAS_IDEMPOTENCY_KEYS;
+        match (self.settings, self.generation) {
+            (Some(settings), Some(generation)) => {
+                (SETTINGS_AND_GENERATION_TAG + flags, settings, generation).serialize(writer)?
+            }
+            (Some(settings), None) => (1 + flags, settings).serialize(writer)?,
+            (None, _) => 0u8.serialize(writer)?,
         }
-        (self.frontiers, self.circles).serialize(writer)
+        (self.frontiers, self.circles).serialize(writer)?;
+        self.idempotency_records.map_or(Ok(()), |records| records.serialize(writer))
     }
 }
 
@@ -276,7 +302,8 @@ impl BorshDeserialize for StateMap {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         use {StateKey as Key, StateValue as Value};
         let mut loader = SnapshotLoader::default();
-        let tag = u8::deserialize_reader(reader)?;
+        let first_byte = u8::deserialize_reader(reader)?;
+        let tag = first_byte & !HAS_IDEMPOTENCY_KEYS;
         if tag > SETTINGS_AND_GENERATION_TAG {
             let message = format!("the settings have tag {tag}, expected 0 to 2");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
@@ -295,6 +322,10 @@ impl BorshDeserialize for StateMap {
             loader.add_item(Key::Circle(circle), Value::Circle(record));
             loader.read_table(reader, |member| Key::Member(circle, member), Value::Member)?;
             loader.read_table(reader, |key| Key::Record(circle, key), Value::Record)?;
+        }
+        if first_byte & HAS_IDEMPOTENCY_KEYS != 0 {
+            let build_key = |(organization, hash)| Key::IdempotencyKey(organization, hash);
+            loader.read_table(reader, build_key, Value::IdempotencyKey)?;
         }
         loader.flush_items();
         Ok(Self { merkle_map: MerkleMap::from_leaves(loader.leaves), ..loader.map })

@@ -78,6 +78,15 @@ impl WriteLog {
         }
     }
 
+    /// Reverts and forgets all but the first `kept_count` writes. They must be to `map`, and not yet in
+    /// its leaves.
+    pub fn discard_writes(&mut self, map: &mut StateMap, kept_count: usize) {
+        for LoggedWrite { offsets, key, previous_value } in self.writes.drain(kept_count..).rev() {
+            map.replace_indexed(key, previous_value);
+            self.bytes.truncate(offsets[0]);
+        }
+    }
+
     /// Returns the offset after the encoding.
     fn append_encoding(&mut self, value: &impl BorshSerialize) -> usize {
         value.serialize(&mut self.bytes).expect("writing to a vector cannot fail");

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use realmlog_protocol::{
     Action, Basis, BodyDigest, CertifiedRun, CircleId, CircleScope, Commit, CommitRun, Entry,
-    Event, EventId, EvidenceId, ExpectedVersion, Generation, GrantKind, Handoff, Hash,
+    Event, EventId, EvidenceId, ExpectedVersion, Generation, GrantKind, Handoff, Hash, Idempotency,
     MessageReference, Permission, RealmId, RecordKey, Role, Scope, Selection, Signable, Transfer,
-    limits::BASIS_WINDOW_MILLISECONDS,
+    limits::{BASIS_WINDOW_MILLISECONDS, IDEMPOTENCY_WINDOW_MILLISECONDS},
+    link_transaction,
 };
 
 use super::{TestOrganization, TestRealm, TestSigner};
@@ -23,6 +24,8 @@ pub struct ChurnGenerator {
     pub organizations: Vec<TestOrganization>,
     pub realm: TestRealm,
     rng: StdRng,
+    /// Separate, so that transactions do not shift the choices for the other entries.
+    transaction_rng: StdRng,
     /// The first is the realm's creator, whose grant is never revoked.
     signers: Vec<TestSigner>,
     circles: Vec<CircleId>,
@@ -50,6 +53,7 @@ impl ChurnGenerator {
                 organizations,
                 realm,
                 rng,
+                transaction_rng: StdRng::seed_from_u64(!seed),
                 signers,
                 circles,
                 bases,
@@ -63,8 +67,14 @@ impl ChurnGenerator {
     pub fn generate_runs(&mut self) -> Vec<CertifiedRun> {
         self.advance_time();
         self.change_control_realm();
-        let entries: Vec<_> =
-            (0..self.rng.random_range(1..6)).map(|_| self.generate_entry()).collect();
+        let mut groups = Vec::new();
+        for _ in 0..self.rng.random_range(1..6) {
+            groups.push(vec![self.generate_entry()]);
+        }
+        if self.transaction_rng.random_bool(0.3) {
+            let index = self.transaction_rng.random_range(0..=groups.len());
+            groups.insert(index, self.generate_transaction());
+        }
         let station = self.realm.state.get_settings().expect("the genesis has committed").station;
         let station_index = self
             .organizations
@@ -86,12 +96,13 @@ impl ChurnGenerator {
         };
         let mut prefix = CommitRun { commits: vec![empty_commit], ..self.realm.run.clone() };
         let mut dishonest_runs = Vec::new();
-        for (verdict, entry) in self.realm.commit_entries(entries.clone()).into_iter().zip(entries)
-        {
-            let is_circle = entry.event.action == Action::CircleCreate;
+        let mut verdicts = self.realm.commit_entries(groups.concat()).into_iter();
+        for group in groups {
+            let is_circle = group[0].event.action == Action::CircleCreate;
+            let verdict = verdicts.by_ref().take(group.len()).reduce(Result::and);
             let mut run = prefix.clone();
-            run.commits[0].entries.push(entry);
-            match verdict {
+            run.commits[0].entries.extend(group);
+            match verdict.expect("a group is not empty") {
                 Ok(event_id) => {
                     self.circles.extend(is_circle.then_some(CircleId(event_id.0)));
                     prefix = run;
@@ -266,6 +277,46 @@ impl ChurnGenerator {
             _ => {}
         }
         entry
+    }
+
+    /// Returns the operations of a transaction. Some are invalid, incomplete or out of order.
+    fn generate_transaction(&mut self) -> Vec<Entry> {
+        std::mem::swap(&mut self.rng, &mut self.transaction_rng);
+        let (index, signer) = self.choose_signer();
+        let mut events = Vec::new();
+        for _ in 0..self.rng.random_range(1..4) {
+            let action = match self.generate_action(&signer) {
+                Action::RecordPut { key, expected, .. } if self.rng.random() => {
+                    Action::RecordCheck { key, expected }
+                }
+                action @ (Action::RecordPut { .. }
+                | Action::RecordDelete { .. }
+                | Action::CircleCreate) => action,
+                _ => Action::MessagePost,
+            };
+            let circle = choose(&mut self.rng, &self.circles[..self.circles.len().min(2)]);
+            let mut event = self.realm.build_event(&signer, circle, action);
+            event.body.take_if(|_| matches!(event.action, Action::RecordCheck { .. }));
+            event.not_after = self.rng.random_bool(0.02).then_some(u64::MAX);
+            events.push(event);
+        }
+        let [key, fingerprint] = [8, 2].map(|count| Hash([self.rng.random_range(0..count); 32]));
+        link_transaction(
+            &mut events,
+            self.rng.random_bool(0.6).then_some(Idempotency { key, fingerprint }),
+        );
+        match self.rng.random_range(0..20) {
+            0 if events.len() > 1 => _ = events.pop(),
+            1 => events.reverse(),
+            2 => events[0].nonce[7] ^= 1,
+            _ => {}
+        }
+        if self.rng.random_bool(0.05) {
+            self.realm.time += IDEMPOTENCY_WINDOW_MILLISECONDS;
+        }
+        std::mem::swap(&mut self.rng, &mut self.transaction_rng);
+        let events = events.into_iter().map(|event| event.sign(&signer.key));
+        self.organizations[index].admit_events(events.collect())
     }
 
     /// Admits the event under a station certificate that conflicts with the organization's next one.

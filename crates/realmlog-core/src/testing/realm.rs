@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use realmlog_protocol::{
     Action, Basis, Body, CertifiedRun, CircleDescriptor, CircleId, CircleSecret, CommitRun, Entry,
-    Event, EventId, Generation, Genesis, Handoff, Hash, OrganizationId, RULES_VERSION, RealmId,
-    Rejection, Signable, StationSignature, encode,
+    Event, EventId, Generation, Genesis, Handoff, Hash, Idempotency, OrganizationId, RealmId,
+    Rejection, Signable, SignedEvent, StationSignature, encode, link_transaction,
 };
 
 use super::{START_TIME, TestOrganization, TestSigner};
@@ -82,12 +82,8 @@ impl TestRealm {
 
     /// Returns an unsigned genesis. Change its nonce to get another realm.
     pub fn build_genesis(station: OrganizationId, owner: &TestSigner) -> Event {
-        let genesis = Genesis {
-            station,
-            owner: owner.get_identity(),
-            rules_version: RULES_VERSION,
-            predecessor: None,
-        };
+        let genesis =
+            Genesis { station, owner: owner.get_identity(), rules_version: 1, predecessor: None };
         Event {
             realm: RealmId::ZERO,
             circle: CircleId::ZERO,
@@ -95,6 +91,7 @@ impl TestRealm {
             basis: Basis::ZERO,
             nonce: [0; 8],
             not_after: None,
+            transaction: None,
             action: Action::RealmCreate(Box::new(genesis)),
             body: Some(Self::build_default_body().compute_digest()),
         }
@@ -118,9 +115,28 @@ impl TestRealm {
             basis: self.get_head().header.get_basis(),
             nonce: self.event_count.to_le_bytes(),
             not_after: None,
+            transaction: None,
             action,
             body: Some(Self::build_default_body().compute_digest()),
         }
+    }
+
+    /// Returns the signed operations of a transaction on the head, with the default body where one
+    /// is allowed.
+    pub fn build_transaction(
+        &mut self,
+        signer: &TestSigner,
+        operations: impl IntoIterator<Item = (CircleId, Action)>,
+        idempotency: Option<Idempotency>,
+    ) -> Vec<SignedEvent> {
+        let build_operation = |(circle, action)| {
+            let mut event = self.build_event(signer, circle, action);
+            event.body.take_if(|_| matches!(event.action, Action::RecordCheck { .. }));
+            event
+        };
+        let mut events = Vec::from_iter(operations.into_iter().map(build_operation));
+        link_transaction(&mut events, idempotency);
+        events.into_iter().map(|event| event.sign(&signer.key)).collect()
     }
 
     /// Builds an event, signs it, has `organization` admit it, and commits it.

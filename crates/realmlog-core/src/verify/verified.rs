@@ -196,6 +196,12 @@ impl VerifiedCommit {
         self.handoff.as_ref()?.get_generation()
     }
 
+    /// See [`Commit::has_extended_format`].
+    pub fn has_extended_format(&self) -> bool {
+        self.get_succession().is_some()
+            || self.entries.iter().any(|entry| entry.get_event().get_rules_version() > 1)
+    }
+
     /// Returns the entries. They are complete if the commit was applied or built.
     pub fn get_entries(&self) -> &[VerifiedEntry] {
         &self.entries

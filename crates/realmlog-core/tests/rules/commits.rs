@@ -135,9 +135,13 @@ fn each_certificate_counts_only_for_its_own_tenure() {
 #[test]
 fn an_unknown_rules_version_means_wait() {
     let (mut fixture, Signers { owner, .. }) = Fixture::create();
-    fixture.commit_action(&owner, Action::RealmUpgrade { rules_version: 2 });
+    let rules_version = RULES_VERSION + 1;
+    fixture.commit_action(&owner, Action::RealmUpgrade { rules_version });
     let run = fixture.station.certify_run(fixture.build_unchecked_run(Vec::new()));
-    assert_eq!(fixture.mirror.apply_run(run), Err(Pending::UnsupportedRulesVersion(2).into()));
+    assert_eq!(
+        fixture.mirror.apply_run(run),
+        Err(Pending::UnsupportedRulesVersion(rules_version).into())
+    );
     let entry = fixture.build_post(&owner);
     assert_code(fixture.realm.commit_entry(entry), UpgradeRequired);
 }

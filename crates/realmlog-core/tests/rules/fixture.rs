@@ -50,6 +50,20 @@ impl Fixture {
         organization.admit_event(event.sign(&signer.key))
     }
 
+    /// Builds the admitted operations of a transaction in the root circle.
+    pub fn build_transaction(
+        &mut self,
+        signer: &TestSigner,
+        actions: impl IntoIterator<Item = Action>,
+        idempotency: Option<Idempotency>,
+    ) -> Vec<Entry> {
+        let circle = self.realm.get_root_circle();
+        let operations = actions.into_iter().map(|action| (circle, action));
+        let events = self.realm.build_transaction(signer, operations, idempotency);
+        let is_station = signer.grant.organization == self.station.id;
+        if is_station { &self.station } else { &self.partner }.admit_events(events)
+    }
+
     pub fn build_post(&mut self, signer: &TestSigner) -> Entry {
         self.build_entry(signer, Action::MessagePost, |_| {})
     }
@@ -158,6 +172,14 @@ pub const RECORD_KEY: RecordKey = RecordKey(Hash([9; 32]));
 
 pub fn build_put(expected: ExpectedVersion, hold_until: Option<Timestamp>) -> Action {
     Action::RecordPut { key: RECORD_KEY, expected, hold_until, override_hold: false }
+}
+
+pub fn build_check(expected: ExpectedVersion) -> Action {
+    Action::RecordCheck { key: RECORD_KEY, expected }
+}
+
+pub fn build_idempotency(key: u8, fingerprint: u8) -> Option<Idempotency> {
+    Some(Idempotency { key: Hash([key; 32]), fingerprint: Hash([fingerprint; 32]) })
 }
 
 pub fn build_delete(override_hold: bool) -> Action {

@@ -14,4 +14,5 @@ mod persons;
 mod preconditions;
 mod structure;
 mod successions;
+mod transactions;
 mod vectors;

@@ -97,6 +97,29 @@ fn build_successions(fixture: &mut Fixture, Signers { owner, .. }: &Signers) -> 
     fixture.realm.take_run(&fixture.partner)
 }
 
+/// Commits transactions with and without a key, and uses a key again after its expiry.
+fn build_transactions(
+    fixture: &mut Fixture,
+    Signers { owner, writer, agent }: &Signers,
+) -> CertifiedRun {
+    use ExpectedVersion::{Absent, Exact};
+    fixture.realm = TestRealm::create(&fixture.station, owner, &fixture.station);
+    let entry = fixture.build_entry(owner, build_add(writer, Role::Writer), |_| {});
+    fixture.realm.commit_entry(entry).unwrap();
+    let day = limits::IDEMPOTENCY_WINDOW_MILLISECONDS;
+    for (delay, actions, idempotency) in [
+        (0, vec![build_check(Absent), build_put(Absent, None), Action::MessagePost], None),
+        (1, vec![build_check(Exact(8193)), build_delete(false)], build_idempotency(1, 2)),
+        (1, vec![Action::MessagePost], build_idempotency(3, 4)),
+        (day, vec![Action::MessagePost], build_idempotency(1, 5)),
+    ] {
+        fixture.realm.time += delay;
+        let entries = fixture.build_transaction(agent, actions, idempotency);
+        assert!(fixture.realm.commit_entries(entries).iter().all(Result::is_ok));
+    }
+    fixture.realm.take_run(&fixture.station)
+}
+
 /// `items` are the keys of the state proofs, and their values after `run`.
 fn describe_history(
     fixture: &mut Fixture,
@@ -204,6 +227,21 @@ fn successions_match_the_golden_vectors() {
     let items = [(StateKey::Generation, Some(generation))];
     let vectors = describe_history(&mut fixture, &signers, run, &items);
     assert_vectors_match("successions.json", &vectors);
+}
+
+#[test]
+fn transactions_match_the_golden_vectors() {
+    let (mut fixture, signers) = Fixture::create();
+    let run = build_transactions(&mut fixture, &signers);
+    let actor = Actor { identity: signers.agent.get_identity(), agent: signers.agent.grant.agent };
+    let items = [1, 3].map(|byte| {
+        let key = Hash([byte; 32]);
+        let record = fixture.realm.state.find_idempotency_record(&actor, &key, 0).copied();
+        let hash = Idempotency::hash_actor_key(&actor, &key);
+        (StateKey::IdempotencyKey(fixture.partner.id, hash), record.map(StateValue::IdempotencyKey))
+    });
+    let vectors = describe_history(&mut fixture, &signers, run, &items);
+    assert_vectors_match("transactions.json", &vectors);
 }
 
 fn assert_vectors_match(file_name: &str, vectors: &Value) {

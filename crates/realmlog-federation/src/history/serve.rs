@@ -12,7 +12,7 @@ use crate::error::{FederationError, Result};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest, Response, RunWithBodies, encode_page};
 
 impl Context {
-    /// Without `allows_succession`, the page ends before the first succession.
+    /// Without `allows_succession`, the page ends before the first commit in the extended format.
     pub fn serve_history(
         &self,
         caller: &OrganizationId,
@@ -68,7 +68,7 @@ impl Context {
         request: PageRequest,
     ) -> Result<RunWithBodies> {
         let find_succession = |page: &RunWithBodies| {
-            page.certified.run.commits.iter().position(Commit::has_succession)
+            page.certified.run.commits.iter().position(Commit::has_extended_format)
         };
         let page = self.read_entitled_page(caller, request)?;
         let page = match find_succession(&page) {

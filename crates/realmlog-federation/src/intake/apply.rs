@@ -215,10 +215,10 @@ impl Context {
     fn is_admissible(&self, delivery: &VerifiedDelivery, next_number: u64) -> bool {
         let (realm, origin, certifier) =
             (delivery.get_realm(), delivery.origin, &delivery.run.certifier);
-        // A sibling that runs 0.3.0 could not decode the copy of a succession.
-        let has_succession = delivery.run.commits.iter().any(|it| it.get_succession().is_some());
+        // A sibling that runs 0.3.0 could not decode the copy of such a commit.
+        let is_extended = delivery.run.commits.iter().any(|it| it.has_extended_format());
         if self.relies_on_retired_key(delivery)
-            || (has_succession && !self.has_own_succession_support())
+            || (is_extended && !self.has_own_succession_support())
         {
             return false;
         }

@@ -185,7 +185,7 @@ impl Context {
 
     /// Sends the gateway of `peer` the proofs that it could not decode before.
     pub fn repeat_incidents(self: &Arc<Self>, peer: OrganizationId) {
-        if self.incidents.list_proofs().iter().any(|(_, proof)| proof.has_succession()) {
+        if self.incidents.list_proofs().iter().any(|(_, proof)| proof.has_extended_format()) {
             self.send_incidents(Link::Organization(peer));
         }
     }
@@ -265,7 +265,7 @@ impl Context {
                         .is_some_and(|head| head.station != incident.station)
             });
             record.incident.take_if(|incident| {
-                incident.proof.as_ref().is_some_and(|proof| proof.has_succession())
+                incident.proof.as_ref().is_some_and(|proof| proof.has_extended_format())
                     && !self.can_send_succession(&session)
             });
             for message in self.build_messages(&record) {

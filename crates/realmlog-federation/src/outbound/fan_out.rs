@@ -98,10 +98,10 @@ impl Context {
             return;
         }
         stream.announced_numbers.remove(&realm);
-        if commits.iter().any(|applied| applied.commit.get_succession().is_some())
+        if commits.iter().any(|applied| applied.commit.has_extended_format())
             && !self.can_send_succession(&stream.session)
         {
-            // The receiver pulls the commits before the succession, and the rest after its upgrade.
+            // The receiver pulls the commits before that one, and the rest after its upgrade.
             let number = commits[commits.len() - 1].commit.get_header().number;
             let heads = vec![AnnouncedHead { realm, number, state_digest: None, event_count: 0 }];
             return stream.send_message(&Message::Heads { kind: HeadsKind::Changed, heads });

@@ -160,10 +160,10 @@ pub enum MisbehaviourProof {
 }
 
 impl MisbehaviourProof {
-    /// Returns whether the proof holds a commit with a succession.
-    pub(crate) fn has_succession(&self) -> bool {
+    /// Returns whether the proof holds a commit in the extended format.
+    pub(crate) fn has_extended_format(&self) -> bool {
         matches!(self, Self::InvalidCommit { certified, .. }
-            if certified.run.commits.iter().any(|commit| commit.has_succession()))
+            if certified.run.commits.iter().any(|commit| commit.has_extended_format()))
     }
 
     /// Returns the realm that the proof concerns, or `None` if it is malformed.

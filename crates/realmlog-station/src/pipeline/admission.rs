@@ -33,6 +33,9 @@ pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp)
     let check_grants = |(route, job): &Routed<VerifiedEvent>| {
         (route.class != Class::Relay).then(|| {
             state.control.check_bundle(job.item.get_bundle(), time)?;
+            if job.body.is_none() {
+                job.item.get_event().check_body(None)?;
+            }
             if route.organization == node.organization {
                 Ok(())
             } else {

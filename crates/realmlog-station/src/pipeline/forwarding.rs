@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use realmlog_core::{VerifiedEntry, VerifiedEvent};
-use realmlog_protocol::{OrganizationId, Rejection, encode_with_capacity, reject};
-use realmlog_transport::{Link, Priority, TransportError};
+use realmlog_protocol::{Event, EventId, OrganizationId, Rejection, encode_with_capacity, reject};
+use realmlog_transport::{Link, Priority, ProtocolVersion, Session, TransportError};
 use tokio::time::Instant;
 
 use super::Lookup;
@@ -14,6 +14,7 @@ use super::admission::find_station;
 use super::batch_order::list_batch_lengths;
 use super::foreign_receipts::ExpectedReceipt;
 use super::responses::handle_response;
+use super::rules_versions::check_receiver;
 use super::wire::{EVENT_CHANNEL, WireItem};
 use crate::node::Node;
 use crate::scheduling::{Job, estimate_job_bytes, reject_jobs};
@@ -46,12 +47,16 @@ pub(super) enum Outbound {
 }
 
 impl Outbound {
-    /// `destination` is the organization to which the event was sent.
-    pub fn describe_receipt(&self, node: &Node, destination: OrganizationId) -> ExpectedReceipt {
-        let (event, event_id) = match self {
+    fn get_event(&self) -> (&Event, EventId) {
+        match self {
             Self::Admitted(entry) => (entry.get_event(), entry.get_event_id()),
             Self::Lookup(event, _) | Self::Bare(event) => (event.get_event(), event.get_event_id()),
-        };
+        }
+    }
+
+    /// `destination` is the organization to which the event was sent.
+    pub fn describe_receipt(&self, node: &Node, destination: OrganizationId) -> ExpectedReceipt {
+        let (event, event_id) = self.get_event();
         let realm = event.get_target_realm(event_id);
         let station = match self {
             Self::Bare(event) => find_station(node, event).ok().flatten(),
@@ -73,7 +78,7 @@ pub(super) struct Message {
     pub jobs: Vec<Job<Outbound>>,
 }
 
-pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
+pub(super) fn send_message(node: &Arc<Node>, Message { route, mut jobs }: Message) {
     let organization = route.organization;
     let Some(session) = node.transport.get_session(Link::Organization(organization)) else {
         let jobs = jobs.into_iter().map(|job| job.map_item(Outbound::into_event)).collect();
@@ -81,6 +86,12 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
             describe_failure(organization, &TransportError::NotConnected)
         });
     };
+    if session.protocol_version() < ProtocolVersion::V3 {
+        jobs = refuse_undecodable_events(&session, jobs);
+        if jobs.is_empty() {
+            return;
+        }
+    }
     let channel = match route.class {
         Class::Urgent => EVENT_CHANNEL.with_priority(Priority::High),
         Class::Content | Class::Relay => EVENT_CHANNEL,
@@ -106,6 +117,18 @@ pub(super) fn send_message(node: &Arc<Node>, Message { route, jobs }: Message) {
         let is_late = deadline.is_some_and(|deadline| Instant::now() > deadline);
         handle_response(node, Message { route, jobs }, response, is_late).await;
     });
+}
+
+/// Returns the `jobs` that the peer of `session` can decode, and refuses the others.
+fn refuse_undecodable_events(session: &Session, jobs: Vec<Job<Outbound>>) -> Vec<Job<Outbound>> {
+    let select_job = |job: Job<Outbound>| match check_receiver(session, job.item.get_event().0) {
+        Ok(()) => Some(job),
+        Err(rejection) => {
+            job.slot.refuse_copy(rejection);
+            None
+        }
+    };
+    jobs.into_iter().filter_map(select_job).collect()
 }
 
 /// Returns the item that tells the receiver which events belong to one batch, if that matters.

@@ -3,8 +3,7 @@
 use foldhash::HashMap;
 use realmlog_core::VerifiedEntry;
 use realmlog_protocol::{
-    Action, Cursor, ErrorCode, EvidenceId, ExpectedVersion, KeyStanding, OrganizationId, Rejection,
-    reject, require,
+    Action, Cursor, ErrorCode, EvidenceId, KeyStanding, OrganizationId, Rejection, reject, require,
 };
 
 use super::{Cycle, Lookup};
@@ -60,12 +59,9 @@ pub(super) fn check_succession_support(
     entry: &VerifiedEntry,
 ) -> Result<(), Rejection> {
     let (event, signer) = (entry.get_event(), entry.get_bundle().get_organization());
-    let (organization, commit_number) = match &event.action {
-        Action::RecordPut { expected: ExpectedVersion::Exact(version), .. }
-        | Action::RecordDelete { expected: ExpectedVersion::Exact(version), .. } => {
-            (signer, Cursor::from_record_version(*version).commit_number)
-        }
-        Action::RealmTransfer(transfer) => (transfer.station, u64::MAX),
+    let (organization, commit_number) = match (&event.action, event.action.get_expected_version()) {
+        (_, Some(version)) => (signer, Cursor::from_record_version(version).commit_number),
+        (Action::RealmTransfer(transfer), _) => (transfer.station, u64::MAX),
         _ => return Ok(()),
     };
     let (realm, governed) = (&event.realm, &node.ledgers.governed);

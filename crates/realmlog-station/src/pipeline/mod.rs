@@ -15,6 +15,7 @@ mod missing_evidence;
 mod receipts;
 mod redaction_rules;
 mod responses;
+mod rules_versions;
 mod sequencing;
 mod transfers;
 mod verification;
@@ -33,6 +34,7 @@ use realmlog_transport::TickHold;
 pub(crate) use receipts::Lookup;
 pub(crate) use redaction_rules::MessageRegistry;
 pub(crate) use responses::ResponsePool;
+pub(crate) use rules_versions::check_receiver;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, yield_now};
 

@@ -14,6 +14,7 @@ use super::full_disk::select_entries;
 use super::local_rules::{check_hold, check_succession_support};
 use super::receipts::{EventKey, WaitingEvents, answer_without_proposal};
 use super::redaction_rules::{ProposedMessages, RedactionRules};
+use super::rules_versions::check_rules_support;
 use super::transfers::HeldTransfers;
 use crate::errors::convert_consensus_error;
 use crate::machine::{Applied, Command, EntryWithBody, Proposal, list_entry_evidence};
@@ -162,6 +163,7 @@ fn assemble_sequence(
             .and_then(|()| redaction_rules.check_entry(node, &entry))
             .and_then(|()| check_hold(node, &entry.get_event().action))
             .and_then(|()| check_succession_support(node, &entry))
+            .and_then(|()| check_rules_support(node, &entry))
             .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {
             if matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable) {

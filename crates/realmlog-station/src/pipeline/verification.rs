@@ -49,6 +49,7 @@ pub(super) fn verify_bare_events(node: &Node, cycle: &mut Cycle) {
         |events| Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_boxed_events(events),
         VerifiedEvent::get_event,
         |event, body| body.map_or(Ok(()), |body| body.check_names(&event.action)),
+        true,
         &mut cycle.verified_events,
     );
 }
@@ -64,16 +65,20 @@ pub(super) fn verify_peer_entries(node: &Node, cycle: &mut Cycle) {
         VerifiedEntry::get_event,
         // The signer's organization has checked the names.
         |_, _| Ok(()),
+        false,
         &mut cycle.verified_entries,
     );
 }
 
+/// With `allows_lookup`, an operation of a transaction may lack its body. Its admission then only
+/// asks for its receipt.
 fn verify_jobs<Input, Output, Refused>(
     node: &Node,
     jobs: Vec<Job<Input>>,
     verify_batch: impl FnOnce(Vec<Input>) -> Vec<Result<Output, Box<Unverified<Refused>>>>,
     get_event: impl Fn(&Output) -> &SignedEvent,
     check_names: impl Fn(&SignedEvent, Option<&Body>) -> Result<(), Rejection>,
+    allows_lookup: bool,
     verified_jobs: &mut Vec<Job<Output>>,
 ) {
     if jobs.is_empty() {
@@ -99,6 +104,9 @@ fn verify_jobs<Input, Output, Refused>(
         }
         let check_body = |item: Output| match get_event(&item).body == digest {
             true => Ok(item),
+            false if body.is_none() && allows_lookup && get_event(&item).transaction.is_some() => {
+                Ok(item)
+            }
             false => get_event(&item).check_body(body.as_ref()).map(|()| item),
         };
         let check_names =

@@ -22,4 +22,4 @@ pub(crate) use request::{
 pub(crate) use send_window::{SendWindows, apply_send_window};
 pub use sender::ClientId;
 pub(crate) use sender::{Party, Sender};
-pub(crate) use work_queue::{MAX_REQUEST_BYTES, WorkQueue};
+pub(crate) use work_queue::{MAX_REQUEST_BYTES, MAX_TRANSACTION_REQUEST_BYTES, WorkQueue};

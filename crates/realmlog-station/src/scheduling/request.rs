@@ -21,7 +21,7 @@ use crate::errors::{convert_to_outcome, make_retryable, weaken_refusal};
 use crate::pipeline::Lookup;
 
 /// What one event counts for, beside its body, in memory bounds and in fair shares.
-const EVENT_OVERHEAD_BYTES: usize = 1024;
+pub(super) const EVENT_OVERHEAD_BYTES: usize = 1024;
 /// The encoded size of a typical receipt, rounded up.
 const ENCODED_OUTCOME_BYTES: usize = 704;
 

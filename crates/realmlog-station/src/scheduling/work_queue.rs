@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use realmlog_core::VerifiedEvent;
+use realmlog_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS};
 use realmlog_protocol::{Body, OrganizationId, Outcome, Submission, reject};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::lanes::Lanes;
 use super::removals::RemovalPacer;
-use super::request::{Completion, Slots};
+use super::request::{Completion, EVENT_OVERHEAD_BYTES, Slots};
 use super::suspects::Suspects;
 use super::{
     Batch, Budget, Job, Reply, Request, Sender, Slot, Work, estimate_event_bytes, reject_jobs,
@@ -21,6 +22,9 @@ use crate::counters::Counters;
 
 /// The largest request. With its admissions and evidence it fits in one Raft proposal.
 pub(crate) const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// A request that is one transaction cannot be divided, so it may be this large. It fits in a proposal too.
+pub(crate) const MAX_TRANSACTION_REQUEST_BYTES: usize =
+    MAX_TRANSACTION_BYTES + MAX_TRANSACTION_OPERATIONS * EVENT_OVERHEAD_BYTES;
 /// Bounds on the size of a full cycle.
 pub(super) const MIN_CYCLE_BYTES: usize = 640 << 10;
 const MAX_CYCLE_BYTES: usize = 2560 << 10;
@@ -144,7 +148,9 @@ impl WorkQueue {
     ) -> Option<(usize, Slots)> {
         let (event_count, byte_count) = (bodies.len(), bodies.map(estimate_event_bytes).sum());
         let budget = if is_urgent { &self.urgent_budget } else { &self.content_budget };
-        let is_valid_size = (1..=MAX_REQUEST_BYTES).contains(&byte_count);
+        let is_valid_size = (1..=MAX_REQUEST_BYTES).contains(&byte_count)
+            || (event_count <= MAX_TRANSACTION_OPERATIONS
+                && (1..=MAX_TRANSACTION_REQUEST_BYTES).contains(&byte_count));
         let Some(reservation) =
             is_valid_size.then(|| budget.try_reserve(sender, byte_count)).flatten()
         else {

@@ -5,6 +5,7 @@
 
 use foldhash::HashMap;
 use realmlog_crypto::MerklePath;
+use realmlog_protocol::limits::MAX_TRANSACTION_OPERATIONS;
 use realmlog_protocol::{
     Action, ErrorCode, Event, EvidenceId, EvidenceObject, OrganizationId, Outcome, RealmId,
     Rejection, Submission, reject,
@@ -12,7 +13,7 @@ use realmlog_protocol::{
 
 use crate::node::Node;
 use crate::pipeline::has_precondition;
-use crate::scheduling::{MAX_REQUEST_BYTES, estimate_event_bytes};
+use crate::scheduling::{MAX_REQUEST_BYTES, MAX_TRANSACTION_REQUEST_BYTES, estimate_event_bytes};
 
 /// Returns the refusal of an event that is invalid and larger than [`estimate_event_bytes`] allows for.
 pub(super) fn refuse_oversized_event(event: &Event) -> Option<Outcome> {
@@ -27,8 +28,22 @@ pub(super) fn refuse_oversized_event(event: &Event) -> Option<Outcome> {
     })
 }
 
-/// Returns the length of the first part of `submissions`.
+/// Returns the length of the first part of `submissions`. It divides no valid transaction.
 pub(super) fn count_part_events(node: &Node, submissions: &[Submission]) -> usize {
+    let count = count_ordered_events(node, submissions);
+    let is_boundary = |index: &usize| {
+        submissions.get(*index).is_none_or(|next| !next.event.continues_transaction())
+    };
+    let find_transaction_end = || {
+        let end = (count..=MAX_TRANSACTION_OPERATIONS).find(is_boundary)?;
+        let byte_count: usize =
+            submissions[..end].iter().map(|it| estimate_event_bytes(&it.body)).sum();
+        (byte_count <= MAX_TRANSACTION_REQUEST_BYTES).then_some(end)
+    };
+    (1..=count).rfind(is_boundary).or_else(find_transaction_end).unwrap_or(count)
+}
+
+fn count_ordered_events(node: &Node, submissions: &[Submission]) -> usize {
     let fitting_count = count_fitting_events(submissions);
     let independent_count = count_independent_events(node, &submissions[..fitting_count]);
     if independent_count < fitting_count || fitting_count == submissions.len() {

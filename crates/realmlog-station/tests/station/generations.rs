@@ -35,7 +35,7 @@ async fn recovery_draws_again_if_its_offset_is_near_an_earlier_one() {
     let cluster = Cluster::start(1).await;
     let station = &cluster.wait_for_leader().await.station;
     station.set_peer_services(Arc::<UnreachablePeers>::default());
-    let genesis = build_genesis(&cluster.add_signer(None).await, RULES_VERSION);
+    let genesis = build_genesis(&cluster.add_signer(None).await, 1);
     let realm = RealmId(genesis.event.compute_id().0);
     station.submit(ClientId::generate(), vec![genesis]).await;
     let recover_station = async |keys: StationKeys| {

@@ -193,8 +193,7 @@ impl Cluster {
     pub async fn create_realm(&self) -> (TestSigner, CommitHeader) {
         let owner = self.add_signer(None).await;
         let header =
-            expect_receipt(self.nodes[0].submit_event(&build_genesis(&owner, RULES_VERSION)).await)
-                .header;
+            expect_receipt(self.nodes[0].submit_event(&build_genesis(&owner, 1)).await).header;
         (owner, header)
     }
 }
@@ -258,6 +257,7 @@ pub fn build_event(
         basis: basis.get_basis(),
         nonce: NONCE.fetch_add(1, Ordering::Relaxed).to_le_bytes(),
         not_after: None,
+        transaction: None,
         action: Action::MessagePost,
         body: Some(body.compute_digest()),
     };

@@ -112,11 +112,11 @@ async fn conflicting_admission_bans_no_organization() {
     expect_receipt(fixture.submit_post(&genuine).await);
 
     // Nothing tells this station which lineage is genuine, so each may have realms of its own.
-    let mut event = build_genesis(&fixture.writer, RULES_VERSION).event.content;
+    let mut event = build_genesis(&fixture.writer, 1).event.content;
     if let Action::RealmCreate(genesis) = &mut event.action {
         genesis.station = fixture.get_node().station.get_organization();
     }
-    let body = build_genesis(&fixture.writer, RULES_VERSION).body;
+    let body = build_genesis(&fixture.writer, 1).body;
     let genesis = Submission { event: event.sign(&fixture.writer.key), body };
     expect_receipt(fixture.submit_event(&conflicting, genesis).await);
     expect_receipt(fixture.submit_post(&genuine).await);

@@ -261,7 +261,7 @@ async fn later_peer_opens_no_dropped_realm_with_a_prefix_of_its_log() {
 async fn genesis_of_a_dropped_realm_does_not_commit_again() {
     let cluster = Cluster::start(1).await;
     let node = cluster.wait_for_leader().await;
-    let genesis = build_genesis(&cluster.add_signer(None).await, RULES_VERSION);
+    let genesis = build_genesis(&cluster.add_signer(None).await, 1);
     let realm = RealmId(genesis.event.compute_id().0);
 
     recover_dropped_realm(&cluster, realm, || {}).await;
@@ -301,7 +301,7 @@ async fn recovered_station_lacks_an_awaited_realm_without_a_head() {
 async fn recovering_station_lacks_an_awaited_realm_without_a_head() {
     let cluster = Cluster::start(1).await;
     let (node, peers) = (cluster.wait_for_leader().await, create_peers(&cluster, &cluster.keys));
-    let genesis = build_genesis(&cluster.add_signer(None).await, RULES_VERSION);
+    let genesis = build_genesis(&cluster.add_signer(None).await, 1);
     let (station, realm) = (&node.station, RealmId(genesis.event.compute_id().0));
     let partners = [1, 2].map(|seed| start_partner(&cluster, seed, encode(&Vec::<u8>::new())));
     for partner in &partners {

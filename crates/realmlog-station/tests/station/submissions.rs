@@ -131,10 +131,7 @@ async fn a_retry_gets_the_original_receipt_after_its_grant_is_revoked() {
         assert_eq!((receipt.header, receipt.entry_index), (receipts[0].header, 0));
         receipt.verify(&post.event.compute_id(), &cluster.keys.identity.verify().unwrap()).unwrap();
     }
-    assert_eq!(
-        expect_receipt(node.submit_event(&build_genesis(&owner, RULES_VERSION)).await).header,
-        genesis
-    );
+    assert_eq!(expect_receipt(node.submit_event(&build_genesis(&owner, 1)).await).header, genesis);
     assert_eq!(
         expect_refusal(node.submit_event(&build_post(&agent, &genesis)).await),
         ErrorCode::GrantRevoked

@@ -4,7 +4,7 @@ use realmlog_crypto::MerklePath;
 use realmlog_protocol::{
     Admission, AuthorityCheckpoint, Basis, BatchSignature, BodyDigest, CircleId, Commit,
     CommitCertificate, CommitRun, Entry, Event, EvidenceId, Handoff, Hash, OrganizationId, RealmId,
-    Signature, SignedEvent, Timestamp,
+    Signature, SignedEvent, Timestamp, TransactionId, TransactionLink,
 };
 
 use super::ValueClass::{Identifier, Transient};
@@ -27,7 +27,8 @@ const HAS_OTHER_REALM: u8 = 1;
 const HAS_OTHER_CIRCLE: u8 = 2;
 const HAS_NOT_AFTER: u8 = 4;
 const HAS_BODY: u8 = 8;
-const ALL_EVENT_FLAGS: u8 = 15;
+const HAS_TRANSACTION: u8 = 16;
+const ALL_EVENT_FLAGS: u8 = 31;
 
 /// Items for which a decoder allocates before it has read them.
 const MAX_PREALLOCATED_ITEMS: usize = 256;
@@ -61,7 +62,8 @@ pub fn encode_signed_event(
         u8::from(has_other_realm) * HAS_OTHER_REALM
             + u8::from(has_other_circle) * HAS_OTHER_CIRCLE
             + u8::from(event.not_after.is_some()) * HAS_NOT_AFTER
-            + u8::from(event.body.is_some()) * HAS_BODY,
+            + u8::from(event.body.is_some()) * HAS_BODY
+            + u8::from(event.transaction.is_some()) * HAS_TRANSACTION,
     );
     if has_other_realm {
         encode_id(&event.realm.0, dictionary, output);
@@ -75,6 +77,10 @@ pub fn encode_signed_event(
     output.extend_from_slice(&event.nonce);
     if let Some(not_after) = event.not_after {
         write_delta(not_after, context.timestamp, output);
+    }
+    if let Some(link) = &event.transaction {
+        dictionary.encode_value(Transient, link.id.as_bytes(), output);
+        write_borsh(&(link.index, link.count, link.idempotency), output);
     }
     write_borsh(&event.action, output);
     if let Some(body) = &event.body {
@@ -110,6 +116,14 @@ pub fn decode_signed_event(
         not_after: match flags & HAS_NOT_AFTER {
             0 => None,
             _ => Some(read_delta(input, context.timestamp)?),
+        },
+        transaction: match flags & HAS_TRANSACTION {
+            0 => None,
+            _ => {
+                let id = TransactionId(Hash(dictionary.decode_value(Transient, input)?));
+                let (index, count, idempotency) = read_borsh(input)?;
+                Some(Box::new(TransactionLink { id, index, count, idempotency }))
+            }
         },
         action: read_borsh(input)?,
         body: match flags & HAS_BODY {

@@ -102,6 +102,7 @@ impl HistoryBuilder {
             grant: get_grant(signer),
             basis: get_basis(self.log.len().saturating_sub(1)),
             not_after: None,
+            transaction: None,
             action,
             content_checksum: Some(1),
             serial_number: Some(self.event_count as u64 - 1),

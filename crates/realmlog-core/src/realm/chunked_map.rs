@@ -1,4 +1,4 @@
-//! A circle's records, in an ordered map whose copies share their unchanged parts.
+//! An ordered map whose copies share their unchanged parts.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,20 +8,27 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use realmlog_protocol::{Record, RecordKey};
 
-/// The first write to a chunk after a clone copies at most this many records.
-const MAX_CHUNK_RECORDS: usize = 512;
+/// The first write to a chunk after a clone copies at most this many items.
+const MAX_CHUNK_ITEMS: usize = 512;
 
-type Chunk = BTreeMap<RecordKey, Record>;
+/// A circle's records by hashed key.
+pub type RecordMap = ChunkedMap<RecordKey, Record>;
 
-/// Records by hashed key. A clone of millions takes under a millisecond.
-#[derive(Clone, Debug, Default)]
-pub struct RecordMap {
+/// A clone of millions of items takes under a millisecond. `K::default()` must be the lowest key.
+#[derive(Clone, Debug)]
+pub struct ChunkedMap<K, V> {
     /// Each chunk has the keys from its own up to the next chunk's, and is not empty.
-    chunks: BTreeMap<RecordKey, Arc<Chunk>>,
+    chunks: BTreeMap<K, Arc<BTreeMap<K, V>>>,
     length: usize,
 }
 
-impl RecordMap {
+impl<K, V> Default for ChunkedMap<K, V> {
+    fn default() -> Self {
+        Self { chunks: BTreeMap::new(), length: 0 }
+    }
+}
+
+impl<K: Copy + Ord + Default, V: Clone> ChunkedMap<K, V> {
     pub fn len(&self) -> usize {
         self.length
     }
@@ -30,20 +37,17 @@ impl RecordMap {
         self.length == 0
     }
 
-    pub fn get(&self, key: &RecordKey) -> Option<&Record> {
+    pub fn get(&self, key: &K) -> Option<&V> {
         self.chunks.range(..=key).next_back()?.1.get(key)
     }
 
-    /// Lists all records in key order.
-    pub fn iter(&self) -> impl Iterator<Item = (&RecordKey, &Record)> {
+    /// Lists all items in key order.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
         self.chunks.values().flat_map(|chunk| chunk.iter())
     }
 
-    /// Lists the records within `bounds` in key order.
-    pub fn range(
-        &self,
-        bounds: (Bound<RecordKey>, Bound<RecordKey>),
-    ) -> impl Iterator<Item = (&RecordKey, &Record)> {
+    /// Lists the items within `bounds` in key order.
+    pub fn range(&self, bounds: (Bound<K>, Bound<K>)) -> impl Iterator<Item = (&K, &V)> {
         let first_chunk = match bounds.0 {
             Bound::Included(key) | Bound::Excluded(key) => self.chunks.range(..=key).next_back(),
             Bound::Unbounded => None,
@@ -52,15 +56,15 @@ impl RecordMap {
         self.chunks.range((start, bounds.1)).flat_map(move |(_, chunk)| chunk.range(bounds))
     }
 
-    pub(super) fn insert(&mut self, key: RecordKey, record: Record) -> Option<Record> {
+    pub(super) fn insert(&mut self, key: K, value: V) -> Option<V> {
         let chunk = Arc::make_mut(match self.chunks.range_mut(..=key).next_back() {
             Some((_, chunk)) => chunk,
-            None => self.chunks.entry(RecordKey::ZERO).or_default(),
+            None => self.chunks.entry(K::default()).or_default(),
         });
-        let previous = chunk.insert(key, record);
+        let previous = chunk.insert(key, value);
         self.length += usize::from(previous.is_none());
-        if chunk.len() > MAX_CHUNK_RECORDS
-            && let Some(&middle_key) = chunk.keys().nth(MAX_CHUNK_RECORDS / 2)
+        if chunk.len() > MAX_CHUNK_ITEMS
+            && let Some(&middle_key) = chunk.keys().nth(MAX_CHUNK_ITEMS / 2)
         {
             let upper_half = chunk.split_off(&middle_key);
             self.chunks.insert(middle_key, Arc::new(upper_half));
@@ -68,7 +72,7 @@ impl RecordMap {
         previous
     }
 
-    pub(super) fn remove(&mut self, key: &RecordKey) -> Option<Record> {
+    pub(super) fn remove(&mut self, key: &K) -> Option<V> {
         let (&chunk_key, chunk) = self.chunks.range_mut(..=key).next_back()?;
         let previous = Arc::make_mut(chunk).remove(key)?;
         self.length -= 1;
@@ -79,8 +83,10 @@ impl RecordMap {
     }
 }
 
-/// Encodes the records as Borsh encodes a map.
-impl BorshSerialize for RecordMap {
+/// Encodes the items as Borsh encodes a map.
+impl<K: Copy + Ord + Default + BorshSerialize, V: Clone + BorshSerialize> BorshSerialize
+    for ChunkedMap<K, V>
+{
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         u32::try_from(self.length).map_err(io::Error::other)?.serialize(writer)?;
         self.iter().try_for_each(|item| item.serialize(writer))
@@ -97,7 +103,7 @@ mod tests {
     fn map_and_its_earlier_clones_match_plain_maps() {
         let get_key = |number: u64| RecordKey(Domain::RecordKey.hash(&(number % 3_000)));
         let (mut actual, mut expected, mut clones) =
-            (RecordMap::default(), Chunk::new(), Vec::new());
+            (RecordMap::default(), BTreeMap::new(), Vec::new());
         for version in 0..15_000 {
             let key = get_key(version);
             // The third and fourth pass remove the lower half of the keys, and then the upper half.
