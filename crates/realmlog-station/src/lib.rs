@@ -48,5 +48,7 @@ pub use peers::{PeerCall, PeerServices};
 pub use realmlog_archive::Annotation;
 pub use scheduling::{ClientId, encode_outcomes};
 pub use station::{Station, StationParts};
-pub use status::{AdoptionStatus, ClosedRealm, ClosedRealmState, RecoveryStatus, StationStatus};
+pub use status::{
+    AdoptionStatus, ClosedRealm, ClosedRealmState, MissingBodies, RecoveryStatus, StationStatus,
+};
 pub use submission::Submitter;

@@ -97,7 +97,7 @@ pub struct ClosedRealm {
 pub enum ClosedRealmState {
     /// The leader has every claimed commit, and a source has not reported.
     AwaitingSources,
-    /// No node has sent the commits of a claim.
+    /// No node has sent the commits of a claim, or a member has not sent the head that it lists.
     MissingCommits,
     /// Two claims conflict.
     Stopped,
@@ -105,6 +105,19 @@ pub enum ClosedRealmState {
     Importing,
     /// The last attempt at that failed.
     Failing,
+}
+
+/// The bodies that a station lacks of one of its realms. They read as `gone`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingBodies {
+    /// The realm's id.
+    pub realm: RealmId,
+    /// Excludes redacted and expired bodies.
+    pub body_count: u64,
+    /// The number of the first commit that lacks a body.
+    pub first_commit: u64,
+    /// The number of the last one.
+    pub last_commit: u64,
 }
 
 /// How far a recovery has read the archive. Only the leader knows.

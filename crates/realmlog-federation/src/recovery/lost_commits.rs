@@ -43,6 +43,10 @@ impl Context {
             Err(FederationError::Dropped) => {
                 return self.require_own_key(link, realm, number).await.map(|()| None);
             }
+            Err(error @ (FederationError::Unavailable | FederationError::NotFound)) => {
+                self.pull_intact_prefix(realm, origin, number).await;
+                return Err(error);
+            }
             result => result?,
         }
         let takeover = self.recover_takeover(realm, origin, number).await?;
@@ -138,6 +142,27 @@ impl Context {
                 }
                 result => result?,
             }
+        }
+    }
+
+    /// Bisects the commits before `failed_number`, since one damaged commit fails its whole page.
+    async fn pull_intact_prefix(
+        self: &Arc<Self>,
+        realm: RealmId,
+        origin: Origin,
+        mut failed_number: u64,
+    ) {
+        let mut min_number = self.get_next_number(&realm);
+        while min_number < failed_number {
+            let number = min_number.midpoint(failed_number);
+            match self.pull_lost_commits(realm, origin, number).await {
+                Ok(()) => min_number = number + 1,
+                Err(FederationError::Unavailable | FederationError::NotFound) => {
+                    failed_number = number
+                }
+                Err(_) => return,
+            }
+            min_number = min_number.max(self.get_next_number(&realm));
         }
     }
 

@@ -20,7 +20,8 @@ pub(crate) use diagnostics::CLOCK_CHANNEL;
 pub use disk::{DiskUsage, RealmDiskUsage};
 pub use realmlog_archive::ArchiveReport;
 pub use realmlog_station::{
-    ClosedRealm, ClosedRealmState, RecoveryStatus, Reopening, StationStatus, TransferFault,
+    ClosedRealm, ClosedRealmState, MissingBodies, RecoveryStatus, Reopening, StationStatus,
+    TransferFault,
 };
 pub(crate) use routes::build_router;
 pub use types::*;

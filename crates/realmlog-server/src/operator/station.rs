@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use realmlog_protocol::{
     KeyEpoch, RealmId, Resume, Signed, StationIdentity, Transfer, encode, reject,
 };
-use realmlog_station::Reopening;
+use realmlog_station::{MissingBodies, Reopening};
 use realmlog_transport::MemberList;
 use serde::Deserialize;
 use tokio::runtime::Handle;
@@ -49,6 +49,7 @@ pub(super) fn build_routes() -> Router<Arc<Node>> {
         .route("/member-list", post(accept_member_list))
         .route("/recovery-skip", post(skip_unreachable_organizations))
         .route("/reopening", post(reopen_realms))
+        .route("/missing-bodies", get(list_missing_bodies))
 }
 
 async fn get_identity(State(node): NodeState) -> Json<StationIdentity> {
@@ -174,6 +175,10 @@ async fn accept_member_list(
 
 async fn skip_unreachable_organizations(State(node): NodeState) -> RouteResult<()> {
     Ok(Json(node.station.skip_unreachable_organizations().await?))
+}
+
+async fn list_missing_bodies(State(node): NodeState) -> RouteResult<Vec<MissingBodies>> {
+    Ok(Json(node.station.list_missing_bodies().await?))
 }
 
 async fn reopen_realms(

@@ -182,11 +182,13 @@ pub(crate) enum OpeningUpdate {
     ListMembers(BTreeSet<OrganizationId>),
     /// Has no effect on a realm that this station governs without an opening.
     AddClaims(RealmId, Vec<Claim>),
-    /// Gives up every claim except that of `kept_commit`.
+    /// Gives up every claim except that of `kept_commit`, and sets [`RealmMark::KeptCount`].
     DropClaims {
         realm: RealmId,
         revision: u64,
         kept_commit: Option<CommitId>,
+        kept_count: u64,
+        abandoned_head: Option<u64>,
     },
     Reopen(Vec<RealmId>),
     /// Ends `Collecting`.
@@ -274,7 +276,23 @@ impl Machine {
                 }
             }
             OpeningUpdate::AddClaims(realm, claims) => self.add_claims(realm, claims)?,
-            OpeningUpdate::DropClaims { realm, revision, kept_commit } => {
+            OpeningUpdate::DropClaims {
+                realm,
+                revision,
+                kept_commit,
+                kept_count,
+                abandoned_head,
+            } => {
+                if self.has_phase(&realm, revision, RealmPhase::Collecting) {
+                    let abandoned_head = match MarkKind::KeptCount.read_mark(&self.ledger, &realm) {
+                        Some(RealmMark::KeptCount { abandoned_head: earlier_head, .. }) => {
+                            abandoned_head.max(earlier_head)
+                        }
+                        _ => abandoned_head,
+                    };
+                    let mark = RealmMark::KeptCount { commit_count: kept_count, abandoned_head };
+                    self.add_marks(batch, mark, &[realm])?;
+                }
                 self.change_opening(&realm, revision, |opening| {
                     for claim in &mut opening.claims {
                         claim.is_dropped = Some(claim.commit) != kept_commit;
@@ -348,6 +366,8 @@ impl Machine {
         drop(state);
         let Some(recovery) = recovery else { return Ok(()) };
         self.convert_legacy_claims(batch)?;
+        let overridden_realms = MarkKind::KeptCount.list_realms(&self.ledger);
+        self.remove_marks(batch, MarkKind::KeptCount, &overridden_realms)?;
         let state = &mut *self.shared.state.write();
         let mut openings = std::mem::take(&mut state.openings.realms);
         // The claims of an earlier recovery still count. Its overrides do not.

@@ -36,6 +36,9 @@ pub(crate) enum RealmMark {
     Forked,
     /// The messages that the realm lacks in this many commits had expired before its transfer to this station.
     ExpiredBeforeTransfer(u64),
+    /// In the last recovery, the operator has kept `commit_count` commits. That has also given up the
+    /// heads through `abandoned_head` that their nodes cannot send.
+    KeptCount { commit_count: u64, abandoned_head: Option<u64> },
 }
 
 /// The variant of a [`RealmMark`]. A realm has at most one mark of each kind.
@@ -50,6 +53,7 @@ pub(crate) enum MarkKind {
     LostTransfer,
     Forked,
     ExpiredBeforeTransfer,
+    KeptCount,
 }
 
 impl RealmMark {
@@ -75,6 +79,7 @@ impl RealmMark {
             Self::LostTransfer(_) => MarkKind::LostTransfer,
             Self::Forked => MarkKind::Forked,
             Self::ExpiredBeforeTransfer(_) => MarkKind::ExpiredBeforeTransfer,
+            Self::KeptCount { .. } => MarkKind::KeptCount,
         }
     }
 }
@@ -107,6 +112,7 @@ impl MarkKind {
             Self::LostTransfer => "recovery_lost_transfer",
             Self::Forked => "forked_by_former_station",
             Self::ExpiredBeforeTransfer => "expired_before_transfer",
+            Self::KeptCount => "recovery_kept_count",
         }
     }
 }

@@ -50,11 +50,11 @@ impl Node {
 
     /// Leaves out the messages past this or a former station's retention, which a member without that
     /// setting still has.
-    pub(super) fn select_unexpired_bodies(
+    pub(super) fn select_unexpired_bodies<T>(
         &self,
         realm: RealmId,
-        bodies: Vec<(Cursor, Body)>,
-    ) -> Result<Vec<(Cursor, Body)>, Rejection> {
+        bodies: Vec<(Cursor, T)>,
+    ) -> Result<Vec<(Cursor, T)>, Rejection> {
         let ledger = &self.ledgers.governed;
         let cutoff = ledger.get_expiry_cutoff();
         let expired_count = match MarkKind::ExpiredBeforeTransfer.read_mark(ledger, &realm) {

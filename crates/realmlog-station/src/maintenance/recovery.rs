@@ -9,6 +9,8 @@ mod decision;
 mod halt;
 mod key_reuse;
 mod local_log;
+mod missing_bodies;
+mod partial_reports;
 mod progress;
 mod realms;
 mod redactions;

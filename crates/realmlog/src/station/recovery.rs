@@ -10,8 +10,8 @@ use realmlog_client::files::read_json_file;
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId};
 use realmlog_server::identity::MembersFile;
 use realmlog_server::operator::{
-    ClosedRealm, ClosedRealmState, MemberView, OperatorClient, RecoveryStatus, Reopening,
-    StationStatus,
+    ClosedRealm, ClosedRealmState, MemberView, MissingBodies, OperatorClient, RecoveryStatus,
+    Reopening, StationStatus,
 };
 use realmlog_testkit::retry_until_ok;
 use serde_json::json;
@@ -150,7 +150,14 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         };
         let is_signing = nodes.get_leader_status().await?.signing_blocked_reason.is_none();
         let state = if is_signing { "the recovery lasts" } else { "the station signs nothing" };
-        ensure!(arguments.skip_unreachable, "{state} until {cause}; it keeps trying, {advice}");
+        ensure!(
+            arguments.skip_unreachable,
+            "{state} until {cause}; it keeps trying, {advice}{}",
+            format_realms(
+                &select_realms(&closed_realms, ClosedRealmState::MissingCommits),
+                format_failure
+            )
+        );
         node.post::<()>("/operator/station/recovery-skip", &()).await?;
         text += &format!("; its recovery lasts until {cause}");
         break;
@@ -172,6 +179,15 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
             format_realms(&waiting_realms, |closed| closed.realm.to_string())
         );
     }
+    let get_missing_bodies = || node.get::<Vec<MissingBodies>>("/operator/station/missing-bodies");
+    let missing_bodies = retry_until_ok(LEADER_TIMEOUT, get_missing_bodies).await?;
+    if !missing_bodies.is_empty() {
+        text += &format!(
+            "\n{} realms lack bodies that neither a node that has reported nor the archive has sent, and that read as `gone`; a member's `doctor --scrub` names a damaged copy:{}",
+            missing_bodies.len(),
+            format_realms(&Vec::from_iter(&missing_bodies), format_missing_bodies)
+        );
+    }
     text += &match lost_revocation_count {
         0 => "\na revocation or redaction after the backup is in force only if a peer that has reported or the archive had it; check recent ones".to_owned(),
         count => format!("\n{count} revocations after the backup are not in force; repeat them now"),
@@ -181,6 +197,7 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         "unreported_organizations": recovery.unreported_organizations,
         "is_member_list_awaited": recovery.is_member_list_awaited,
         "closed_realms": Vec::from_iter(status.closed_realms.iter().map(|closed| closed.realm)),
+        "missing_bodies": missing_bodies,
         "lost_revocation_count": lost_revocation_count,
         "realms_awaiting_commits": status.realms_awaiting_commits,
     });
@@ -265,6 +282,10 @@ async fn get_recovering_status(nodes: &StationNodes, key_epoch: KeyEpoch) -> Res
     Ok(status)
 }
 
+fn select_realms(realms: &[ClosedRealm], state: ClosedRealmState) -> Vec<&ClosedRealm> {
+    realms.iter().filter(|closed| closed.state == state).collect()
+}
+
 fn has_state(realms: &[ClosedRealm], state: ClosedRealmState) -> bool {
     realms.iter().any(|closed| closed.state == state)
 }
@@ -344,8 +365,7 @@ async fn describe_wait(
             "--members names the file of `realmlog consortium sign-members {certificate_id}`"
         ));
     }
-    let failing = closed_realms.iter().filter(|closed| closed.state == ClosedRealmState::Failing);
-    let failing = Vec::from_iter(failing);
+    let failing = select_realms(closed_realms, ClosedRealmState::Failing);
     if causes.is_empty() && recovery.lost_revocation_count == 0 {
         causes
             .push(format!("these realms are imported:{}", format_realms(&failing, format_failure)));
@@ -370,7 +390,12 @@ fn format_failure(closed: &ClosedRealm) -> String {
     format!("realm {} stays closed: {}", closed.realm, escape_text(&closed.reason))
 }
 
-fn format_realms(realms: &[&ClosedRealm], format_realm: impl Fn(&ClosedRealm) -> String) -> String {
+fn format_missing_bodies(missing: &MissingBodies) -> String {
+    let MissingBodies { realm, body_count, first_commit, last_commit } = missing;
+    format!("realm {realm}: {body_count} in commits {first_commit} to {last_commit}")
+}
+
+fn format_realms<T>(realms: &[&T], format_realm: impl Fn(&T) -> String) -> String {
     let lines = realms.iter().take(MAX_LISTED_REALMS).map(|it| format!("\n  {}", format_realm(it)));
     let mut text = String::from_iter(lines);
     if realms.len() > MAX_LISTED_REALMS {

@@ -82,6 +82,7 @@ impl Schedule<'_> {
         };
         match reopen("").await {
             Err(error) if error.to_string().contains("no node of its member") => {}
+            Err(error) if error.to_string().contains("has not sent its log") => {}
             result => return result,
         }
         // The refusal of a count lists the possible ones in ascending order.

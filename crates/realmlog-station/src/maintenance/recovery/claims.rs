@@ -15,9 +15,13 @@ use realmlog_transport::Link;
 use super::MAX_CONCURRENT_REALMS;
 use super::decision::{Settlement, settle_claims};
 use super::local_log::list_tenures;
+use super::partial_reports::{RealmFailure, RealmFailures};
 use crate::machine::{Claim, Command, OpeningUpdate, RealmPhase, StationState};
 use crate::maintenance::transfer_records::SignedLeaf;
 use crate::node::Node;
+
+/// Limits the requests that an unsigned head can cause.
+const MAX_DAMAGED_COMMITS: u64 = 1 << 20;
 
 /// One node's copy of one realm.
 #[derive(Clone, Copy)]
@@ -42,25 +46,68 @@ impl Node {
     }
 
     /// Collects the claims of the node at `link`, which belongs to `organization`, for `realms` or
-    /// for all. A realm that fails does not keep the others' claims from being replicated.
+    /// for all. Returns the realms that have failed, unless the node has stopped answering.
     pub(super) async fn collect_claims(
         &self,
         organization: OrganizationId,
         link: Link,
         realms: Option<&BTreeSet<RealmId>>,
-    ) -> Result<(), Rejection> {
+    ) -> Result<RealmFailures, Rejection> {
         let mut heads = self.get_peers()?.fetch_mirrored_heads(link).await?;
         heads.retain(|(realm, _)| realms.is_none_or(|realms| realms.contains(realm)));
         let collect = |(realm, number)| async move {
             let min_key_epoch = self.find_min_key_epoch(&realm)?;
-            self.collect_claim(Source { link, organization, realm, min_key_epoch }, number).await
+            let source = Source { link, organization, realm, min_key_epoch };
+            let rejection = match self.collect_claim(source, number).await {
+                Err(rejection) if rejection.code == ErrorCode::ReplicaBehind => rejection,
+                result => return result.map(|()| None),
+            };
+            if self.is_head_abandoned(&realm, number) {
+                return Ok(None);
+            }
+            match self.collect_intact_prefix(source, number).await {
+                Ok(()) | Err(Rejection { code: ErrorCode::ReplicaBehind, .. }) => {
+                    Ok(Some((realm, RealmFailure { unsent_head: Some(number), rejection })))
+                }
+                Err(rejection) => Err(rejection),
+            }
         };
-        let mut results = stream::iter(heads).map(collect).buffer_unordered(MAX_CONCURRENT_REALMS);
-        let mut result = Ok(());
-        while let Some(next_result) = results.next().await {
-            result = result.and(next_result);
+        let results = stream::iter(heads).map(collect).buffer_unordered(MAX_CONCURRENT_REALMS);
+        let results: Vec<_> = results.collect().await;
+        results.into_iter().filter_map(Result::transpose).collect()
+    }
+
+    /// Collects the claim of the last commit that `source` can send, unless that is `head_number`.
+    async fn collect_intact_prefix(
+        &self,
+        source: Source,
+        head_number: u64,
+    ) -> Result<(), Rejection> {
+        let peers = self.get_peers()?;
+        let can_send = |number| async move {
+            match peers.fetch_certified_commit(source.link, source.realm, number).await {
+                Err(Rejection { code: ErrorCode::ReplicaBehind, .. }) => Ok(false),
+                result => result.map(|_| true),
+            }
+        };
+        // The search starts at the head, because the node may have dropped its first commits.
+        let (mut number, mut failed_number, mut distance) = (head_number, head_number, 1_u64);
+        while !can_send(number).await? {
+            if number == 0 || distance > MAX_DAMAGED_COMMITS {
+                return Ok(());
+            }
+            failed_number = number;
+            number = head_number.saturating_sub(distance);
+            distance *= 2;
         }
-        result
+        while failed_number - number > 1 {
+            let middle = number.midpoint(failed_number);
+            match can_send(middle).await? {
+                true => number = middle,
+                false => failed_number = middle,
+            }
+        }
+        if number == head_number { Ok(()) } else { self.collect_claim(source, number).await }
     }
 
     /// The admissions of the local log do not raise it, since they may follow a claim's fork.

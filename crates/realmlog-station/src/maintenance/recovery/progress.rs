@@ -6,11 +6,12 @@ use std::sync::{Arc, Weak};
 
 use foldhash::HashMap;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use realmlog_protocol::{KeyEpoch, RealmId, Rejection, Timestamp};
+use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp};
 use realmlog_transport::NodeId;
 use tokio::sync::{OwnedMutexGuard, watch};
 
 use super::decision::Action;
+use super::partial_reports::RealmFailures;
 use super::realms::Step;
 use crate::errors::convert_ledger_error;
 use crate::machine::{Claim, Opening, RealmPhase, read_last_recovery};
@@ -36,6 +37,8 @@ pub(super) struct Progress {
     key_epoch: Option<KeyEpoch>,
     /// The nodes whose claims are replicated, unless their last report has failed.
     pub answered_nodes: BTreeSet<NodeId>,
+    /// For each node whose last report has run to its end, the realms that have failed in it.
+    pub report_failures: BTreeMap<NodeId, RealmFailures>,
     pub steps: BTreeMap<RealmId, Step>,
     pub lost_revocation_count: u64,
 }
@@ -113,11 +116,16 @@ impl Node {
             let step = self.lock_progress().steps.get(&realm).cloned();
             let step = step.filter(|step| Some(step.revision) == revision);
             let (state, reason) = match step.map(|step| (step.action, step.failure)) {
-                Some((Action::AwaitSources, _)) if !has_all_reports => (
-                    ClosedRealmState::AwaitingSources,
-                    "a source that has not reported may hold later commits or a revocation"
-                        .to_owned(),
-                ),
+                Some((Action::AwaitSources, _)) if !has_all_reports => {
+                    match self.describe_unsent_head(&realm) {
+                        Some(reason) => (ClosedRealmState::MissingCommits, reason),
+                        None => (
+                            ClosedRealmState::AwaitingSources,
+                            "a source that has not reported may hold later commits or a revocation"
+                                .to_owned(),
+                        ),
+                    }
+                }
                 Some((Action::Fetch(claim), _)) => (
                     ClosedRealmState::MissingCommits,
                     format!(
@@ -142,11 +150,13 @@ impl Node {
         realms.into_iter().map(describe_realm).collect()
     }
 
+    pub(super) fn format_organization(&self, id: &OrganizationId) -> String {
+        let record = self.transport.directory().get_organization(id);
+        record.and_then(|record| record.name.clone()).unwrap_or_else(|| id.to_string())
+    }
+
     fn describe_claim(&self, Claim { commit, key_epoch, holders, .. }: &Claim) -> String {
-        let format_holder = |id| {
-            let record = self.transport.directory().get_organization(id);
-            record.and_then(|record| record.name.clone()).unwrap_or_else(|| id.to_string())
-        };
+        let format_holder = |id| self.format_organization(id);
         let text = format!("commit {} ({}) of key epoch {key_epoch}", commit.number, commit.hash);
         match Vec::from_iter(holders.iter().map(format_holder)).join(", ") {
             names if names.is_empty() => text,
@@ -154,7 +164,7 @@ impl Node {
         }
     }
 
-    fn describe_override(&self, realm: &RealmId) -> String {
+    pub(super) fn describe_override(&self, realm: &RealmId) -> String {
         let counts = self.list_keepable_counts(realm).unwrap_or_default();
         format!("`station recover --reopen {realm}@COUNT` keeps one of {counts:?} commits")
     }

@@ -11,6 +11,7 @@ use realmlog_transport::{Link, NodeId};
 use tokio::time::sleep;
 
 use super::MAX_CONCURRENT_PEERS;
+use super::partial_reports::{RealmFailure, RealmFailures};
 use crate::machine::{OpeningUpdate, RecoveryProgress};
 use crate::maintenance::jobs::JobSet;
 use crate::maintenance::repeat_on_change;
@@ -101,25 +102,40 @@ impl Node {
         for node in nodes {
             let node_result = match has_gateway_answered {
                 true => self.collect_node_report(node).await,
-                false => result.clone(),
+                false => result.clone().map(|()| RealmFailures::new()),
             };
-            if node_result.is_err() {
-                self.lock_progress().answered_nodes.remove(&node);
+            let mut progress = self.lock_progress();
+            match node_result {
+                Ok(failures) => {
+                    let failure = failures.values().next();
+                    result = result.and(failure.map_or(Ok(()), |it| Err(it.rejection.clone())));
+                    progress.report_failures.insert(node, failures);
+                }
+                Err(rejection) => {
+                    progress.answered_nodes.remove(&node);
+                    progress.report_failures.remove(&node);
+                    result = result.and(Err(rejection));
+                }
             }
-            result = result.and(node_result);
         }
         result?;
         self.advance_recovery(RecoveryProgress::OrganizationReported(peer)).await
     }
 
-    async fn collect_node_report(&self, node: NodeId) -> Result<(), Rejection> {
-        self.collect_claims(node.organization, self.select_report_link(node), None).await?;
+    /// Returns the realms in which the report of `node` is incomplete.
+    async fn collect_node_report(&self, node: NodeId) -> Result<RealmFailures, Rejection> {
+        let link = self.select_report_link(node);
+        let mut failures = self.collect_claims(node.organization, link, None).await?;
         // From here on an import asks the node itself, so no commit is left out of both.
         self.lock_progress().answered_nodes.insert(node);
         for realm in self.ledgers.governed.list_realms_of_organization(&node.organization) {
-            self.recover_content(node, realm).await?;
+            if let Err(rejection) = self.recover_content(node, realm).await {
+                // A node that has stopped would cost one timeout for each further realm.
+                self.get_peers()?.fetch_mirrored_heads(link).await?;
+                failures.entry(realm).or_insert(RealmFailure { unsent_head: None, rejection });
+            }
         }
-        Ok(())
+        Ok(failures)
     }
 
     /// Returns once the station has the bodies and closed-realm redactions that `node` holds of the
@@ -156,8 +172,11 @@ impl Node {
         nodes.retain(|node| *node != self.transport.local_node());
         let request_commits = |node: NodeId| async move {
             let link = self.select_report_link(node);
-            if let Err(rejection) = self.collect_claims(node.organization, link, Some(realms)).await
-            {
+            let rejection = match self.collect_claims(node.organization, link, Some(realms)).await {
+                Ok(failures) => failures.into_values().next().map(|failure| failure.rejection),
+                Err(rejection) => Some(rejection),
+            };
+            if let Some(rejection) = rejection {
                 tracing::info!(%node, %rejection, "a node has not returned missing commits");
             }
         };

@@ -78,13 +78,16 @@ impl Node {
             || self.read_state().openings.listed_members.as_ref().is_none_or(is_listed)
     }
 
-    /// Lists the organizations that have a member in `realm`, have not reported, and still can.
+    /// Lists the organizations that have a member in `realm`, have not reported it, and still can.
     pub(super) fn list_silent_members(&self, realm: &RealmId) -> Vec<OrganizationId> {
         let ledger = self.ledgers.select_ledger(realm);
         let mut members = ledger.map(|it| it.list_current_organizations(realm)).unwrap_or_default();
         let directory = self.transport.directory();
         members.retain(|id| {
-            !self.has_reported(id) && !directory.is_peer_withdrawn(id) && self.may_be_admitted(id)
+            !self.has_reported(id)
+                && !self.has_reported_realm(id, realm)
+                && !directory.is_peer_withdrawn(id)
+                && self.may_be_admitted(id)
         });
         members
     }
