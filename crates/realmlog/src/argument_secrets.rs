@@ -4,9 +4,16 @@ use std::path::PathBuf;
 
 use clap::ArgMatches;
 use clap::error::{ContextKind, ContextValue, ErrorKind};
-use realmlog_client::secrets::{MIN_SECRET_LENGTH, REDACTION_MARKER, redact_path, redact_secrets};
+use realmlog_client::secrets::{
+    MIN_SECRET_LENGTH, REDACTION_MARKER, redact_path, redact_secrets, redact_setting,
+};
 
 use crate::offline_key::PASSPHRASE_VARIABLE;
+
+/// Compiles the static patterns that [`ArgumentSecrets::from_matches`] uses for some arguments.
+pub fn compile_patterns() {
+    redact_setting("");
+}
 
 /// Pairs of a text that an error must not quote, and its replacement.
 pub struct ArgumentSecrets(Vec<(String, String)>);

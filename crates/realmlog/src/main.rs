@@ -117,6 +117,9 @@ fn run_program(arguments: Vec<OsString>) -> u8 {
     let result = match cli.command.find_simulation_seed() {
         Some(seed) if !realmlog_simulator::is_active() => {
             realmlog_server::process::raise_open_file_limit();
+            // Compiling one changes the hash seeds of its thread. Otherwise the arguments decide
+            // whether this process does that or a simulated one.
+            argument_secrets::compile_patterns();
             realmlog_simulator::run_simulation(seed, run_program, arguments)
         }
         _ => run_command(cli).map(|()| 0),

@@ -31,6 +31,22 @@ async fn equal_seeds_give_equal_traces_in_separate_processes() {
     assert_ne!(trace_hashes[0], trace_hashes[1]);
 }
 
+/// Only a path that does not exist is searched for secrets, which compiles static patterns.
+#[tokio::test]
+async fn new_output_directory_does_not_change_the_hash_seeds_of_nodes() {
+    let kinds = "\
+        kill,kill_leader,pause,restart,power_loss,node_partition,one_way_node_partition,\
+        partial_partition,organization_partition,link_delay,clock_skew,slow_disk,full_disk,\
+        failed_sync,archive_outage,wiped_disk,stale_disk,corrupt_disk,packet_loss,\
+        connection_reset,slow_process,lying_peer,station_key_rotation,root_key_rotation,\
+        realm_transfer";
+    let arguments = format!("--seed 229 --duration 1 --load 50 --max-overlap 16 --kinds {kinds}");
+    let (cli, with_directory) = (Cli::new(), format!("{arguments} --output-directory run"));
+    let (first, second) =
+        tokio::join!(run_simulation(&cli, &arguments), run_simulation(&cli, &with_directory));
+    assert_eq!(first, second);
+}
+
 #[tokio::test]
 async fn random_schedules_keep_every_promise() {
     let run_seed = async |seed| run_simulation(&Cli::new(), &format!("--seed {seed}")).await;
