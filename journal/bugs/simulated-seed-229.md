@@ -24,3 +24,14 @@ The real process now always compiles them.
 
 A log of every trapped system call showed it: one process drew its hash keys between two `statx` calls in one run, and after them in the other.
 Most schedules do not depend on the shifted seeds. The new test's schedule did before the fix, but a change of the source can make it insensitive.
+
+## The repeated run
+
+On `e809c23a`, the last six with the fix of the trace. None had a violation. The machine's load was up to 117, so only 53 seeds fitted, not 220.
+
+| Seeds | Arguments | Passed |
+|---|---|---|
+| 201 to 248 | Those of seed 229. Each has `lossy_restore`, `repeated_restore` and `skipped_holder` | 48 of 48 |
+| 1001 to 1005 | `--duration 1 --kinds failed_transfer,lossy_restore,repeated_restore,skipped_holder,kill_leader,power_loss,realm_transfer,station_key_rotation` | 5 of 5 |
+
+The arguments of seed 229 are `--duration 1 --load 50 --max-overlap 16 --kinds lossy_restore,repeated_restore,skipped_holder,kill,kill_leader,pause,restart,power_loss,node_partition,one_way_node_partition,partial_partition,organization_partition,link_delay,clock_skew,slow_disk,full_disk,failed_sync,archive_outage,wiped_disk,stale_disk,corrupt_disk,packet_loss,connection_reset,slow_process,lying_peer,station_key_rotation,root_key_rotation,realm_transfer`.
