@@ -30,6 +30,17 @@ A scrub must not take such an erasure for damage. A new marker byte would say so
 I first designed a grace period per realm after a transfer to a shorter retention, so that a full former station could fetch its messages again. That made three expiry times, one of which depended on an unsigned announcement, and the archive could not follow it.
 Now the accepting operator confirms, and the former station does not delete bodies that it cannot fetch again.
 
+That second half was first a prediction: a full former station deleted its copy unless the announced retention would expire a message within a day. It lost messages when the period had been lengthened (`lengthened_retention_loses_kept_messages`),
+and by reading when it was unknown, was shortened later, or the fetch took longer. The release also did not check the mirror for bodies, which an oversized run omits.
+
+| Option | Result |
+|---|---|
+| Ask the new station at the release | Still a prediction: its operator can shorten the period afterwards |
+| The new station holds the bodies until they are fetched | Extends their expiry |
+| Let the second copy exceed `disk_budget` | Breaks the budget, and refuses other realms' writes meanwhile |
+| Move the bodies piece by piece | Would also end the stall. Not built: each node must erase its replicated copy separately, which scrubs, snapshots and backups must accept |
+| **Never delete first, and copy missing bodies from the governed ledger before the release** | No prediction. A full former station now stalls whatever the retention (`full_former_station`), where it used to fetch the realm again |
+
 A transfer to a longer retention lets the new station keep what it could already keep as a member. It gets no message that had expired.
 
 ## Recoveries and upgrades

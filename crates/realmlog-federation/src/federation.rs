@@ -362,6 +362,11 @@ impl Federation {
             .await
     }
 
+    /// Copies to the mirror the bodies of `realm` that it lacks and the governed ledger holds.
+    pub async fn copy_governed_bodies(&self, realm: RealmId) -> Result<()> {
+        self.0.copy_governed_bodies(realm).await
+    }
+
     /// Returns whether the station may release the realm whose governed head is its `transfer`,
     /// although the mirror has no later commit.
     pub async fn prepare_release(&self, transfer: RealmHead) -> Result<bool> {

@@ -1,17 +1,18 @@
-//! Lets a former station release a realm whose mirror cannot reach the next station's first commit,
-//! because the organization has no member or the disk has no room for a second copy.
+//! Prepares the release of a transferred realm. A former station with a member first copies its bodies
+//! to the mirror. One without a member cannot reach the next station's first commit, and asks for it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_ledger::{Ledger, RealmHead};
-use realmlog_protocol::{Hash, OrganizationId, RealmId, decode, encode};
+use realmlog_ledger::{BodyStatus, Ledger, Ledgers, RealmHead, RepairScope};
+use realmlog_protocol::{Cursor, Hash, OrganizationId, RealmId, decode, encode};
 use realmlog_store::disk::WriteClass;
 use realmlog_transport::{Channel, Link, Priority};
 use tokio::time::sleep;
 
+use crate::bodies::is_entitled_to_circle;
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{CommitReference, MAX_PAGE_BYTES};
@@ -104,15 +105,52 @@ impl Context {
         Ok(())
     }
 
+    /// Stores in the mirror each body of `realm` that it lacks, is entitled to, and finds in the governed
+    /// ledger. The new station is no substitute, because its retention can expire them at any time.
+    pub async fn copy_governed_bodies(self: &Arc<Self>, realm: RealmId) -> Result<()> {
+        let Ledgers { governed, mirror } = &self.ledgers;
+        let plan = mirror.plan_body_repair(&realm, RepairScope::All, |state, circle| {
+            is_entitled_to_circle(state, &self.organization, circle)
+        })?;
+        let Some(circles) = plan.map(|plan| Arc::new(plan.circles)) else { return Ok(()) };
+        let end_number = governed.get_commit_count(&realm).min(mirror.get_commit_count(&realm));
+        let mut start = Cursor { commit_number: 0, entry_index: 0 };
+        while start.commit_number < end_number {
+            let (mirror, circles) = (mirror.clone(), circles.clone());
+            let read_page = move || {
+                mirror.list_missing_bodies(&realm, start, |circle| circles.contains(circle))
+            };
+            let page = self.workers.run_job(true, read_page).await?;
+            for cursor in page.bodies.iter().map(|body| body.position) {
+                if cursor.commit_number < end_number {
+                    self.copy_governed_body(realm, cursor).await?;
+                }
+            }
+            start = page.next;
+        }
+        Ok(())
+    }
+
+    async fn copy_governed_body(self: &Arc<Self>, realm: RealmId, cursor: Cursor) -> Result<()> {
+        let governed = self.ledgers.governed.clone();
+        let stored =
+            self.workers.run_job(true, move || governed.read_entry(&realm, cursor)).await?;
+        let Some(BodyStatus::Present(body)) = stored.map(|stored| stored.body) else {
+            return Ok(());
+        };
+        let _reservation = self.reserve_history_room(realm, body.content.len() as u64).await?;
+        let (context, source) = (self.clone(), Link::Bulk(self.transport.local_node()));
+        let store_body = move || context.store_late_bodies(source, realm, vec![(cursor, body)]);
+        self.workers.run_job(true, store_body).await.map(drop)
+    }
+
     /// Returns whether the station may release the realm whose governed head is its `transfer`.
     pub async fn prepare_release(self: &Arc<Self>, transfer: RealmHead) -> Result<bool> {
         let RealmHead { realm, number, station, commit_hash, .. } = transfer;
-        let is_member = self.ledgers.governed.has_current_organization(&realm, &self.organization);
-        if is_member && !self.is_copy_stalled(&realm).await {
-            return Ok(false);
-        }
-        if is_member && self.may_expire_kept_messages(&station, &realm) {
-            tracing::warn!(%realm, "the new station's retention is shorter, so this node keeps its messages of the realm; raise disk_budget until a second copy fits");
+        if self.ledgers.governed.has_current_organization(&realm, &self.organization) {
+            if !self.has_space_for_page() {
+                tracing::warn!(%realm, "this node keeps a transferred realm until its mirror has a copy; raise disk_budget until the copy fits");
+            }
             return Ok(false);
         }
         self.register_peer(station);
@@ -122,8 +160,8 @@ impl Context {
         );
         let response = self.transport.call(link, SUCCESSOR_CHANNEL, &request, CALL_TIMEOUT).await?;
         let has_later_commit: bool = decode(&response)?;
-        if is_member || !has_later_commit {
-            return Ok(has_later_commit);
+        if !has_later_commit {
+            return Ok(false);
         }
         // Only this station can certify the removal of an organization that left in its tenure.
         let copy = self.pull_commits(realm, Link::Bulk(self.transport.local_node()).into(), number);
@@ -137,13 +175,15 @@ impl Context {
 
     /// Returns whether the mirror of `realm` waits for the room that the governed copy occupies.
     async fn is_copy_stalled(&self, realm: &RealmId) -> bool {
-        let budget = self.ledgers.mirror.get_disk_budget();
-        let has_room = || budget.has_room(WriteClass::Bulk, MAX_PAGE_BYTES.into());
-        if self.config.mirror_policy.kept_realms.contains(realm) || has_room() {
+        if self.config.mirror_policy.kept_realms.contains(realm) || self.has_space_for_page() {
             return false;
         }
         let next_number = self.get_next_number(realm);
         sleep(STALL_TIMEOUT).await;
-        !has_room() && self.get_next_number(realm) == next_number
+        !self.has_space_for_page() && self.get_next_number(realm) == next_number
+    }
+
+    pub fn has_space_for_page(&self) -> bool {
+        self.ledgers.mirror.get_disk_budget().has_room(WriteClass::Bulk, MAX_PAGE_BYTES.into())
     }
 }

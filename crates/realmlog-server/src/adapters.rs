@@ -183,6 +183,11 @@ impl PeerServices for FederationAdapter {
             .boxed()
     }
 
+    fn copy_governed_bodies(&self, realm: RealmId) -> BoxFuture<'static, Result<(), String>> {
+        let federation = self.0.clone();
+        async move { federation.copy_governed_bodies(realm).await.map_err(|error| error.to_string()) }.boxed()
+    }
+
     fn prepare_release(&self, transfer: RealmHead) -> BoxFuture<'static, bool> {
         let federation = self.0.clone();
         async move { federation.prepare_release(transfer).await.unwrap_or(false) }.boxed()

@@ -72,6 +72,9 @@ pub trait PeerServices: Send + Sync + 'static {
         cursors: Vec<Cursor>,
     ) -> BoxFuture<'static, Option<Vec<Option<Body>>>>;
 
+    /// Copies to the mirror the bodies of `realm` that it lacks and the governed ledger holds.
+    fn copy_governed_bodies(&self, realm: RealmId) -> BoxFuture<'static, Result<(), String>>;
+
     /// Returns whether the station may release the realm whose governed head is its `transfer`,
     /// although the mirror has no later commit.
     fn prepare_release(&self, transfer: RealmHead) -> BoxFuture<'static, bool>;

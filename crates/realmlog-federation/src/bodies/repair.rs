@@ -276,7 +276,7 @@ impl Context {
 
     /// Checks and stores bodies of applied commits, and copies those from a peer to the siblings.
     /// Returns the cursors of the stored ones.
-    pub(super) fn store_late_bodies(
+    pub fn store_late_bodies(
         &self,
         source: Link,
         realm: RealmId,

@@ -14,9 +14,6 @@ use crate::wire::StationRetention;
 /// The mirror's metadata that holds a [`StationExpiry`] under the id of each station.
 const METADATA_NAME: &str = "station_expiry";
 
-/// What a former station allows for fetching a released realm again.
-const REFETCH_DURATION_MS: u64 = 24 * 3_600_000;
-
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct StationExpiry {
     retention_ms: Option<u64>,
@@ -57,16 +54,6 @@ impl ExpiryFilter {
 impl Context {
     pub fn get_station_retention(&self, station: &OrganizationId) -> Option<Duration> {
         self.read_station_expiry(station).retention_ms.map(Duration::from_millis)
-    }
-
-    /// Returns whether `station` may expire messages of the governed `realm` that this node would keep,
-    /// before this node could fetch them again.
-    pub fn may_expire_kept_messages(&self, station: &OrganizationId, realm: &RealmId) -> bool {
-        let expiry = self.read_station_expiry(station);
-        let cutoff = expiry.get_cutoff(self.read_expiry_time().saturating_add(REFETCH_DURATION_MS));
-        let genesis = || self.ledgers.governed.read_commit_header(realm, 0).ok().flatten();
-        expiry.retention_ms.unwrap_or(u64::MAX) < self.get_own_retention().unwrap_or(u64::MAX)
-            && genesis().is_none_or(|header| header.timestamp < cutoff)
     }
 
     /// A message expires with the station that committed it, and with each later one. Nothing is

@@ -127,7 +127,15 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
         return Ok(());
     }
     if mirror_head.station != node.organization {
-        // The next station has certified a commit, so it holds the log and the bodies.
+        // The next station has certified a commit, so it holds the log and the unexpired bodies.
+        if let Some(peers) = node.peers.get() {
+            peers.copy_governed_bodies(realm).await.map_err(|error| {
+                reject!(
+                    StorageUnavailable,
+                    "realm {realm} is kept until its bodies are copied to the mirror: {error}"
+                )
+            })?;
+        }
         return node.release_realm(realm).await;
     }
     let Some(peers) = node.peers.get() else { return Ok(()) };

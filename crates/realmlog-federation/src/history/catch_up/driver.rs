@@ -147,14 +147,15 @@ impl Context {
     }
 
     /// Returns whether the next commit must come from this node's governed copy of `realm`, because
-    /// the realm's new station may have expired its messages.
+    /// only a page without bodies, such as those that the new station has expired, would fit.
     fn needs_own_bodies(&self, realm: &RealmId) -> bool {
         let governed = &self.ledgers.governed;
         governed.get_head(realm).is_some_and(|head| {
             head.station != self.organization
                 && head.number >= self.get_next_number(realm)
                 && !governed.has_incoming_copy(realm)
-                && self.may_expire_kept_messages(&head.station, realm)
+                && governed.has_current_organization(realm, &self.organization)
+                && !self.has_space_for_page()
         })
     }
 
