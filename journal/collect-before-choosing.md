@@ -33,7 +33,7 @@ Each fix had added a condition under which a report is deferred, invalidated, re
 
 ## A head that cannot be fetched
 
-A report skipped a head that its node could not send whenever the local log was longer, on the guess that the node had dropped that commit. Length does not exclude a fork. In `forks/damaged_head_hides_later_branch` the skipped head ended a shorter branch under a later key, so the abandoned branch won and `recover` exited with 0. The guess was wrong too: a mirror drops neither its head nor a transfer. Such a report now fails, so the realm stays closed and `recover` names the organization. Two exceptions keep two recoveries from waiting for each other, since a recovering node cannot certify its own commits: a head in a released log, which makes no claim when it is fetched either, and a head that the local log has as that organization's transfer to this station. The second compares a number and no hash. It is wrong only if that organization has lost its own tenure and holds another branch of exactly that length. A replicated claim without a hash would remove that exception and close only the one realm, but it needs a command that resolves it per node, and was not built.
+A report skipped a head that its node could not send whenever the local log was longer, on the guess that the node had dropped that commit. Length does not exclude a fork. In `forks/damaged_head_hides_later_branch` the skipped head ended a shorter branch under a later key, so the abandoned branch won and `recover` exited with 0. The guess was wrong too: a mirror drops neither its head nor a transfer. Such a report now fails, so the realm stays closed and `recover` names the organization. Two exceptions keep two recoveries from waiting for each other, since a recovering node cannot certify its own commits: a head in a released log, which makes no claim when it is fetched either, and a head that the local log has as that organization's transfer to this station. The second first compared only the number, which lost the commits of another branch of exactly that length. The station now asks for the hash, with a request that needs no certificate. A false answer gains nothing, since the node could also omit the head. A node of 0.3.0 cannot answer, so its report fails until it can send the commit. A replicated claim without a hash was rejected: it would close every realm that the station has taken over until the former station has recovered too.
 
 ## Costs
 

@@ -124,7 +124,7 @@ impl Exchange {
                 self.serve_segment(item).map_or(Response::NotFound, Response::Revocations)
             }
             Request::MirroredHeads => Response::MirroredHeads(Vec::new()),
-            Request::RemovalStation(_) => Response::NotFound,
+            Request::RemovalStation(_) | Request::CommitHash(_) => Response::NotFound,
             Request::TransferCertificate { hash, .. } => {
                 let certificate = self.transfer_certificates.get(hash).cloned();
                 certificate.map_or(Response::NotFound, Response::TransferCertificate)

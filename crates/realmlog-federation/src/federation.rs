@@ -246,6 +246,11 @@ impl Federation {
         self.0.fetch_mirrored_heads(link).await
     }
 
+    /// Returns the uncertified hash of commit `number` at `link`. Fails for a node of version 0.3.0.
+    pub async fn fetch_commit_hash(&self, link: Link, realm: RealmId, number: u64) -> Result<Hash> {
+        self.0.fetch_commit_hash(link, realm, number).await
+    }
+
     /// Returns commit `number` of the log at `link`, with the key that has certified it.
     pub async fn fetch_certified_commit(
         &self,

@@ -302,9 +302,9 @@ impl Context {
             }
             Request::Evidence(requests) if is_large_request(requests) => MAX_PAGE_BYTES as usize,
             Request::Revocations(_) => MAX_PAGE_BYTES as usize,
-            Request::TransferCertificate { .. } | Request::RemovalStation(_) => {
-                RESERVED_BYTES_PER_BODY
-            }
+            Request::TransferCertificate { .. }
+            | Request::RemovalStation(_)
+            | Request::CommitHash(_) => RESERVED_BYTES_PER_BODY,
             // Live commits wait for evidence, so a small request is never queued behind history.
             Request::Evidence(_) | Request::MirroredHeads => 0,
         };
@@ -430,6 +430,7 @@ impl Context {
                 encode(&self.serve_transfer_certificate(commit, hash))
             }
             Request::RemovalStation(realm) => encode(&self.serve_removal_station(caller, &realm)),
+            Request::CommitHash(commit) => encode(&self.serve_commit_hash(caller, commit)),
             Request::Revocations(request) => encode(&self.serve_revocations(caller, &request)),
             Request::Evidence(requests) => self.serve_evidence(caller, &requests),
         }

@@ -9,13 +9,13 @@ use std::time::Duration;
 use foldhash::HashMap;
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_ledger::RealmHead;
-use realmlog_protocol::{OrganizationId, RealmId};
-use realmlog_transport::Link;
+use realmlog_protocol::{Hash, OrganizationId, RealmId};
+use realmlog_transport::{Link, ProtocolVersion};
 
 use crate::context::{Context, build_variant_error};
-use crate::error::Result;
+use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route};
-use crate::wire::{AnnouncedHead, CertifiedHeaders, Message, Request, Response};
+use crate::wire::{AnnouncedHead, CertifiedHeaders, CommitReference, Message, Request, Response};
 
 const HEADS_TIMEOUT: Duration = Duration::from_secs(5);
 /// One certificate is enough to stop the station, so more are neither sent nor checked.
@@ -118,6 +118,30 @@ impl Context {
         self.transport.connect(link, HEADS_TIMEOUT).await?;
         match self.call_peer(link, &Request::MirroredHeads, HEADS_TIMEOUT).await? {
             Response::MirroredHeads(heads) => Ok(heads),
+            _ => Err(build_variant_error()),
+        }
+    }
+
+    /// Needs no certificate, so a node answers also while its station cannot sign.
+    pub fn serve_commit_hash(&self, caller: &OrganizationId, commit: CommitReference) -> Response {
+        let CommitReference { realm, number } = commit;
+        let is_visible = Some(number) <= self.get_last_visible_commit(&realm, caller);
+        let ledger = self.ledgers.select_ledger(&realm).filter(|_| is_visible);
+        match ledger.map_or(Ok(None), |ledger| ledger.read_commit_hash(&realm, number)) {
+            Ok(hash) => hash.map_or(Response::NotFound, Response::CommitHash),
+            Err(_) => Response::Unavailable,
+        }
+    }
+
+    /// Returns the answer of [`Self::serve_commit_hash`] at `link`.
+    pub async fn fetch_commit_hash(&self, link: Link, realm: RealmId, number: u64) -> Result<Hash> {
+        let session = self.transport.connect(link, HEADS_TIMEOUT).await?;
+        if session.protocol_version() < ProtocolVersion::V3 {
+            return Err(FederationError::Unavailable);
+        }
+        let request = Request::CommitHash(CommitReference { realm, number });
+        match self.call_peer(link, &request, HEADS_TIMEOUT).await? {
+            Response::CommitHash(hash) => Ok(hash),
             _ => Err(build_variant_error()),
         }
     }

@@ -215,6 +215,10 @@ impl PeerServices for FederationAdapter {
         convert_call(self.0.fetch_mirrored_heads(link))
     }
 
+    fn fetch_commit_hash(&self, link: Link, realm: RealmId, number: u64) -> PeerCall<'_, Hash> {
+        convert_call(self.0.fetch_commit_hash(link, realm, number))
+    }
+
     fn fetch_certified_commit(
         &self,
         link: Link,

@@ -5,7 +5,7 @@ use realmlog_ledger::{
     CertifiedCommit, CommitId, Fork, RealmHead, RedactionChain, UnconfirmedTakeover,
 };
 use realmlog_protocol::{
-    Body, Cursor, Entry, EvidenceId, KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp,
+    Body, Cursor, Entry, EvidenceId, Hash, KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp,
 };
 use realmlog_transport::{Link, NodeId, Transport};
 
@@ -108,6 +108,9 @@ pub trait PeerServices: Send + Sync + 'static {
 
     /// Returns how the log at `link` that ends with `last` conflicts with this node's, if it does.
     fn find_fork(&self, link: Link, realm: RealmId, last: CommitId) -> PeerCall<'_, Option<Fork>>;
+
+    /// Returns the uncertified hash of commit `number` at `link`. Fails for a node of version 0.3.0.
+    fn fetch_commit_hash(&self, link: Link, realm: RealmId, number: u64) -> PeerCall<'_, Hash>;
 
     /// Extends the mirror through commit `number` at `link`, with evidence and bodies. Stops before
     /// commits that the node has dropped, or that only own keys below `min_key_epoch` certify.

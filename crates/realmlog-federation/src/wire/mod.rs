@@ -198,6 +198,8 @@ pub enum Request {
     } = 6,
     /// Asks which station ordered the caller's removal from a realm.
     RemovalStation(RealmId),
+    /// Asks for the hash of a commit, without a certificate. Version 0.3.0 cannot decode it.
+    CommitHash(CommitReference),
 }
 
 impl Request {
@@ -295,6 +297,7 @@ pub enum Response {
     /// The node has dropped the caller's own commits, and no other node has supplied them.
     Dropped,
     RemovalStation(OrganizationId),
+    CommitHash(Hash),
 }
 
 /// Encodes a history page compactly, with a dictionary of its own.

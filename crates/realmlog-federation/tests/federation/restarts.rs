@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use realmlog_federation::RealmCondition;
 use realmlog_federation::wire::{
-    AnnouncedHead, HeadsKind, Message, Request, Response, STREAM_CHANNEL,
+    AnnouncedHead, CommitReference, HeadsKind, Message, Request, Response, STREAM_CHANNEL,
 };
 use realmlog_protocol::{RealmId, encode};
 use realmlog_transport::Link;
@@ -83,6 +83,18 @@ async fn a_sibling_that_cannot_serve_an_unknown_realm_does_not_block_its_station
     consortium.block_links(0, &[]);
 
     consortium.wait_for_head(&realm, &[1]).await;
+}
+
+#[tokio::test]
+async fn a_node_names_the_hash_of_a_commit_only_to_an_entitled_organization() {
+    let mut consortium = Consortium::start(&[1, 1, 1]);
+    let realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let (number, hash) = (realm.get_head().header.number, realm.get_head().hash);
+    let request = Request::CommitHash(CommitReference { realm: realm.id, number });
+
+    assert_eq!(consortium.send_request(0, 1, &request).await, Response::CommitHash(hash));
+    assert_eq!(consortium.send_request(2, 1, &request).await, Response::NotFound);
 }
 
 #[tokio::test]

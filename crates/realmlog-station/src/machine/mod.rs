@@ -368,6 +368,11 @@ impl Machine {
                 self.remove_recovery_marks(batch)?
             }
             Command::AdvanceRecovery(progress) => self.advance_recovery(batch, time, progress)?,
+            Command::ResumeSigning(key_epoch, progress) => {
+                if self.shared.state.read().get_key_epoch() == Some(key_epoch) {
+                    self.advance_recovery(batch, time, progress)?
+                }
+            }
             Command::ImportClosedRedactions(entries) => {
                 self.import_closed_redactions(batch, &entries)?
             }

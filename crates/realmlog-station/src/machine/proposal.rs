@@ -133,6 +133,8 @@ pub(crate) enum Command {
     /// Deletes the copy of a transfer that has failed.
     DiscardIncomingCopy(RealmId),
     UpdateSuccessions(super::SuccessionUpdate),
+    /// Like `AdvanceRecovery`, only under the given key epoch. It needs `SUCCESSION_VERSION`.
+    ResumeSigning(KeyEpoch, RecoveryProgress),
 }
 
 impl From<Command> for Proposal {

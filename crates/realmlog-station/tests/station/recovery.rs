@@ -1,11 +1,15 @@
 //! Which keys and sources a recovering station trusts, and what it does about missing commits.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use realmlog_core::testing::{TestOrganization, TestRealm};
 use realmlog_protocol::*;
 use realmlog_station::{ClientId, ClosedRealmState, Reopening, StationKeys};
-use realmlog_transport::{Channel, Frame, MemberList, Priority, Session, Transport};
+use realmlog_transport::{
+    Channel, Frame, LinkFaults, MemberList, PeerSelector, Priority, Session, Transport,
+};
 
 use crate::acceptances::{mirror_commits, mirror_commits_with_bodies, transfer_to_cluster};
 use crate::harness::*;
@@ -161,6 +165,83 @@ async fn head_under_a_key_that_was_retired_before_the_loss_closes_no_realm() {
     let has_ended = || node.station.get_status().recovery.is_none();
     wait_for("the end of the recovery", async || has_ended().then_some(())).await;
     assert_eq!(node.station.get_status().closed_realms, []);
+}
+
+#[tokio::test]
+async fn uncertified_head_counts_as_the_known_takeover_only_with_its_hash() {
+    let cluster = Cluster::start(1).await;
+    let (node, peers) = (cluster.wait_for_leader().await, Arc::<UnreachablePeers>::default());
+    let partner = start_partner(&cluster, 1, encode(&Vec::<u8>::new()));
+    let entry = partner.directory().get_own_organization().entry.clone();
+    node.transport.directory().insert_entry(entry).unwrap();
+    let mut former = TestOrganization::new(1, &Arc::default());
+    former.publish_evidence(cluster.keys.identity.list_evidence());
+    let owner = former.add_person();
+    let mut realm = TestRealm::create(&former, &owner, &former);
+    transfer_to_cluster(&cluster, &mut realm, &owner, &former);
+    commit_key(&cluster, 1, true).await;
+    mirror_commits(node, &mut realm, &former);
+    let takeover = node.ledgers.mirror.get_head(&realm.id).unwrap();
+    peers.reports.lock().unwrap().insert(former.id, vec![(realm.id, takeover.number)]);
+    *peers.uncertified_hash.lock().unwrap() = Some(Hash([9; 32]));
+    let has_reported = || {
+        let recovery = node.station.get_status().recovery;
+        recovery.is_none_or(|recovery| !recovery.unreported_organizations.contains(&former.id))
+    };
+
+    node.station.set_peer_services(peers.clone());
+
+    let has_retried = || peers.uncertified_request_count.load(Ordering::Relaxed) > 1;
+    wait_for("a second attempt", async || has_retried().then_some(())).await;
+    assert!(!has_reported(), "a head on another branch was skipped");
+    *peers.uncertified_hash.lock().unwrap() = Some(takeover.commit_hash);
+    wait_for("the former station's report", async || has_reported().then_some(())).await;
+}
+
+/// Starts a recovery under key `counter` at `leader`, with that key on every node of `cluster`.
+async fn start_recovery(cluster: &Cluster, leader: &TestNode, counter: u32) -> Signed<MemberList> {
+    let keys = certify_key(cluster, counter);
+    let StationAuthority { certificate_id, key_epoch, .. } = keys.identity.verify().unwrap();
+    leader.station.declare_data_loss(&[0, 1, 2], key_epoch).await.unwrap();
+    cluster.nodes.iter().for_each(|node| node.station.install_keys(keys.clone()).unwrap());
+    let is_committed = || leader.station.get_status().key_epoch == Some(key_epoch);
+    wait_for("the new key epoch", async || is_committed().then_some(())).await;
+    let list = MemberList { station_certificate: certificate_id, organizations: Vec::new() };
+    list.sign(cluster.network.get_consortium_key())
+}
+
+#[tokio::test]
+async fn delayed_completion_does_not_end_the_next_recovery() {
+    let cluster = Cluster::start(3).await;
+    for node in &cluster.nodes {
+        node.station.set_peer_services(Arc::<UnreachablePeers>::default());
+    }
+    let send_list = async |node: &TestNode, list: Signed<MemberList>| {
+        let send = async || node.station.accept_member_list(list.clone()).await.ok();
+        wait_for("the member list", send).await
+    };
+    // A member list is accepted only once all nodes have announced their version.
+    let leader = cluster.wait_for_leader().await;
+    send_list(leader, start_recovery(&cluster, leader, 1).await).await;
+    let has_ended = || cluster.nodes.iter().all(|it| it.station.get_status().recovery.is_none());
+    wait_for("the end of the first recovery", async || has_ended().then_some(())).await;
+    let (isolated_node, siblings) = cluster.nodes.split_first().unwrap();
+    let sibling_ids = siblings.iter().map(|node| node.transport.local_node()).collect();
+    isolated_node.transport.set_faults(LinkFaults::block(PeerSelector::Nodes(sibling_ids)));
+    let find_leader = async || siblings.iter().find(|node| node.station.is_leader());
+    let leader = wait_for("another leader", find_leader).await;
+    // The completion of this recovery waits for the isolated node's log of heads.
+    send_list(leader, start_recovery(&cluster, leader, 2).await).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    start_recovery(&cluster, leader, 3).await;
+    isolated_node.transport.set_faults(LinkFaults::default());
+
+    // A skip runs after the pending completion, and ends no recovery.
+    let skip = async || leader.station.skip_unreachable_organizations().await.ok();
+    wait_for("the skip", skip).await;
+    let recovery = leader.station.get_status().recovery;
+    assert!(recovery.expect("a recovery ended without its member list").is_member_list_awaited);
 }
 
 #[tokio::test]

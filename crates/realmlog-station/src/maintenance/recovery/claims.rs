@@ -122,7 +122,7 @@ impl Node {
         let head = match peers.fetch_certified_commit(link, realm, number).await {
             // A node that is recovering too cannot certify a commit, and may wait for this station.
             Err(Rejection { code: ErrorCode::ReplicaBehind, .. })
-                if !self.can_head_be_claim(source, number)? =>
+                if !self.can_head_be_claim(source, number).await? =>
             {
                 return Ok(());
             }
@@ -195,15 +195,28 @@ impl Node {
 
     /// Returns `false` if commit `number` is in a released log, or is the transfer from `source` to this
     /// station. A longer local log is not enough: a shorter branch under a later key outranks it.
-    fn can_head_be_claim(&self, source: Source, number: u64) -> Result<bool, Rejection> {
+    async fn can_head_be_claim(&self, source: Source, number: u64) -> Result<bool, Rejection> {
+        let Source { link, realm, organization, .. } = source;
+        if Some(number) < self.find_released_count(&realm)? {
+            return Ok(false);
+        }
         let is_takeover = |pair: &[(u64, OrganizationId)]| {
-            pair[0].1 == source.organization
+            pair[0].1 == organization
                 && (pair[1].0.checked_sub(1), pair[1].1) == (Some(number), self.organization)
         };
-        let has_takeover = [&self.ledgers.governed, &self.ledgers.mirror]
-            .into_iter()
-            .any(|ledger| list_tenures(ledger, &source.realm).windows(2).any(is_takeover));
-        Ok(!has_takeover && Some(number) >= self.find_released_count(&source.realm)?)
+        for ledger in [&self.ledgers.governed, &self.ledgers.mirror] {
+            if !list_tenures(ledger, &realm).windows(2).any(is_takeover) {
+                continue;
+            }
+            // The source can hold another branch of the same length.
+            let source_hash = self.get_peers()?.fetch_commit_hash(link, realm, number).await?;
+            let ledger = ledger.clone();
+            let read_hash = self.read_ledgers(move |_| ledger.read_commit_hash(&realm, number));
+            if read_hash.await? == Some(source_hash) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns `None` unless an own key that can have signed lost data has certified `commit`.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use realmlog_consensus::Priority;
-use realmlog_protocol::{RealmId, Rejection, require};
+use realmlog_protocol::{KeyEpoch, RealmId, Rejection, reject, require};
 use tokio::time::Instant;
 
 use super::MAX_REALMS_PER_PROPOSAL;
@@ -28,12 +28,36 @@ impl Node {
         Ok(())
     }
 
+    /// Commits `progress` for the recovery under `key_epoch`. Another one can have started while the
+    /// caller has waited for the logs of heads, and has its own sources.
+    async fn resume_signing(
+        &self,
+        key_epoch: KeyEpoch,
+        progress: RecoveryProgress,
+    ) -> Result<(), Rejection> {
+        self.replicate_command(Command::ResumeSigning(key_epoch, progress), Priority::High).await?;
+        self.maintenance.request_work();
+        require!(
+            self.read_state().get_key_epoch() == Some(key_epoch),
+            StationUnavailable,
+            "the recovery's key epoch {key_epoch} has been replaced"
+        );
+        Ok(())
+    }
+
+    /// Returns the key epoch of the recovery, once its realms have their openings.
+    fn find_begun_recovery_epoch(&self) -> Option<KeyEpoch> {
+        let state = self.read_state();
+        state.get_key_epoch().filter(|_| state.openings.has_begun)
+    }
+
     /// Ends the recovery if all sources have reported, and `steps` cover every claim.
     pub(super) async fn complete_recovery(
         &self,
         steps: &BTreeMap<RealmId, Step>,
     ) -> Result<(), Rejection> {
         let _guard = self.maintenance.recovery.planning_lock.lock().await;
+        let Some(key_epoch) = self.find_begun_recovery_epoch() else { return Ok(()) };
         let Some(recovery) = self.read_state().recovery.clone() else { return Ok(()) };
         let is_planned = |realm: &RealmId| {
             steps.get(realm).map(|step| step.revision)
@@ -45,7 +69,7 @@ impl Node {
         if !recovery.is_authority_restored {
             self.prepare_signing(false).await?;
         }
-        self.advance_recovery(RecoveryProgress::Completed).await?;
+        self.resume_signing(key_epoch, RecoveryProgress::Completed).await?;
         self.maintenance.archive_gaps.clear().await;
         tracing::info!("the station has recovered from all its peers");
         Ok(())
@@ -58,15 +82,16 @@ impl Node {
         if self.read_state().recovery.as_ref().is_none_or(|it| it.is_authority_restored) {
             return Ok(());
         }
-        require!(
-            self.read_state().openings.has_begun,
-            StationUnavailable,
-            "the recovery begins once every node of the station runs this version"
-        );
+        let key_epoch = self.find_begun_recovery_epoch().ok_or_else(|| {
+            reject!(
+                StationUnavailable,
+                "the recovery begins once every node of the station runs this version"
+            )
+        })?;
         self.prepare_signing(true).await?;
         // The logs of heads can now open a realm.
         self.lock_progress().steps.clear();
-        self.advance_recovery(RecoveryProgress::UnreachableOrganizationsSkipped).await
+        self.resume_signing(key_epoch, RecoveryProgress::UnreachableOrganizationsSkipped).await
     }
 
     /// Records what may be lost before the station signs again. Without `is_skip`, the operator has
