@@ -3,7 +3,7 @@
 use anyhow::Result;
 use realmlog_core::testing::TestRealm;
 use realmlog_protocol::limits::{BASIS_WINDOW_MILLISECONDS, MAX_ENTRIES_PER_COMMIT};
-use realmlog_protocol::{Action, Entry, ErrorCode, Generation, Handoff, RULES_VERSION, Signable};
+use realmlog_protocol::{Action, Entry, ErrorCode, Generation, Handoff, Signable};
 
 use super::Offer;
 use crate::fixture::Fixture;
@@ -92,7 +92,7 @@ async fn build_stale_basis(fixture: &mut Fixture) -> Result<Offer> {
 }
 
 async fn build_upgrade_to_current_version(fixture: &mut Fixture) -> Result<Offer> {
-    let upgrade = Action::RealmUpgrade { rules_version: RULES_VERSION };
+    let upgrade = Action::RealmUpgrade { rules_version: 1 };
     let entry = fixture.build_owner_entry(fixture.get_root_circle(), upgrade);
     offer_entry(fixture, entry)
 }

@@ -19,6 +19,7 @@ mod commits;
 mod events;
 mod evidence;
 mod preconditions;
+mod transactions;
 mod uncertified;
 
 use anyhow::Result;
@@ -60,6 +61,7 @@ pub fn list_cases() -> impl Iterator<Item = &'static Case> {
         authorization::CASES,
         preconditions::CASES,
         commits::CASES,
+        transactions::CASES,
         uncertified::CASES,
     ]
     .into_iter()
