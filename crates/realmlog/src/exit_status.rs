@@ -4,6 +4,7 @@ use std::io;
 
 use realmlog_client::{ClientError, Problem};
 use realmlog_protocol::{ErrorCode, Rejection, reject};
+pub use realmlog_tools::results::find_rejection;
 use serde_json::json;
 
 use crate::argument_secrets::ArgumentSecrets;
@@ -53,11 +54,6 @@ pub fn report_error(error: &anyhow::Error, secrets: &ArgumentSecrets, json: bool
         _ => find_rejection(error).map_or(ExitStatus::Failure, classify_rejection),
     };
     status as u8
-}
-
-/// Returns the stable code and the message of `error`, if it has a code.
-pub fn find_rejection(error: &anyhow::Error) -> Option<Rejection> {
-    error.downcast_ref().map(ClientError::to_rejection).or_else(|| error.downcast_ref().cloned())
 }
 
 fn classify_rejection(rejection: Rejection) -> ExitStatus {

@@ -8,11 +8,9 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::SignedDuration;
 use realmlog_client::{Author, BodyStatus, Committed, Content, get_current_time};
 use realmlog_protocol::Timestamp;
+pub use realmlog_tools::results::{describe_commit, format_name, shorten_id};
 use serde::Serialize;
-use serde_json::{Value, json};
-
-/// Digits of an id in a table. Commands accept such a prefix for the id.
-const SHORT_ID_LENGTH: usize = 12;
+use serde_json::Value;
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -42,11 +40,6 @@ impl Output {
         let text = format!("committed event {} at {}", committed.event_id, committed.get_cursor());
         self.print(&describe_commit(committed), text)
     }
-}
-
-pub fn describe_commit(committed: &Committed) -> Value {
-    let Committed { event_id, commit_number, .. } = committed;
-    json!({ "event_id": event_id, "commit_number": commit_number, "cursor": committed.get_cursor().to_string() })
 }
 
 /// Returns whether `character` can move the cursor, change colours or reorder text.
@@ -103,15 +96,6 @@ pub fn format_fields<L: Display>(fields: impl IntoIterator<Item = (L, String)>) 
     .join("\n")
 }
 
-pub fn shorten_id(id: impl Display) -> String {
-    format!("{id:.SHORT_ID_LENGTH$}")
-}
-
-/// Returns `name`, or without one the start of `id`.
-pub fn format_name(name: &Option<String>, id: impl Display) -> String {
-    name.clone().unwrap_or_else(|| shorten_id(id))
-}
-
 /// Formats `PERSON@ORGANIZATION`, followed by `/AGENT` for an agent. A person without a name or
 /// label is followed by their quoted display name.
 pub fn format_author(author: &Author) -> String {
@@ -158,6 +142,8 @@ pub fn create_progress_bar(item_count: usize) -> ProgressBar {
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     #[test]

@@ -1,15 +1,14 @@
 //! `realmlog circle`.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use clap::Subcommand;
-use realmlog_client::{CircleView, Client};
-use realmlog_protocol::{CircleDescriptor, reject};
+use realmlog_client::Client;
+use realmlog_protocol::reject;
+use realmlog_tools::results::list_paths;
 use serde_json::json;
 
 use super::Session;
-use crate::output::{format_name, format_table, shorten_id};
+use crate::output::{format_table, shorten_id};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -49,21 +48,4 @@ async fn create_circle(path: &str, client: &Client, session: &Session) -> Result
     session
         .output
         .print(&json!({ "realm": realm, "circle": circle }), format!("created circle {circle}"))
-}
-
-/// Returns each circle with its path, in order of path. `circles` has parents first.
-pub fn list_paths(circles: &[CircleView]) -> Vec<(String, &CircleView)> {
-    let mut paths = BTreeMap::new();
-    for view in circles {
-        let name = format_name(
-            &view.name.clone().filter(|name| CircleDescriptor::check_name(name).is_ok()),
-            view.id,
-        );
-        let parent = view.parent.and_then(|parent| paths.get(&parent));
-        let path = parent.map_or(name.clone(), |(parent_path, _)| format!("{parent_path}/{name}"));
-        paths.insert(view.id, (path, view));
-    }
-    let mut paths = Vec::from_iter(paths.into_values());
-    paths.sort_by(|(left, _), (right, _)| left.cmp(right));
-    paths
 }

@@ -8,8 +8,7 @@ use clap::{Arg, Args};
 use clap_complete::env::Shells;
 use clap_complete::{ArgValueCompleter, CompleteEnv, CompletionCandidate};
 use realmlog_client::Contexts;
-
-use super::circle::list_paths;
+use realmlog_tools::results::list_paths;
 
 /// The shell sets this variable when it calls the program for candidates.
 const REQUEST_VARIABLE: &str = "REALMLOG_COMPLETE";

@@ -3,15 +3,14 @@
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use jiff::{Span, SpanRelativeTo};
 use realmlog_client::Client;
 use realmlog_client::files::{check_file_is_creatable, lock_file};
 use realmlog_protocol::limits::MAX_BODY_BYTES;
 use realmlog_protocol::{CircleId, RealmId, reject, require};
+pub use realmlog_tools::queries::parse_duration;
 
 #[derive(Args)]
 pub struct CirclePath {
@@ -81,11 +80,4 @@ pub fn create_new_file(
     let _lock = lock_file(path)?;
     check_new_file(path)?;
     Ok(write(path)?)
-}
-
-pub fn parse_duration(text: &str) -> Result<Duration, String> {
-    let parse = || -> Result<Duration, jiff::Error> {
-        text.parse::<Span>()?.to_duration(SpanRelativeTo::days_are_24_hours())?.try_into()
-    };
-    parse().map_err(|_| "expected a duration such as 90s, 15m, 1h30m or 7d".to_owned())
 }

@@ -6,10 +6,10 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use realmlog_client::{CircleView, Client};
 use realmlog_protocol::{Action, CircleId, Role, require};
+use realmlog_tools::results::list_paths;
 use serde_json::json;
 
 use super::Session;
-use super::circle::list_paths;
 use super::input::CirclePath;
 use crate::output::{format_author, format_table, shorten_id};
 

@@ -1,7 +1,6 @@
 //! The commands of people and agents, which `docs/cli.md` describes. They use only the SDK.
 
 mod circle;
-mod circle_succession;
 pub mod completions;
 mod console;
 mod context;
@@ -10,7 +9,6 @@ mod enrolment;
 mod events;
 mod explain;
 mod grant;
-mod holds;
 mod identity;
 mod input;
 mod key;
@@ -21,14 +19,10 @@ mod offboarding;
 mod person;
 mod realm;
 mod record;
-mod record_access;
 mod redaction;
 mod restored_state;
-mod seen_version;
-mod seen_versions;
 mod session;
 mod status;
-mod version_files;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};

@@ -1,36 +1,25 @@
 //! `realmlog person offboard`.
-//!
-//! Only a person or a realm's admin can end a membership. The command therefore binds a temporary
-//! key to the person, which exists only in memory, and releases their holds and leaves each realm with it.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use futures::{StreamExt, stream};
 use realmlog_client::files::read_json_file;
-use realmlog_client::{
-    CircleReference, Client, Credential, GrantRequest, GrantView, RealmList, get_current_time,
-    get_home_directory,
-};
+use realmlog_client::{CircleReference, Client, Credential, GrantView, get_home_directory};
 use realmlog_protocol::{
-    Action, ControlAction, ErrorCode, Grant, GrantId, Identity, OrganizationId, PersonId, RealmId,
-    Rejection, Scope, SigningKey, require,
+    ControlAction, ErrorCode, Grant, GrantId, Identity, OrganizationId, PersonId, Rejection,
+    SigningKey, require,
 };
-use serde::Serialize;
+use realmlog_tools::offboarding::{
+    Departure, RealmOutcome, RealmPlan, is_temporary_grant, offboard_realms, restrict_request,
+};
 use serde_json::json;
 
 use super::Session;
-use super::circle_succession::hand_over_circles;
 use super::grant::{load_root_key, revoke_grants, submit_grant};
-use super::holds::{HoldReleaser, HoldReport};
 use super::person::{create_renewal, list_person_grants};
 use super::realm::format_organization;
 use crate::output::create_progress_bar;
-
-const TEMPORARY_KEY_LIFETIME: Duration = Duration::from_secs(60 * 60);
-const MAX_CONCURRENT_REALMS: usize = 64;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -48,30 +37,6 @@ pub struct Arguments {
     /// Sign with the root key, if you are not the administrator who enrolled the person
     #[arg(long, value_name = "FILE")]
     root_key: Option<PathBuf>,
-}
-
-#[derive(Clone, Copy)]
-struct RealmPlan {
-    new_owner: Option<Identity>,
-    keep_memberships: bool,
-}
-
-/// The result of leaving one realm.
-#[derive(Serialize)]
-struct RealmOutcome {
-    realm: RealmId,
-    /// Why the person is still a member, or may have further holds.
-    error: Option<Rejection>,
-    #[serde(flatten)]
-    holds: HoldReport,
-}
-
-/// What the temporary key has done and found.
-struct Departure {
-    outcomes: Vec<RealmOutcome>,
-    list: RealmList,
-    /// Where the person holds records in realms that they had left before.
-    former_holds: Vec<CircleReference>,
 }
 
 /// Succeeds once the keys are revoked. The output names the memberships that remain.
@@ -98,11 +63,18 @@ pub async fn offboard_person(
         ),
         Ok(request) => {
             let plan = RealmPlan { new_owner, keep_memberships: arguments.keep_memberships };
-            let departure = offboard_realms(request, key, plan, root_key, session).await;
-            let Departure { outcomes, list, former_holds } = departure.with_context(|| {
+            let departure = async {
+                let (_, bundle) = submit_grant(restrict_request(request), root_key, session).await?;
+                let person = Client::new(session.create_connection()?, Credential::new(key, bundle)?);
+                let progress = create_progress_bar(0);
+                let report_progress = |realm_count| { progress.set_length(realm_count as u64); progress.inc(1); };
+                anyhow::Ok(offboard_realms(&person, plan, report_progress).await?)
+            };
+            let departure = departure.await.with_context(|| {
                 format!("the keys are revoked; {}", format_repetition_hint(grant.person))
             })?;
-            is_complete = !plan.keep_memberships && !list.is_incomplete && outcomes.iter().all(|outcome| outcome.error.is_none());
+            is_complete = !plan.keep_memberships && departure.is_complete();
+            let Departure { outcomes, list, former_holds } = departure;
             report.lines.extend(outcomes.iter().flat_map(|outcome| format_outcome(outcome, plan)));
             report.value["realms"] = json!(outcomes);
             report.lines.extend(former_holds.iter().map(|CircleReference { realm, circle }| {
@@ -168,97 +140,6 @@ async fn resolve_new_owner(client: &Client, reference: &str, leaver: &Grant) -> 
         );
     }
     Ok(owner)
-}
-
-/// Returns whether `grant` has the terms of a temporary key, which outlives an interrupted command.
-pub fn is_temporary_grant(grant: &Grant) -> bool {
-    grant.is_offboarding_key(get_current_time())
-}
-
-/// Gives `request` the terms of a temporary key.
-fn restrict_request(mut request: GrantRequest) -> GrantRequest {
-    request.terms.delegation_depth = None;
-    request.with_scope(Scope::for_offboarding()).with_lifetime(TEMPORARY_KEY_LIFETIME)
-}
-
-/// Grants `key` as `request`, carries out `plan` in every open realm with it and revokes it.
-async fn offboard_realms(
-    request: GrantRequest,
-    key: SigningKey,
-    plan: RealmPlan,
-    root_key: Option<&SigningKey>,
-    session: &Session,
-) -> Result<Departure> {
-    let (grant_id, bundle) = submit_grant(restrict_request(request), root_key, session).await?;
-    let person = &Client::new(session.create_connection()?, Credential::new(key, bundle)?);
-    let list = list_final_realms(person).await?;
-    let former_holds = person.list_former_realm_holds().await?;
-    let open_views = list.realms.iter().filter(|view| !view.settings.closed);
-    let realms = Vec::from_iter(open_views.map(|view| view.id));
-    let progress = create_progress_bar(realms.len());
-    let releaser = &HoldReleaser::new(person);
-    let outcomes = stream::iter(realms).map(|realm| async move {
-        let mut holds = HoldReport::default();
-        let mut result = releaser.release_holds(realm, &mut holds).await;
-        // After leaving, a repetition of the command could no longer release the holds.
-        if !plan.keep_memberships && result.is_ok() {
-            result = leave_realm(person, realm, plan.new_owner).await;
-        }
-        RealmOutcome { realm, error: result.err().map(|error| error.to_rejection()), holds }
-    });
-    let outcomes =
-        outcomes.buffered(MAX_CONCURRENT_REALMS).inspect(|_| progress.inc(1)).collect().await;
-    person.revoke_grant(grant_id).await?;
-    Ok(Departure { outcomes, list, former_holds })
-}
-
-/// Lists the realms of `person` once the partners' stations have stored the revocation. Until then,
-/// a `realm.create` that was admitted earlier can still commit there.
-async fn list_final_realms(person: &Client) -> realmlog_client::Result<RealmList> {
-    let list = person.get_current_realm_list().await?;
-    let directory = person.list_organizations().await?;
-    if list.is_incomplete || directory.len() < 2 {
-        return Ok(list);
-    }
-    // The node delivers all its revocations, whatever the count.
-    let mut stations = match person.wait_for_revocation(0).await {
-        // Only a station without partners waits for its archive.
-        Err(error) if error.code() == ErrorCode::StorageUnavailable => return Ok(list),
-        result => result?.unreachable,
-    };
-    // A withdrawn partner never answers.
-    stations.retain(|id| directory.iter().any(|organization| organization.id == *id));
-    let mut list = person.get_current_realm_list().await?;
-    stations.retain(|id| !list.unreachable_stations.contains(id));
-    list.is_incomplete |= !stations.is_empty();
-    list.unreachable_stations.extend(stations);
-    Ok(list)
-}
-
-async fn leave_realm(
-    person: &Client,
-    realm: RealmId,
-    new_owner: Option<Identity>,
-) -> realmlog_client::Result<()> {
-    let send_departure =
-        async || person.send(realm, realm.get_root_circle(), Action::MemberLeave, "").await;
-    let leave = async {
-        hand_over_circles(person, realm, new_owner).await?;
-        match send_departure().await {
-            // Another owner or admin has left since the handover.
-            Err(error) if error.code() == ErrorCode::LastOwner && new_owner.is_some() => {
-                person.get_station_head(realm).await?;
-                hand_over_circles(person, realm, new_owner).await?;
-                send_departure().await
-            }
-            result => result,
-        }
-    };
-    match leave.await {
-        // The list came from a node that had not yet applied an earlier removal.
-        Err(error) if error.code() == ErrorCode::NotRealmMember => Ok(()),
-        result => result.map(drop),
-    }
 }
 
 fn format_outcome(

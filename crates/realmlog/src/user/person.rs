@@ -14,6 +14,7 @@ use realmlog_protocol::{
     ControlAction, ErrorCode, EvidenceBundle, Grant, GrantId, GrantKind, PersonId, PublicKey,
     SigningKey, reject, require,
 };
+use realmlog_tools::offboarding::is_temporary_grant;
 use serde_json::json;
 
 use super::grant::{load_root_key, print_issued, submit_grant, submit_revocations};
@@ -159,7 +160,7 @@ fn load_person_grant(client: &Client, path: &Path, person_id: &str) -> Result<Gr
         grant.organization
     );
     require!(
-        !offboarding::is_temporary_grant(grant),
+        !is_temporary_grant(grant),
         InvalidRequest,
         "{path:?} holds the temporary grant of an offboarding"
     );
@@ -174,7 +175,7 @@ fn load_person_grant(client: &Client, path: &Path, person_id: &str) -> Result<Gr
 
 /// Returns the one of a person's live `grants` that lasts longest.
 fn select_current_grant(grants: &[GrantView]) -> Result<Grant> {
-    let mut views = grants.iter().filter(|view| !offboarding::is_temporary_grant(&view.grant));
+    let mut views = grants.iter().filter(|view| !is_temporary_grant(&view.grant));
     let longest = views.clone().max_by_key(|view| view.grant.expires_at.unwrap_or(u64::MAX));
     let longest = longest.ok_or_else(|| {
         reject!(NotFound, "the person is offboarded; give their full id and --previous-bundle")

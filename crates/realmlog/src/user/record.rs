@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use realmlog_client::{Committed, RecordListQuery};
+use realmlog_client::RecordListQuery;
 use realmlog_protocol::{EventId, ExpectedVersion};
-use serde_json::{Value, json};
+use realmlog_tools::record_access::{ClaimOptions, RecordAccess, WriteOptions, require_value};
+use realmlog_tools::results::describe_put;
+use serde_json::json;
 
 use super::Session;
 use super::input::{CirclePath, ContentSource, parse_duration};
-use super::record_access::{ClaimOptions, RecordAccess, WriteOptions, require_value};
 use super::redaction::erase_record_values;
-use crate::output::{describe_commit, format_content, format_expiry, format_name, format_table};
+use crate::output::{format_content, format_expiry, format_name, format_table};
 
 /// Characters of a value that `record list` shows.
 const PREVIEW_LENGTH: usize = 60;
@@ -149,12 +150,6 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         &describe_put(&committed),
         format!("committed version {}", committed.get_record_version()),
     )
-}
-
-pub fn describe_put(committed: &Committed) -> Value {
-    let mut value = describe_commit(committed);
-    value["version"] = committed.get_record_version().into();
-    value
 }
 
 async fn print_value(access: &RecordAccess<'_>, key: &str, session: &Session) -> Result<()> {

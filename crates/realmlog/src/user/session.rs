@@ -7,9 +7,9 @@ use anyhow::Result;
 use clap::Args;
 use realmlog_client::{Client, Connection, Context, Contexts};
 use realmlog_protocol::require;
+use realmlog_tools::seen_versions::SeenVersions;
 
 use super::input::parse_duration;
-use super::seen_versions::SeenVersions;
 use crate::output::Output;
 
 #[derive(Args)]

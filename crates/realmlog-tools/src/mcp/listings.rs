@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::AgentTools;
 use super::budget::Body;
-use crate::user::circle::list_paths;
+use crate::results::list_paths;
 
 /// Records in one request. Their values can be far larger than a result.
 const RECORDS_PER_REQUEST: usize = 16;

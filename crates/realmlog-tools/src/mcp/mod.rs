@@ -1,4 +1,4 @@
-//! `realmlog mcp`: the SDK as Model Context Protocol tools, for one agent's credential.
+//! The SDK as Model Context Protocol tools, for one agent's credential.
 
 mod budget;
 mod cancellation;
@@ -11,7 +11,6 @@ mod waiting;
 use std::time::Duration;
 
 use anyhow::Result;
-use clap::Args;
 use realmlog_client::secrets::redact_secrets;
 use realmlog_client::{Client, EventOrder, EventQuery, RecordListQuery};
 use realmlog_protocol::{
@@ -27,48 +26,29 @@ use serde_json::{Value, json};
 
 use self::budget::{Body, Budget};
 use self::cancellation::RecentReads;
+pub use self::input::rewrite_request;
 use self::lenient::Lenient;
 use self::listings::{select_content, select_value};
 use self::parameters::*;
 use self::waiting::{WaitResult, wait_for_next_event};
-use super::events::{parse_time, resolve_author, resolve_query};
-use super::record::describe_put;
-use super::record_access::{ClaimOptions, RecordAccess, WriteOptions};
-use super::seen_versions::SeenVersions;
-use super::{Session, explain};
-use crate::exit_status::find_rejection;
-use crate::output::describe_commit;
+use crate::explanation::{ExplanationQuery, fetch_explanation};
+use crate::queries::{parse_time, resolve_author, resolve_query};
+use crate::record_access::{ClaimOptions, RecordAccess, WriteOptions};
+use crate::results::{describe_commit, describe_put, find_rejection};
+use crate::seen_versions::SeenVersions;
 
+pub const DEFAULT_MAX_RESULT_BYTES: u32 = 32 << 10;
 const DEFAULT_ITEM_LIMIT: usize = 50;
 const MAX_ITEM_LIMIT: usize = 1_000;
 const DEFAULT_WAIT_SECONDS: u64 = 30;
 const MAX_WAIT_SECONDS: u64 = 600;
 const DEFAULT_HOLD_SECONDS: u64 = 300;
 
-#[derive(Args)]
-pub struct Arguments {
-    /// The most bytes of JSON text in one tool result
-    #[arg(long, default_value_t = 32 << 10, value_name = "BYTES", value_parser = clap::value_parser!(u32).range(8 << 10..))]
-    max_result_bytes: u32,
-}
-
-struct AgentTools {
+pub struct AgentTools {
     seen_versions: SeenVersions,
     recent_reads: RecentReads,
     client: Client,
     budget: Budget,
-}
-
-pub async fn run(arguments: Arguments, session: &Session) -> Result<()> {
-    let tools = AgentTools {
-        seen_versions: session.create_seen_versions(true),
-        recent_reads: RecentReads::default(),
-        client: session.create_client()?,
-        budget: Budget(arguments.max_result_bytes as usize),
-    };
-    tools.reload_credential()?;
-    tools.serve((input::open_input(), tokio::io::stdout())).await?.waiting().await?;
-    Ok(())
 }
 
 #[tool_handler(
@@ -270,15 +250,14 @@ impl AgentTools {
         Parameters(input): Parameters<Lenient<ExplainParameters>>,
     ) -> CallToolResult {
         self.run_tool(input, |input| async move {
-            let arguments = explain::Arguments {
+            let arguments = ExplanationQuery {
                 path: input.circle,
                 action: input.action.parse()?,
                 key: input.key,
                 person: None,
                 role: Role::Writer,
             };
-            let mut explanation =
-                json!(explain::fetch_explanation(&self.client, &arguments).await?);
+            let mut explanation = json!(fetch_explanation(&self.client, &arguments).await?);
             // A scope can list thousands of realms and circles.
             if explanation.to_string().len() > self.budget.0 {
                 explanation["failing_link"]["grant"]["scope"] = "[too long to show]".into();
@@ -290,6 +269,19 @@ impl AgentTools {
 }
 
 impl AgentTools {
+    /// Fails unless `client` has an agent's credential.
+    pub fn new(client: Client, seen_versions: SeenVersions, max_result_bytes: u32) -> Result<Self> {
+        let budget = Budget(max_result_bytes as usize);
+        let tools = Self { seen_versions, recent_reads: RecentReads::default(), client, budget };
+        tools.reload_credential().map(|()| tools)
+    }
+
+    /// Serves the tools until standard input ends.
+    pub async fn serve_standard_streams(self) -> Result<()> {
+        self.serve((input::open_input(), tokio::io::stdout())).await?.waiting().await?;
+        Ok(())
+    }
+
     /// Picks up a file that `realmlog grant renew` has replaced.
     fn reload_credential(&self) -> Result<()> {
         require!(

@@ -11,7 +11,7 @@ use rmcp::service::RequestContext;
 use rmcp::{ErrorData, RoleServer};
 
 use super::AgentTools;
-use crate::user::seen_versions::{Cancellations, track_reads};
+use crate::seen_versions::{Cancellations, track_reads};
 
 /// Completed calls whose cancellation can still arrive.
 const MAX_RECENT_CALLS: usize = 256;

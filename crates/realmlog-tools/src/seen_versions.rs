@@ -34,6 +34,8 @@ pub struct SeenVersions {
     own_entries: Option<Mutex<HashMap<Hash, SeenVersion>>>,
     /// Selects entries in the files that no other worker uses.
     worker_name: Option<String>,
+    /// False if other processes serve the same agent without sharing files with this one.
+    has_files: bool,
     /// Those of the running calls that write.
     snapshots: Mutex<Vec<Weak<Snapshot>>>,
 }
@@ -45,8 +47,19 @@ impl SeenVersions {
         Self {
             own_entries: is_server.then(Mutex::default),
             worker_name,
+            has_files: true,
             snapshots: Mutex::default(),
         }
+    }
+
+    /// For one of several servers of an agent. A record that this one has not seen may have been
+    /// read through another, so a write without an expected version only creates it.
+    pub fn in_memory() -> Self {
+        Self { has_files: false, ..Self::for_worker(None, true) }
+    }
+
+    pub fn has_files(&self) -> bool {
+        self.has_files
     }
 
     pub fn get_worker_name(&self) -> Option<&str> {
@@ -100,7 +113,10 @@ impl SeenVersions {
     /// Returns the head version of the first listing of each listed prefix among `ids`, or `None`
     /// where it is unknown. `ids` must not be empty.
     pub fn find_listing_heads(&self, ids: &[Hash]) -> io::Result<Vec<Option<u64>>> {
-        let stored_states = load_listing_states(ids, self.worker_name.as_deref())?;
+        let stored_states = match self.has_files {
+            true => load_listing_states(ids, self.worker_name.as_deref())?,
+            false => vec![ReadState::Unread; ids.len()],
+        };
         let states = ids.iter().zip(stored_states).map(|(id, state)| match state {
             ReadState::Seen(_) => state,
             // An earlier process may have made the first listing under that name.
@@ -135,6 +151,7 @@ impl SeenVersions {
     fn find_current_state(&self, id: Hash) -> io::Result<ReadState> {
         match self.find_own_entry(id) {
             Some(entry) => Ok(ReadState::Seen(entry)),
+            None if !self.has_files => Ok(ReadState::Unread),
             None => load_read_state(id, self.worker_name.as_deref()),
         }
     }
@@ -142,7 +159,10 @@ impl SeenVersions {
     /// On an error, the caller must not deliver the reads among `observations`.
     pub fn store_observations(&self, observations: &[(Hash, Observation)]) -> io::Result<()> {
         self.extend_snapshots(observations);
-        let result = save_observations(observations, self.worker_name.as_deref());
+        let result = match self.has_files {
+            true => save_observations(observations, self.worker_name.as_deref()),
+            false => Ok(()),
+        };
         let Some(own_entries) = &self.own_entries else { return result };
         let mut own_entries = own_entries.lock().unwrap();
         if own_entries.len() >= MAX_OWN_ENTRIES {

@@ -3,7 +3,7 @@
 use realmlog_client::{Client, ClientError, MemberView, Result};
 use realmlog_protocol::{Action, ErrorCode, Identity, RealmId, Role, reject};
 
-use super::offboarding::is_temporary_grant;
+use super::is_temporary_grant;
 
 /// Gives the role of `person` to `new_owner` in the root circle if no other owner has a key, and in
 /// each child circle that has other members and no other admin with a key. Fails with `last_owner`

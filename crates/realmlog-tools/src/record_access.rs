@@ -149,6 +149,7 @@ impl RecordAccess<'_> {
 
     async fn resolve_expected_version(&self, key: &str) -> Result<ExpectedVersion> {
         match self.find_read_state(key)? {
+            ReadState::Unread if !self.seen_versions.has_files() => Ok(ExpectedVersion::Absent),
             ReadState::Unread => self.resolve_unread_version(key).await,
             ReadState::Seen(seen) => Ok(seen.version),
             ReadState::Unknown => Err(self.report_unknown_version(key)),

@@ -1,4 +1,4 @@
-//! Rewrites the requests on standard input, so that rmcp's parser neither changes nor drops any.
+//! Rewrites requests, so that rmcp's parser neither changes nor drops any.
 //!
 //! That parser rounds numbers to `f64`, and ignores a line with an unpaired surrogate or deep nesting.
 
@@ -29,7 +29,7 @@ pub fn open_input() -> impl AsyncRead + Send + Unpin + 'static {
     tokio::spawn(async move {
         let mut lines = BufReader::new(tokio::io::stdin()).split(b'\n');
         while let Some(line) = lines.next_segment().await? {
-            writer.write_all(&rewrite_line(&line)).await?;
+            writer.write_all(&rewrite_request(&line)).await?;
             writer.write_all(b"\n").await?;
         }
         std::io::Result::Ok(())
@@ -37,7 +37,8 @@ pub fn open_input() -> impl AsyncRead + Send + Unpin + 'static {
     reader
 }
 
-fn rewrite_line(line: &[u8]) -> Vec<u8> {
+/// Returns the JSON-RPC message `line` in the form that the tools expect from every transport.
+pub fn rewrite_request(line: &[u8]) -> Vec<u8> {
     let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
     let line = wrap_arguments(line).unwrap_or_else(|| line.to_vec());
     match (serde_json::from_slice::<Value>(&line), serde_json::from_slice(&line)) {

@@ -1,0 +1,11 @@
+//! What the command-line client and the access server share. All of it uses only the SDK.
+
+pub mod explanation;
+pub mod mcp;
+pub mod offboarding;
+pub mod queries;
+pub mod record_access;
+pub mod results;
+mod seen_version;
+pub mod seen_versions;
+mod version_files;
