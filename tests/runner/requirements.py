@@ -37,7 +37,7 @@ VOLUME_PATTERN = r"LoopVolume|open_fixture|move_\w+_to_volume|mkfs"
 REQUIREMENTS = [
     Requirement(
         "root and namespaces",
-        rf'{VOLUME_PATTERN}|mount_file_system|"u?mount"|"(ip|tc|nft)[" ]|unshare|setpriv|chown|\buser=',
+        rf'{VOLUME_PATTERN}|mount_file_system|NameServer|"u?mount"|"(ip|tc|nft)[" ]|unshare|setpriv|chown|\buser=',
         has_namespaces,
     ),
     Requirement("loop devices", VOLUME_PATTERN, lambda: is_successful("losetup", "--find")),

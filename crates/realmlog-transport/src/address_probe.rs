@@ -60,8 +60,10 @@ impl Transport {
 }
 
 async fn probe_address(shared: Arc<Shared>, sibling: NodeId, expected: (String, Vec<u8>)) {
-    // `connect_tls` records a success.
-    let _ = timeout(HANDSHAKE_TIMEOUT, connect_tls(&shared, &expected.0, sibling)).await;
+    if let Ok(address) = shared.resolvers.resolve_peer(sibling, &expected.0).await {
+        // `connect_tls` records a success.
+        let _ = timeout(HANDSHAKE_TIMEOUT, connect_tls(&shared, &address, sibling)).await;
+    }
     let states = &shared.sibling_addresses.0;
     states.lock().entry(sibling.index).or_default().probed = Some(expected);
     sleep(PROBE_INTERVAL).await;

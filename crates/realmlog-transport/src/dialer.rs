@@ -1,17 +1,19 @@
 //! Opens connections, and keeps sibling and organization links connected.
 
 mod pacer;
+mod resolvers;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::TcpStream;
+use realmlog_net::connect_to_any;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::pacer::DialPacer;
+pub(crate) use self::resolvers::{PeerResolvers, ResolvedAddress};
 use crate::handshake::{
     Greeting, HANDSHAKE_TIMEOUT, Purpose, Request, Response, SessionInfo, Verdict, read_message,
     write_message,
@@ -44,14 +46,16 @@ pub(crate) async fn dial_node(
     let Some(address) = shared.directory.get_address(target) else {
         return Err(io::Error::other(format!("node {target} is not in the directory")));
     };
-    let handshake = request_session(shared, &address.peer_address, target, purpose);
-    let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from).flatten();
-    result.map_err(|error| io::Error::other(format!("{}: {error}", address.peer_address)))
+    let attempt = async {
+        let resolved = shared.resolvers.resolve_peer(target, &address.peer_address).await?;
+        timeout(HANDSHAKE_TIMEOUT, request_session(shared, &resolved, target, purpose)).await?
+    };
+    attempt.await.map_err(|error| io::Error::other(format!("{}: {error}", address.peer_address)))
 }
 
 async fn request_session(
     shared: &Arc<Shared>,
-    address: &str,
+    address: &ResolvedAddress<'_>,
     target: NodeId,
     purpose: Purpose,
 ) -> io::Result<DialOutcome> {
@@ -70,14 +74,14 @@ async fn request_session(
 
 pub(crate) async fn connect_tls(
     shared: &Shared,
-    address: &str,
+    address: &ResolvedAddress<'_>,
     target: NodeId,
 ) -> io::Result<TlsStream> {
     shared.faults.delay_handshake(target).await;
-    let socket = timeout(TCP_CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    let socket = timeout(TCP_CONNECT_TIMEOUT, connect_to_any(&address.socket_addresses)).await??;
     let stream = shared.tls.connect(socket).await?;
     if target.organization == shared.local_node.organization {
-        shared.sibling_addresses.record_connection(target.index, address, &stream);
+        shared.sibling_addresses.record_connection(target.index, address.published, &stream);
     }
     Ok(stream)
 }

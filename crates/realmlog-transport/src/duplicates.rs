@@ -67,7 +67,8 @@ pub(crate) async fn check_sibling_process(
 /// Fails unless some process of the node of `new` answers at its published address.
 async fn is_at_published_address(shared: &Shared, new: &SessionInfo) -> io::Result<bool> {
     let address = shared.directory.get_address(new.peer).ok_or(io::ErrorKind::NotFound)?;
-    let mut stream = connect_tls(shared, &address.peer_address, new.peer).await?;
+    let address = shared.resolvers.resolve_peer(new.peer, &address.peer_address).await?;
+    let mut stream = connect_tls(shared, &address, new.peer).await?;
     if get_peer_key(&stream) == Some(&new.tls_key) {
         return Ok(true);
     }

@@ -18,7 +18,7 @@ use crate::acceptor::accept_connections;
 use crate::address_probe::SiblingAddresses;
 use crate::counters::{AtomicCounters, TransportCounters};
 use crate::descriptors::DescriptorBudget;
-use crate::dialer::{DialOutcome, dial_node, ensure_link};
+use crate::dialer::{DialOutcome, PeerResolvers, dial_node, ensure_link};
 use crate::directory::Directory;
 use crate::duplicates::{DUPLICATE_CHANNEL, DuplicateNotices};
 use crate::error::{DirectoryError, TransportError};
@@ -68,6 +68,7 @@ pub(crate) struct Shared {
     pub gateway: watch::Sender<Gateway>,
     pub sessions: SessionTable,
     pub sibling_addresses: SiblingAddresses,
+    pub resolvers: PeerResolvers,
     pub duplicate_notices: Arc<DuplicateNotices>,
     pub probed_processes: ProbedProcesses,
     pub handlers: HandlerTable,
@@ -130,6 +131,7 @@ impl Transport {
             gateway: watch::Sender::default(),
             sessions: SessionTable::default(),
             sibling_addresses: SiblingAddresses::default(),
+            resolvers: PeerResolvers::default(),
             duplicate_notices: Arc::default(),
             probed_processes: ProbedProcesses::default(),
             handlers: HandlerTable::new(),

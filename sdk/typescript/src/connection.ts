@@ -16,6 +16,7 @@ import { NodeHealth } from "./health.js";
 import { type Station, verifyStationIdentity } from "./proofs.js";
 import type { StationIdentity } from "./protocol.js";
 import { describeFileError } from "./redaction.js";
+import { createLookup } from "./resolver.js";
 import { parseJson } from "./types.js";
 import { UploadRate } from "./upload.js";
 
@@ -108,7 +109,8 @@ export class Connection {
       (origin) => (signal: AbortSignal) => this.#sendProbe(origin, signal),
     );
     this.#health = probes.map((probe, index) => new NodeHealth(probe, probes.toSpliced(index, 1)));
-    const connect = { ca: caCertificate ? readCertificates(caCertificate) : undefined, timeout };
+    const ca = caCertificate ? readCertificates(caCertificate) : undefined;
+    const connect = { ca, timeout, lookup: createLookup() };
     this.#agent = new Agent({ connect, bodyTimeout: timeout });
   }
 

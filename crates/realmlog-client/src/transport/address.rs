@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use http::Uri;
 use http::uri::{Authority, PathAndQuery, Scheme};
+use realmlog_net::{HostResolver, connect_to_any};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::pipelining::parse_decimal;
@@ -33,8 +33,7 @@ pub(super) struct Address {
     /// `scheme://authority` in lowercase.
     pub url: String,
     pub authority: Authority,
-    host: String,
-    port: u16,
+    resolver: Arc<HostResolver>,
     tls: Option<(TlsConnector, ServerName<'static>)>,
     scheme: Scheme,
 }
@@ -66,8 +65,10 @@ impl Address {
         Ok(Self {
             url: url.to_owned(),
             authority: authority.parse()?,
-            host: host.to_owned(),
-            port: port.unwrap_or(default_port),
+            resolver: Arc::new(HostResolver::new(match port {
+                Some(_) => authority.to_owned(),
+                None => format!("{authority}:{default_port}"),
+            })),
             tls,
             scheme: scheme.parse()?,
         })
@@ -81,7 +82,7 @@ impl Address {
     /// Connects, and offers `protocols` if the endpoint has TLS. The flag is false if the server
     /// has ruled out HTTP/2.
     pub async fn open_socket(&self, protocols: &[&[u8]]) -> io::Result<(Socket, bool)> {
-        let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        let socket = connect_to_any(&self.resolver.resolve_addresses().await?).await?;
         socket.set_nodelay(true)?;
         let Some((connector, name)) = &self.tls else { return Ok((Box::new(socket), true)) };
         let protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
@@ -136,7 +137,8 @@ mod tests {
     #[test]
     fn plaintext_is_accepted_only_for_loopback() {
         for url in ["http://127.0.0.1:7000", "http://localhost:7000/", "http://[::1]:7000"] {
-            assert_eq!(Address::parse(url, None).unwrap().port, 7000);
+            let address = Address::parse(url, None).unwrap();
+            assert!(address.resolver.get_host_and_port().ends_with(":7000"), "{url}");
         }
         for url in ["http://node.example:7000", "127.0.0.1:7000", "http://127.0.0.1/v1", ""] {
             assert!(Address::parse(url, None).is_err(), "{url}");
