@@ -30,7 +30,7 @@ Bodies are over half of the bytes, and are overwritten in place. The manifest ge
 ## Measured
 
 `mirror_damage.rs` of the ledger's tests flips bits at fixed steps through every kind of file, with and without a checkpoint, and truncates or removes each file. Index, state and manifest cost
-nothing. A body costs that body. In the record log, at least nine of ten offsets need at most one commit from a peer. The others hit an id that later records refer to.
+nothing. A body costs that body. In the record log, each offset needs at most one commit from a peer, since [shared literals are restored](shared-literals.md).
 
 ## What remains
 

@@ -1,36 +1,48 @@
 //! Repairs the mirror's damage from other nodes: a body in place, and anything else by a rebuild.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId};
+use foldhash::HashMap;
+use realmlog_protocol::{Body, Commit, Cursor, OrganizationId, RealmId};
 use realmlog_transport::Link;
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::wire::{PageRequest, Request, Response};
+use crate::wire::{PageRequest, Request, Response, decode_page};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The pause after an attempt that has left damage, in multiples of its duration.
 const RETRY_PAUSE_FACTOR: u32 = 4;
 
+type SuppliedCommits = HashMap<(RealmId, u64), Commit>;
+
+/// The results of reading every record of a damaged mirror.
+struct DamageSurvey {
+    /// See [`realmlog_ledger::Ledger::list_realms_with_gaps`].
+    gaps: Vec<(RealmId, u64)>,
+    /// See [`realmlog_ledger::Ledger::restore_literals`].
+    unreadable_commits: Vec<(RealmId, u64)>,
+    supplied_commits: SuppliedCommits,
+}
+
 impl Context {
     /// Runs until the federation layer shuts down. Without damage, each round takes two locks.
     pub async fn run_mirror_repair(self: Arc<Self>) {
-        let mut gaps = None;
+        let mut survey = None;
         loop {
             let start = Instant::now();
-            if let Err(error) = self.repair_mirror(&mut gaps).await {
+            if let Err(error) = self.repair_mirror(&mut survey).await {
                 tracing::warn!(%error, "cannot repair the mirror");
             }
             sleep(POLL_INTERVAL.max(start.elapsed() * RETRY_PAUSE_FACTOR)).await;
         }
     }
 
-    /// `gaps` caches [`realmlog_ledger::Ledger::list_realms_with_gaps`], which reads every record.
-    async fn repair_mirror(self: &Arc<Self>, gaps: &mut Option<Vec<(RealmId, u64)>>) -> Result<()> {
+    async fn repair_mirror(self: &Arc<Self>, survey: &mut Option<DamageSurvey>) -> Result<()> {
         let damage = self.ledgers.mirror.get_mirror_damage();
         let bodies = Vec::from_iter(damage.bodies.into_keys());
         for bodies in bodies.chunk_by(|left, right| left.0 == right.0) {
@@ -42,18 +54,48 @@ impl Context {
             run_blocking(move || ledgers.continue_salvage()).await?;
         }
         if damage.first_error.is_some() {
-            let mirror = self.ledgers.mirror.clone();
-            let known_gaps = match gaps.take() {
-                Some(known_gaps) => known_gaps,
-                None => run_blocking(move || mirror.list_realms_with_gaps()).await?,
+            let survey = match survey {
+                Some(survey) => survey,
+                None => survey.insert(self.survey_damage(HashMap::default()).await?),
             };
             // A rebuilt mirror would serve a realm only up to its gap, and this one serves the rest.
-            for (realm, number) in gaps.insert(known_gaps) {
-                if !self.has_commit_source(*realm, *number).await {
-                    return Ok(());
+            for (realm, number) in survey.gaps.clone() {
+                if !self.has_commit_source(realm, number).await {
+                    return self.supply_unreadable_commits(survey).await;
                 }
             }
             self.ledgers.mirror.request_rebuild();
+        }
+        Ok(())
+    }
+
+    async fn survey_damage(&self, supplied_commits: SuppliedCommits) -> Result<DamageSurvey> {
+        let mirror = self.ledgers.mirror.clone();
+        run_blocking(move || {
+            let unreadable_commits =
+                mirror.restore_literals(supplied_commits.values().cloned().collect())?;
+            let gaps = mirror.list_realms_with_gaps()?;
+            Ok(DamageSurvey { gaps, unreadable_commits, supplied_commits })
+        })
+        .await
+    }
+
+    /// Fetches copies of the unreadable commits, to whose literals other realms' records can refer, and
+    /// repeats `survey` if one is new.
+    async fn supply_unreadable_commits(&self, survey: &mut DamageSurvey) -> Result<()> {
+        let (mut commits, mut failed_realms) = (survey.supplied_commits.clone(), Vec::new());
+        for &(realm, number) in &survey.unreadable_commits {
+            if !commits.contains_key(&(realm, number)) && !failed_realms.contains(&realm) {
+                let page = self.find_page(realm, number..number + 1).await;
+                let page = page.and_then(|bytes| decode_page(&bytes).ok());
+                match page.and_then(|page| page.certified.run.commits.into_iter().next()) {
+                    Some(commit) => drop(commits.insert((realm, number), commit)),
+                    None => failed_realms.push(realm),
+                }
+            }
+        }
+        if commits.len() > survey.supplied_commits.len() {
+            *survey = self.survey_damage(commits).await?;
         }
         Ok(())
     }
@@ -96,7 +138,8 @@ impl Context {
                 break;
             }
             let probe = PageRequest::for_authority_probe(realm, commit_count.saturating_sub(1));
-            let is_authority = station_links.contains(&link) && self.has_page(link, probe).await;
+            let is_authority =
+                station_links.contains(&link) && self.request_page(link, probe).await.is_some();
             let (mut answered_count, mut unrepaired) = (0, Vec::new());
             while answered_count < positions.len()
                 && let Ok(bodies) =
@@ -140,23 +183,27 @@ impl Context {
 
     /// Returns whether another node offers commit `number`, or the mirror no longer needs it.
     async fn has_commit_source(&self, realm: RealmId, number: u64) -> bool {
-        if self.get_next_number(&realm) <= number {
-            return true;
-        }
-        let (station_links, other_links) = self.list_block_sources(&realm);
-        for link in station_links.into_iter().chain(other_links) {
-            let request =
-                PageRequest::for_dropped_commits(realm, number..self.get_next_number(&realm));
-            if self.has_page(link, request).await {
-                return true;
-            }
-        }
-        false
+        let end_number = self.get_next_number(&realm);
+        end_number <= number || self.find_page(realm, number..end_number).await.is_some()
     }
 
-    async fn has_page(&self, link: Link, request: PageRequest) -> bool {
-        let response = self.call_peer(link, &Request::History(request), REQUEST_TIMEOUT).await;
-        matches!(response, Ok(Response::History(_)))
+    /// Returns the first of `numbers` as an unverified page from any other node.
+    async fn find_page(&self, realm: RealmId, numbers: Range<u64>) -> Option<Vec<u8>> {
+        let (station_links, other_links) = self.list_block_sources(&realm);
+        for link in station_links.into_iter().chain(other_links) {
+            let request = PageRequest::for_dropped_commits(realm, numbers.clone());
+            if let Some(page) = self.request_page(link, request).await {
+                return Some(page);
+            }
+        }
+        None
+    }
+
+    async fn request_page(&self, link: Link, request: PageRequest) -> Option<Vec<u8>> {
+        match self.call_peer(link, &Request::History(request), REQUEST_TIMEOUT).await {
+            Ok(Response::History(page)) => Some(page),
+            _ => None,
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use realmlog_core::{EvidenceCache, VerifiedCommit, Verifier};
 use realmlog_protocol::{Commit, CommitCertificate, CommitRun, Cursor, EvidenceId, Hash, RealmId};
 use realmlog_store::{BodyLocation, Record, StoreError, StoreReader};
 
-use crate::commit_record::{ChunkHeader, decode_chunk};
+use crate::commit_record::{Chunk, ChunkHeader, decode_chunk};
 use crate::content::Content;
 use crate::error::{LedgerError, Result};
 use crate::evidence_closure::load_closure;
@@ -31,13 +31,25 @@ impl LoggedCommit {
     pub fn read(
         reader: &mut StoreReader,
         realm: RealmId,
+        record: Record,
+    ) -> Result<Self, StoreError> {
+        Self::read_with(reader, realm, record, |reader, record| {
+            reader.decode_record(record, |input, dictionary| {
+                decode_chunk(realm, record.location, input, dictionary)
+            })
+        })
+    }
+
+    /// Like [`Self::read`], with `decode` for each record.
+    pub fn read_with(
+        reader: &mut StoreReader,
+        realm: RealmId,
         mut record: Record,
+        decode: impl Fn(&mut StoreReader, &Record) -> Result<Chunk, StoreError>,
     ) -> Result<Self, StoreError> {
         let (mut entries, mut chunks, mut links) = (Vec::new(), Vec::new(), None);
         loop {
-            let chunk = reader.decode_record(&record, |input, dictionary| {
-                decode_chunk(realm, record.location, input, dictionary)
-            })?;
+            let chunk = decode(reader, &record)?;
             let (header, locations) = (chunk.header, record.location..record.next_location);
             let bodies = chunk.entries.iter().map(|entry| entry.body).collect();
             links = links.or(chunk.links);

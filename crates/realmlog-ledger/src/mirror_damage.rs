@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
-use realmlog_protocol::{Cursor, EvidenceId, RealmId};
+use realmlog_protocol::{Commit, Cursor, EvidenceId, RealmId};
 use realmlog_store::StoreError;
 
 use crate::body_repair::MAX_DAMAGED_BODIES;
 use crate::content::Content;
 use crate::error::Result;
 use crate::ledger::{Ledger, LedgerKind};
+use crate::realm::RealmHead;
 use crate::salvage::{LogItem, LogScan};
 use crate::side_record::SideRecord;
 
@@ -23,6 +24,11 @@ pub struct MirrorDamage {
 }
 
 impl Content {
+    fn list_heads_by_start(&self) -> HashMap<u64, RealmHead> {
+        let views = self.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
+        views.map(|view| (view.start_location, view.head)).collect()
+    }
+
     pub fn record_damage(&self, error: &dyn std::error::Error) {
         self.damage.lock().first_error.get_or_insert_with(|| {
             tracing::error!(%error, "the mirror is damaged");
@@ -70,10 +76,8 @@ impl Ledger {
     /// commit that another node must supply. Blocks while it reads every record.
     pub fn list_realms_with_gaps(&self) -> Result<Vec<(RealmId, u64)>> {
         let content = self.shared.lock_content();
-        let views =
-            content.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
-        let mut realms: HashMap<_, _> =
-            views.map(|view| (view.start_location, (view.head, 0))).collect();
+        let heads = content.list_heads_by_start().into_iter();
+        let mut realms: HashMap<_, _> = heads.map(|(start, head)| (start, (head, 0))).collect();
         let mut evidence_ids = HashSet::from_iter([EvidenceId::ZERO]);
         let mut scan = LogScan::new(&content.store);
         while let Some(item) = scan.read_item()? {
@@ -100,6 +104,27 @@ impl Ledger {
             *next_number <= head.number && !abandoned_realms.contains(&head.realm)
         });
         Ok(gaps.map(|(head, next_number)| (head.realm, next_number)).collect())
+    }
+
+    /// Restores the damaged literals to which intact records refer, with the values of `supplied_commits`
+    /// among the candidates. Returns the unreadable commits, whose copies can restore more. Blocks
+    /// while it reads every record.
+    pub fn restore_literals(&self, supplied_commits: Vec<Commit>) -> Result<Vec<(RealmId, u64)>> {
+        let content = self.shared.lock_content();
+        let heads = content.list_heads_by_start();
+        let mut scan = LogScan::new(&content.store).with_supplied_commits(supplied_commits);
+        while let Some(item) = scan.read_item()? {
+            if let LogItem::Commit(header, record) = item
+                && let Some(head) = heads.get(&header.realm_start)
+            {
+                scan.read_commit(head.realm, record)?;
+            }
+        }
+        let commits = heads.iter().flat_map(|(start, head)| {
+            let numbers = scan.list_unreadable_numbers(*start, head.number + 1);
+            numbers.into_iter().map(|number| (head.realm, number))
+        });
+        Ok(commits.collect())
     }
 
     /// Fails this mirror because of [`MirrorDamage::first_error`], so that its owner calls

@@ -34,7 +34,7 @@ pub use export::{ExportedFile, clear_directory, move_directory, replace_director
 pub use index::{IndexKey, KeyHasher, SEQUENCE_GROUP_SIZE};
 pub use manifest::STORAGE_FORMAT_VERSION;
 pub use prefetch::PrefetchList;
-pub use reader::{RecordDecoder, StoreReader};
+pub use reader::{RecordDecoder, StoreReader, parse_reference_location};
 pub use record::{BodyLocation, RECORD_HEADER_BYTES, Record, RecordEncoder};
 pub use salvage::ScannedRecord;
 pub use snapshots::{SnapshotKey, SnapshotWriter};

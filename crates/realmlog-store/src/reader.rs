@@ -72,7 +72,8 @@ impl Store {
 }
 
 impl<'a> StoreReader<'a> {
-    pub(crate) fn get_store(&self) -> &'a Store {
+    /// Returns the store that this reads.
+    pub fn get_store(&self) -> &'a Store {
         self.store
     }
 
@@ -193,12 +194,24 @@ impl<'a> StoreReader<'a> {
         decode(&mut &record.payload[..], &mut self.create_decoder(record)).ok()
     }
 
+    /// Like [`Self::decode_unverified`], but reads no literal. Each dictionary value decodes as an input
+    /// of [`parse_reference_location`].
+    pub fn decode_reference_locations<T>(
+        &mut self,
+        record: &Record,
+        decode: impl FnOnce(&mut &[u8], &mut RecordDecoder<'_, 'a>) -> Result<T, CodecError>,
+    ) -> Option<T> {
+        let mut decoder = RecordDecoder { yields_locations: true, ..self.create_decoder(record) };
+        decode(&mut &record.payload[..], &mut decoder).ok()
+    }
+
     fn create_decoder(&mut self, record: &Record) -> RecordDecoder<'_, 'a> {
         RecordDecoder {
             reader: self,
             record_end: record.next_location,
             reference_checksum: 0,
             read_error: None,
+            yields_locations: false,
         }
     }
 
@@ -270,6 +283,9 @@ impl<'a> StoreReader<'a> {
         if let Some(references) = &mut self.references {
             references.push(location);
         }
+        if let Some(value) = self.store.get_restored_literal(location) {
+            return Ok(value);
+        }
         if let Some(value) = Some(&self.windows[RECORD_LOG])
             .filter(|window| !window.is_substitute)
             .and_then(find_value)
@@ -302,6 +318,14 @@ pub struct RecordDecoder<'r, 'a> {
     record_end: u64,
     reference_checksum: u32,
     read_error: Option<StoreError>,
+    yields_locations: bool,
+}
+
+/// Returns the location to which a `value` of [`StoreReader::decode_reference_locations`] refers.
+/// Returns `None` for a literal, and for a hash that the decoder has derived.
+pub fn parse_reference_location(value: &[u8; 32]) -> Option<u64> {
+    let location = decode_integer(&value[..8]);
+    (location > 0 && value[8..] == [0; 24]).then_some(location)
 }
 
 impl RecordDecoder<'_, '_> {
@@ -327,12 +351,18 @@ impl DecodeDictionary for RecordDecoder<'_, '_> {
         let location = self.record_end - input.len() as u64;
         let distance = read_varint(input)?;
         if distance == 0 {
-            return read_array(input);
+            return read_array(input)
+                .map(|value| if self.yields_locations { [0; 32] } else { value });
         }
         let unknown_reference = CodecError::UnknownReference(distance);
         let Some(literal_location) = location.checked_sub(distance) else {
             return Err(unknown_reference);
         };
+        if self.yields_locations {
+            let mut value = [0; 32];
+            value[..8].copy_from_slice(&literal_location.to_le_bytes());
+            return Ok(value);
+        }
         let value = self.reader.read_literal(class, literal_location).map_err(|error| {
             self.read_error = Some(error);
             unknown_reference

@@ -1,5 +1,6 @@
 //! Reading what is intact in a damaged store.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -83,6 +84,22 @@ impl Store {
         bytes[4..8].copy_from_slice(&(payload_length as u32).to_le_bytes());
         Ok(is_truncated
             && bytes[..4] != compute_checksum(locations.start, &bytes[4..]).to_le_bytes())
+    }
+
+    /// Makes references to the given locations read the given values, until the store is closed.
+    pub fn restore_literals(&self, literals: impl IntoIterator<Item = (u64, [u8; 32])>) {
+        self.restored_literals.get_or_init(Default::default).write().extend(literals);
+    }
+
+    /// Returns the value that [`Store::restore_literals`] has set for `location`.
+    #[inline]
+    pub fn get_restored_literal(&self, location: u64) -> Option<[u8; 32]> {
+        self.restored_literals.get()?.read().get(&location).copied()
+    }
+
+    /// Returns all values that [`Store::restore_literals`] has set.
+    pub fn list_restored_literals(&self) -> BTreeMap<u64, [u8; 32]> {
+        self.restored_literals.get().map(|literals| literals.read().clone()).unwrap_or_default()
     }
 
     /// Reads up to `max_length` unverified bytes of the record log.

@@ -1,11 +1,12 @@
 //! Opening a store, and the state that its readers and writers share.
 
+use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use crate::disk::Disk;
 use crate::error::Result;
@@ -131,6 +132,8 @@ pub struct Store {
     pub(crate) unmarked_ends: Mutex<Vec<(u64, std::time::Instant)>>,
     pub(crate) merge_lock: Mutex<()>,
     pub(crate) literal_cache: Mutex<Arc<LiteralCache>>,
+    /// The correct values of damaged literals, by location. Unset while there are none.
+    pub(crate) restored_literals: OnceLock<RwLock<BTreeMap<u64, [u8; 32]>>>,
     pub(crate) compacted_end: AtomicU64,
     /// The output files of a compaction until the manifest lists them, and then its input files.
     pub(crate) duplicate_files: Mutex<Vec<String>>,
@@ -203,6 +206,7 @@ impl Store {
             unmarked_ends: Mutex::default(),
             merge_lock: Mutex::new(()),
             literal_cache: Mutex::default(),
+            restored_literals: OnceLock::new(),
         })
     }
 

@@ -1,6 +1,6 @@
 //! One pass over a damaged mirror, which moves what the new mirror can take. Passes are idempotent.
 
-use realmlog_protocol::{Body, Cursor, Hash, RealmId};
+use realmlog_protocol::{Body, Commit, Cursor, Hash, RealmId};
 use realmlog_store::{BodyLocation, Store, filter_local};
 
 use super::inventory::SalvagedRealms;
@@ -8,6 +8,7 @@ use super::scan::{LogItem, LogScan, filter_readable};
 use crate::batch::LedgerBatch;
 use crate::commit_record::parse_body;
 use crate::error::{LedgerError, Result};
+use crate::history_reads::StoredCommit;
 use crate::ledger::Ledger;
 use crate::logged_commit::LoggedCommit;
 use crate::side_record::SideRecord;
@@ -37,18 +38,25 @@ impl<'a> Import<'a> {
         mirror: &'a Ledger,
         governed: Option<&'a Ledger>,
         realms: &'a mut SalvagedRealms,
-    ) -> Self {
-        Self {
+    ) -> Result<Self> {
+        let mut supplied_commits = Vec::new();
+        for salvaged in realms.values() {
+            let Some(realm) = salvaged.realm else { continue };
+            for number in &salvaged.unreadable_numbers {
+                supplied_commits.extend(mirror.read_local_commit(&realm, *number)?);
+            }
+        }
+        Ok(Self {
             damaged,
             mirror,
             governed,
             realms,
             first_kept_numbers: Default::default(),
-            scan: LogScan::new(damaged),
+            scan: LogScan::new(damaged).with_supplied_commits(supplied_commits),
             batch: mirror.begin_batch(),
             obsolete_bodies: Vec::new(),
             body_bytes: 0,
-        }
+        })
     }
 
     /// Imports every readable item, and removes the realms of which nothing is left.
@@ -64,7 +72,9 @@ impl<'a> Import<'a> {
         }
         self.finish_step()?;
         let mut realms = std::mem::take(self.realms);
-        realms.retain(|_, salvaged| {
+        realms.retain(|start, salvaged| {
+            salvaged.unreadable_numbers =
+                self.scan.list_unreadable_numbers(*start, salvaged.commit_count);
             salvaged.realm.is_none_or(|realm| {
                 self.first_kept_numbers.contains_key(&realm)
                     || self.find_holder(&realm, salvaged.commit_count - 1).is_none()
@@ -223,6 +233,20 @@ impl<'a> Import<'a> {
 }
 
 impl Ledger {
+    /// Returns `None` if this ledger lacks commit `number`, or has released it.
+    fn read_local_commit(&self, realm: &RealmId, number: u64) -> Result<Option<Commit>> {
+        if !(self.count_remote_commits(realm)..self.get_commit_count(realm)).contains(&number) {
+            return Ok(None);
+        }
+        let stored = self.read_commit_without_bodies(realm, number)?;
+        Ok(stored.map(|StoredCommit { header, handoff, entries, .. }| Commit {
+            timestamp: header.timestamp,
+            state_digest: header.state_digest,
+            handoff,
+            entries,
+        }))
+    }
+
     /// Returns `None` if commit `number`, which is at most the head's, has been released.
     pub(super) fn read_local_state_digest(
         &self,

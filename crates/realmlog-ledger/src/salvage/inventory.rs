@@ -29,8 +29,17 @@ pub struct SalvagedRealm {
     pub commit_count: u64,
     /// The last readable commit with a certificate among those that have not been imported.
     pub certified_header: Option<(CommitHeader, CommitCertificate)>,
-    /// The number and the state digest of the first readable commit, which identify the realm.
-    pub(super) first_commit: Option<(u64, Hash)>,
+    pub(super) first_commit: Option<FirstCommit>,
+    /// The commits whose copies can restore damaged literals of any realm.
+    pub(super) unreadable_numbers: Vec<u64>,
+}
+
+/// The first readable commit of a realm, which identifies it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct FirstCommit {
+    pub number: u64,
+    pub state_digest: Hash,
+    pub predecessor: Option<Hash>,
 }
 
 /// By the location of commit 0.
@@ -73,9 +82,15 @@ impl Inventory {
                     let realm = realms.entry(header.realm_start).or_default();
                     let number = header.commit_number;
                     realm.commit_count = realm.commit_count.max(number + 1);
-                    realm.first_commit.get_or_insert((number, header.summary.state_digest));
+                    let (state_digest, predecessor) =
+                        (header.summary.state_digest, parse_predecessor(&record.payload));
+                    realm.first_commit.get_or_insert(FirstCommit {
+                        number,
+                        state_digest,
+                        predecessor,
+                    });
                     if number == 0 {
-                        realm.realm = parse_predecessor(&record.payload).map(RealmId);
+                        realm.realm = predecessor.map(RealmId);
                         min_starts.extend(realm.realm.zip(Some(record.location)));
                     }
                 }

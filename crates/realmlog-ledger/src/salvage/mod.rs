@@ -8,8 +8,10 @@
 mod erasure;
 mod import;
 mod inventory;
+mod literals;
 mod scan;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io};
@@ -21,7 +23,7 @@ use realmlog_store::{Store, StoreError};
 
 use self::import::Import;
 pub use self::inventory::SalvagedRealm;
-use self::inventory::{Inventory, SalvagedRealms};
+use self::inventory::{FirstCommit, Inventory, SalvagedRealms};
 pub(crate) use self::scan::{LogItem, LogScan};
 use crate::error::Result;
 use crate::ledger::Ledger;
@@ -29,6 +31,8 @@ use crate::ledgers::Ledgers;
 
 /// The views that the mirror had in memory when it was set aside.
 const VIEWS_FILE_NAME: &str = "views";
+/// The damaged literals that have been restored.
+const LITERALS_FILE_NAME: &str = "literals";
 /// The realms that were left after the last pass.
 const REMAINDER_FILE_NAME: &str = "remainder";
 
@@ -52,6 +56,7 @@ impl Ledger {
         let views =
             content.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
         let (views, disk) = (Vec::from_iter(views), &self.shared.disk);
+        save_literals(&content.store, &self.shared.directory, disk)?;
         drop(content);
         let output_directory = prepare_damaged_directory(&self.shared.directory, disk)?;
         write_checked_file(&self.shared.directory.join(VIEWS_FILE_NAME), &views, disk)?;
@@ -98,7 +103,7 @@ impl Ledger {
     fn import_damaged_mirror(&self, directory: &Path) -> Result<SalvagedRealms> {
         tracing::warn!(directory = %directory.display(), "rebuilding the mirror from its damaged files");
         let _suspension = self.shared.disk.suspend_pacing();
-        let damaged = Store::open_damaged(directory, self.shared.disk.clone())?;
+        let damaged = open_damaged_store(directory, &self.shared.disk)?;
         let views = read_checked_file(&directory.join(VIEWS_FILE_NAME))?.unwrap_or_default();
         let Inventory { mut realms, metadata } = Inventory::take(&damaged, views)?;
         let mut batch = self.begin_batch();
@@ -110,7 +115,8 @@ impl Ledger {
             }
         }
         batch.finish()?;
-        Import::new(&damaged, self, None, &mut realms).run_pass()?;
+        Import::new(&damaged, self, None, &mut realms)?.run_pass()?;
+        save_literals(&damaged, directory, &self.shared.disk)?;
         Ok(realms)
     }
 }
@@ -127,9 +133,10 @@ impl Ledgers {
             if !mirror.directory.try_exists().map_err(StoreError::Io)? {
                 mirror.realms.clear();
             } else if mirror.held_commit_count != held_commit_count {
-                let damaged = Store::open_damaged(&mirror.directory, shared.disk.clone())?;
-                Import::new(&damaged, &self.mirror, Some(&self.governed), &mut mirror.realms)
+                let damaged = open_damaged_store(&mirror.directory, &shared.disk)?;
+                Import::new(&damaged, &self.mirror, Some(&self.governed), &mut mirror.realms)?
                     .run_pass()?;
+                save_literals(&damaged, &mirror.directory, &shared.disk)?;
                 mirror.save_remainder(&shared.disk)?;
                 mirror.held_commit_count = held_commit_count;
             }
@@ -139,12 +146,20 @@ impl Ledgers {
         Ok(())
     }
 
-    /// Gives each unidentified realm the id of the mirrored one that has its first readable commit.
+    /// Gives each unidentified realm the id of the mirrored one that has its first readable commit, or
+    /// ends just before it.
     fn identify_realms(&self, realms: &mut SalvagedRealms) -> Result<()> {
         for salvaged in realms.values_mut().filter(|salvaged| salvaged.realm.is_none()) {
-            let Some((number, digest)) = salvaged.first_commit else { continue };
-            for head in self.mirror.list_heads().into_iter().filter(|head| head.number >= number) {
-                if self.mirror.read_local_state_digest(&head.realm, number)? == Some(digest) {
+            let Some(FirstCommit { number, state_digest, predecessor }) = salvaged.first_commit
+            else {
+                continue;
+            };
+            for head in self.mirror.list_heads() {
+                if Some(head.commit_hash) == predecessor
+                    || (head.number >= number
+                        && self.mirror.read_local_state_digest(&head.realm, number)?
+                            == Some(state_digest))
+                {
                     salvaged.realm = Some(head.realm);
                 }
             }
@@ -195,6 +210,18 @@ pub(crate) fn prepare_damaged_directory(
     disk.create_directory(&root)?;
     let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     Ok(root.join(time.as_micros().to_string()))
+}
+
+fn open_damaged_store(directory: &Path, disk: &Disk) -> Result<Store, StoreError> {
+    let store = Store::open_damaged(directory, disk.clone())?;
+    let literals = read_checked_file::<BTreeMap<_, _>>(&directory.join(LITERALS_FILE_NAME))?;
+    store.restore_literals(literals.unwrap_or_default());
+    Ok(store)
+}
+
+/// The commits from which they were restored may be unavailable in a later pass.
+fn save_literals(store: &Store, directory: &Path, disk: &Disk) -> Result<(), StoreError> {
+    write_checked_file(&directory.join(LITERALS_FILE_NAME), &store.list_restored_literals(), disk)
 }
 
 fn write_checked_file(

@@ -1,6 +1,7 @@
 //! Damage in a mirror costs only the damaged item, because the mirror may be the only copy.
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -54,34 +55,6 @@ impl Scenario {
         mirror
     }
 
-    /// Supplies the evidence, and then single commits at which an import stops, until nothing is
-    /// left in the damaged files. Returns the number of those commits.
-    fn supply_commits(&self, mirror: &TestLedger) -> usize {
-        let governed = TestLedger::new(LedgerKind::Governed, |_| {});
-        let ledgers = Ledgers { governed: Arc::clone(&governed), mirror: Arc::clone(mirror) };
-        self.fixtures.iter().for_each(|fixture| fixture.store_evidence(mirror));
-        let mut supplied_count = 0;
-        for fixture in &self.fixtures {
-            loop {
-                ledgers.continue_salvage().unwrap();
-                let number = mirror.get_commit_count(&fixture.realm.id);
-                let request = HistoryRequest {
-                    first_number: number,
-                    last_number: number,
-                    max_bytes: 1 << 20,
-                    include_bodies: true,
-                };
-                let page = fixture.governed.read_history_page(&fixture.realm.id, &request);
-                let Some(page) = page.unwrap() else { break };
-                assert_eq!(fixture.apply_run(mirror, page.run, page.bodies).failure, None);
-                supplied_count += 1;
-            }
-        }
-        assert_eq!(mirror.list_salvaged_realms(), []);
-        assert_eq!(list_damaged_files(mirror), [] as [PathBuf; 0]);
-        supplied_count
-    }
-
     /// Checks every entry, and returns the number of bodies that are unavailable.
     fn count_unavailable_bodies(&self, mirror: &TestLedger) -> usize {
         let mut unavailable_count = 0;
@@ -97,6 +70,34 @@ impl Scenario {
         }
         unavailable_count
     }
+}
+
+/// Supplies the evidence, and then single commits at which an import stops, until nothing is
+/// left in the damaged files. Returns the number of those commits.
+fn supply_commits(fixtures: &[Fixture], mirror: &TestLedger) -> usize {
+    let governed = TestLedger::new(LedgerKind::Governed, |_| {});
+    let ledgers = Ledgers { governed: Arc::clone(&governed), mirror: Arc::clone(mirror) };
+    fixtures.iter().for_each(|fixture| fixture.store_evidence(mirror));
+    let mut supplied_count = 0;
+    for fixture in fixtures {
+        loop {
+            ledgers.continue_salvage().unwrap();
+            let number = mirror.get_commit_count(&fixture.realm.id);
+            let request = HistoryRequest {
+                first_number: number,
+                last_number: number,
+                max_bytes: 1 << 20,
+                include_bodies: true,
+            };
+            let page = fixture.governed.read_history_page(&fixture.realm.id, &request);
+            let Some(page) = page.unwrap() else { break };
+            assert_eq!(fixture.apply_run(mirror, page.run, page.bodies).failure, None);
+            supplied_count += 1;
+        }
+    }
+    assert_eq!(mirror.list_salvaged_realms(), []);
+    assert_eq!(list_damaged_files(mirror), [] as [PathBuf; 0]);
+    supplied_count
 }
 
 fn list_damaged_files(mirror: &TestLedger) -> Vec<PathBuf> {
@@ -183,14 +184,138 @@ fn damaged_record_needs_only_the_commits_that_use_its_bytes() {
                     let is_complete = mirror.get_commit_count(&realm) == commit_count;
                     assert!(is_complete || is_reported, "{name:?}, offset {offset}");
                 }
-                supplied_counts.push(scenario.supply_commits(&mirror));
+                supplied_counts.push(supply_commits(&scenario.fixtures, &mirror));
                 assert_eq!(scenario.count_unavailable_bodies(&mirror), 0);
             }
         }
-        // More are needed only if the bit is in an id that later records refer to.
-        let single_count = supplied_counts.iter().filter(|count| **count <= 1).count();
-        assert!(single_count * 10 >= supplied_counts.len() * 9, "{supplied_counts:?}");
+        assert!(supplied_counts.iter().all(|count| *count <= 1), "{supplied_counts:?}");
     }
+}
+
+/// Two realms whose posts share one batch of admissions. The first post's record has every literal
+/// to which the later records of both realms refer.
+struct SharedLiterals {
+    fixtures: [Fixture; 2],
+    mirror: TestLedger,
+    path: PathBuf,
+    /// The offsets of the first post's commit, which is commit 2 of the first realm.
+    offsets: Range<usize>,
+    literals: Vec<[u8; 32]>,
+}
+
+impl SharedLiterals {
+    fn new() -> Self {
+        let mut fixtures = [1, 2].map(|nonce| Fixture::with_genesis_nonce([nonce; 8]));
+        let mut mirror = fixtures[0].create_mirror(|_| {});
+        fixtures.iter().for_each(|fixture| fixture.synchronize(&mirror, true));
+        let (entries, bodies): (Vec<_>, Vec<_>) = [0, 1, 1, 1]
+            .into_iter()
+            .map(|index| {
+                let guest = fixtures[index].guest.clone();
+                fixtures[index].build_entry(&guest, Action::MessagePost, "text")
+            })
+            .unzip();
+        let events = entries.into_iter().map(|entry| entry.event).collect();
+        let mut posts =
+            Vec::from_iter(fixtures[0].partner.admit_events(events).into_iter().zip(bodies));
+        let Entry { event, admission: Admission { checkpoint, batch, .. } } = &posts[0].0;
+        let ids =
+            [event.evidence_id.0, checkpoint.organization.0, checkpoint.station_certificate.0];
+        let mut literals = Vec::from(ids.map(|id| id.0));
+        literals.extend(batch.signature.0.as_chunks::<32>().0);
+        literals.push(batch.path.siblings[1].0);
+
+        mirror.flush().unwrap();
+        let path = mirror.list_files(".records").pop().unwrap();
+        let start = path.metadata().unwrap().len() as usize;
+        fixtures[0].commit_entries(vec![posts.remove(0)]);
+        fixtures[0].synchronize(&mirror, true);
+        mirror.flush().unwrap();
+        let offsets = start..path.metadata().unwrap().len() as usize;
+        literals.push(fixtures[0].realm.get_head().header.state_digest.0);
+        fixtures[1].commit_entries(posts);
+        for fixture in &mut fixtures {
+            fixture.commit_posts(1, 17);
+            fixture.synchronize(&mirror, true);
+        }
+        mirror.write_checkpoint("");
+        mirror.close();
+        Self { fixtures, mirror, path, offsets, literals }
+    }
+
+    fn damage_record(&mut self, damage: impl FnOnce(&mut [u8])) {
+        let mut bytes = fs::read(&self.path).unwrap();
+        damage(&mut bytes[self.offsets.clone()]);
+        fs::write(&self.path, bytes).unwrap();
+        self.mirror.reopen_or_substitute();
+    }
+
+    /// Rebuilds the mirror, and checks that it needs only the damaged commit.
+    fn assert_rebuild_needs_one_commit(mut self) {
+        self.mirror.set_aside().unwrap();
+        self.mirror.reopen_or_substitute();
+        assert_eq!(supply_commits(&self.fixtures, &self.mirror), 1);
+        self.fixtures.iter().for_each(|fixture| fixture.assert_all_entries(&self.mirror));
+    }
+}
+
+#[test]
+fn damaged_byte_of_a_shared_literal_costs_no_other_commit() {
+    for index in 0..SharedLiterals::new().literals.len() {
+        let mut scenario = SharedLiterals::new();
+        let literal = scenario.literals[index];
+        scenario.damage_record(|record| {
+            record[record.windows(32).position(|bytes| bytes == literal).unwrap() + 5] ^= 0x30;
+        });
+        let [damaged, other] = &scenario.fixtures;
+
+        assert_eq!(scenario.mirror.restore_literals(Vec::new()).unwrap(), [(damaged.realm.id, 2)]);
+
+        assert_eq!(scenario.mirror.list_realms_with_gaps().unwrap(), [(damaged.realm.id, 2)]);
+        other.assert_all_entries(&scenario.mirror);
+        scenario.assert_rebuild_needs_one_commit();
+    }
+}
+
+#[test]
+fn overwritten_ids_are_restored_from_the_evidence() {
+    let mut scenario = SharedLiterals::new();
+    let ids = scenario.literals[..3].to_vec();
+    scenario.damage_record(|record| {
+        for id in ids {
+            let offset = record.windows(32).position(|bytes| bytes == id).unwrap();
+            record[offset..offset + 32].fill(0xa5);
+        }
+    });
+
+    scenario.mirror.set_aside().unwrap();
+    scenario.mirror.reopen_or_substitute();
+
+    scenario.fixtures[1].assert_all_entries(&scenario.mirror);
+}
+
+#[test]
+fn zeroed_record_costs_no_other_commit_once_it_is_supplied() {
+    let mut scenario = SharedLiterals::new();
+    scenario.damage_record(|record| record.fill(0));
+    scenario.assert_rebuild_needs_one_commit();
+
+    let mut scenario = SharedLiterals::new();
+    scenario.damage_record(|record| record.fill(0));
+    let [damaged, other] = &scenario.fixtures;
+    let realm = damaged.realm.id;
+    assert!(scenario.mirror.restore_literals(Vec::new()).unwrap().contains(&(realm, 2)));
+    assert!(scenario.mirror.read_all_entries(&other.realm.id).unwrap_err().is_corruption());
+    let request =
+        HistoryRequest { first_number: 2, last_number: 2, max_bytes: 0, include_bodies: false };
+    let page = damaged.governed.read_history_page(&realm, &request).unwrap().unwrap();
+
+    assert_eq!(scenario.mirror.restore_literals(page.run.commits).unwrap(), [(realm, 2)]);
+
+    other.assert_all_entries(&scenario.mirror);
+    scenario.mirror.set_aside().unwrap();
+    scenario.mirror.reopen_or_substitute();
+    other.assert_all_entries(&scenario.mirror);
 }
 
 #[test]
@@ -202,10 +327,10 @@ fn missing_or_truncated_segment_costs_only_its_items() {
             let truncated = scenario.open_damaged_copy(|it| {
                 fs::write(it.join(name), &bytes[..bytes.len() - 1]).unwrap()
             });
-            assert!(scenario.supply_commits(&truncated) <= 1);
+            assert!(supply_commits(&scenario.fixtures, &truncated) <= 1);
             assert!(scenario.count_unavailable_bodies(&truncated) <= 1);
             let mirror = scenario.open_damaged_copy(|it| fs::remove_file(it.join(name)).unwrap());
-            let supplied_count = scenario.supply_commits(&mirror);
+            let supplied_count = supply_commits(&scenario.fixtures, &mirror);
             let unavailable_count = scenario.count_unavailable_bodies(&mirror);
             assert_eq!(if suffix == ".records" { unavailable_count } else { supplied_count }, 0);
         }
