@@ -41,6 +41,7 @@ export function selectCircle(realmView, circle) {
 class Selection {
   #members = [];
   #membership = NO_MEMBERSHIP;
+  #logEnd = null;
   #view = null;
   #refreshingView = null;
   #error = null;
@@ -101,7 +102,7 @@ class Selection {
       const revision = `${head.commit_hash} ${Math.floor(performance.now() / NAME_INTERVAL_MS)}`;
       await this.#refreshMembership(this.#members.length > MAX_SHORT_MEMBER_COUNT ? head.commit_hash : revision);
       this.#checkAccess();
-      await view.refresh(revision);
+      await view.refresh(`${revision} ${await this.#fetchRedactionCursor(head)}`);
     } catch (cause) {
       error = cause;
     }
@@ -143,6 +144,18 @@ class Selection {
     this.renderControls();
     getElement("timeline").scrollTop = 0;
     this.refresh();
+  }
+
+  /** A redaction in a closed realm leaves `head` unchanged, and advances the cursor at the end of the log. */
+  async #fetchRedactionCursor({ commit_hash, commit_number, generation }) {
+    if (this.#logEnd?.commitHash !== commit_hash) {
+      const offset = commit_number >= generation?.first_commit ? generation.offset : 0;
+      this.#logEnd = { commitHash: commit_hash, cursor: `${commit_number + offset}.4095` };
+    } else {
+      const logEnd = this.#logEnd;
+      logEnd.cursor = (await getJson(`realms/${this.realm}/events`, { after: logEnd.cursor })).cursor;
+    }
+    return this.#logEnd.cursor;
   }
 
   async #refreshMembership(revision) {

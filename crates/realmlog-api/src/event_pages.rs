@@ -9,13 +9,14 @@ use foldhash::HashSet;
 use realmlog_client::{BodyStatus, EventOrder, EventPage, EventQuery, EventView, Head};
 use realmlog_core::VerifiedBundle;
 use realmlog_ledger::{EntryFilter, SearchPage, SearchRange, StoredEntry, is_redaction_target};
-use realmlog_protocol::{CircleId, Cursor, EventId, MessageReference, require};
+use realmlog_protocol::{Action, CircleId, Cursor, EventId, MessageReference, require};
 
+use crate::closed_redactions::is_redaction_cursor;
 use crate::error::Result;
 use crate::extract::{MAX_PAGE_BYTES, resolve_limit};
 use crate::read_pool::INDEXING_TIMEOUT;
 use crate::reader::RealmSource;
-use crate::scan::{ScanRequest, check_cursor, find_cursor_before, find_start};
+use crate::scan::{ScanRequest, find_cursor_before, find_start};
 
 /// March 1973 in milliseconds. Any earlier time bound other than 0 is a time in seconds.
 const MIN_TIME_BOUND: u64 = 100_000_000_000;
@@ -38,7 +39,7 @@ struct Selection {
 
 impl PageRequest {
     pub fn new(query: EventQuery) -> Result<Self> {
-        query.before.map_or(Ok(()), check_cursor)?;
+        find_start(query.before)?;
         require!(
             query.message.is_none() || !query.has_filter(),
             InvalidRequest,
@@ -56,17 +57,75 @@ impl PageRequest {
     }
 }
 
+fn is_selected_redaction(event: &EventView, query: &EventQuery) -> bool {
+    let Action::MessageRedact(message) = &event.action else { return false };
+    query.message.is_none_or(|post| post == message.post)
+        && query.author.is_none_or(|author| author == event.author.get_identity())
+        && query.action.is_none_or(|action| action == event.action.get_permission())
+        && query.since.is_none_or(|since| event.timestamp >= since)
+        && query.until.is_none_or(|until| event.timestamp < until)
+}
+
 impl RealmSource<'_> {
     /// Returns the page of the events of `circles` through `head`, or `None` if its first event's
     /// body is in transit. A later commit than `head` could have removed the reader.
     pub fn read_event_page(
+        &self,
+        request: &PageRequest,
+        circles: &HashSet<CircleId>,
+        head: Head,
+    ) -> Result<Option<EventPage>> {
+        let EventQuery { after, before, order, .. } = request.query;
+        self.check_redaction_cursor(after)?;
+        self.check_redaction_cursor(before)?;
+        let mut page = self.read_log_page(request, circles, head)?;
+        if let Some(page) = page.as_mut().filter(|page| page.events.is_empty() && !page.has_more)
+            && after.is_some()
+            && before.is_none()
+            && order == EventOrder::Oldest
+        {
+            self.append_closed_redactions(page, request, circles)?;
+        }
+        Ok(page)
+    }
+
+    /// Continues `page`, which is empty and has reached the end of the log, with the redactions of a
+    /// closed realm.
+    fn append_closed_redactions(
+        &self,
+        page: &mut EventPage,
+        &PageRequest { query, max_events, .. }: &PageRequest,
+        circles: &HashSet<CircleId>,
+    ) -> Result<()> {
+        let last_commit = page.head.commit_number;
+        let is_closed = self.ledger.read_membership(&self.realm, |state| state.is_closed());
+        if is_closed != Some(true) || self.ledger.get_commit_count(&self.realm) != last_commit + 1 {
+            return Ok(());
+        }
+        let end_count = self.ledger.get_closed_redactions(&self.realm).count;
+        let mut position = self.find_redaction_position(query.after, last_commit)?;
+        let first_count = position.count;
+        let is_selected = |circle: &CircleId| circles.contains(circle);
+        page.events =
+            self.scan_redactions(&mut position, end_count, max_events, last_commit, is_selected)?;
+        page.events.retain(|event| is_selected_redaction(event, &query));
+        page.skipped_count += position.count - first_count - page.events.len() as u64;
+        page.cursor = position.to_cursor(last_commit);
+        page.has_more = position.count < end_count && Some(page.cursor) != query.after;
+        Ok(())
+    }
+
+    fn read_log_page(
         &self,
         &PageRequest { query, start, max_events }: &PageRequest,
         circles: &HashSet<CircleId>,
         head: Head,
     ) -> Result<Option<EventPage>> {
         let log_end = Cursor { commit_number: head.commit_number + 1, entry_index: 0 };
-        let end = query.before.map_or(log_end, |before| before.min(log_end));
+        let end = match query.before {
+            Some(before) if is_redaction_cursor(&before) => find_start(Some(before))?.min(log_end),
+            before => before.map_or(log_end, |before| before.min(log_end)),
+        };
         let range = SearchRange {
             positions: start..end,
             is_descending: query.order == EventOrder::Newest,
@@ -116,7 +175,8 @@ impl RealmSource<'_> {
         mut page: EventPage,
         bundle: &VerifiedBundle,
     ) -> Result<EventPage> {
-        let listed_time = page.events.iter().map(|event| event.timestamp).max().unwrap_or(0);
+        let log_events = page.events.iter().filter(|event| !is_redaction_cursor(&event.cursor));
+        let listed_time = log_events.map(|event| event.timestamp).max().unwrap_or(0);
         if listed_time < page.head.timestamp
             && !self.has_readable_event(page.head.commit_number, bundle)?
         {

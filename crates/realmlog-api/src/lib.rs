@@ -9,6 +9,7 @@ mod access;
 mod annotations;
 mod body_memory;
 mod body_wait;
+mod closed_redactions;
 mod connections;
 mod decompression;
 mod denials;

@@ -82,17 +82,17 @@ impl RealmSource<'_> {
     }
 }
 
-pub(crate) fn check_cursor(cursor: Cursor) -> Result<()> {
-    let is_in_range = cursor.commit_number < MAX_COMMIT_NUMBER
-        && (cursor.entry_index as usize) < MAX_ENTRIES_PER_COMMIT;
-    require!(is_in_range, InvalidCursor, "cursor {cursor} is out of range");
-    Ok(())
-}
-
-/// Validates a client's `after` cursor and returns the first position after it.
+/// Validates a client's `after` cursor and returns the first position of the log after it.
 pub(crate) fn find_start(after: Option<Cursor>) -> Result<Cursor> {
     let Some(after) = after else { return Ok(Cursor::default()) };
-    check_cursor(after)?;
+    require!(
+        after.commit_number < MAX_COMMIT_NUMBER,
+        InvalidCursor,
+        "cursor {after} is out of range"
+    );
+    // The redactions of a closed realm follow the end of the commit.
+    let entry_index = after.entry_index.min(MAX_ENTRIES_PER_COMMIT as u32 - 1);
+    let after = Cursor { entry_index, ..after };
     Ok(Cursor::from_record_version(after.to_record_version() + 1))
 }
 
@@ -113,8 +113,7 @@ mod tests {
             assert_eq!(start.to_string(), expected);
             assert_eq!(find_cursor_before(start), after);
         }
-        for after in ["3.4096", "18446744073709551615.0"] {
-            assert!(find_start(after.parse().ok()).is_err(), "{after}");
-        }
+        assert_eq!(find_start("3.4096".parse().ok()).unwrap().to_string(), "4.0");
+        assert!(find_start("18446744073709551615.0".parse().ok()).is_err());
     }
 }

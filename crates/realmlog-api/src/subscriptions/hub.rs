@@ -1,7 +1,7 @@
 //! Wakes the readers of a realm when it gets commits, and releases those commits to subscribers.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
@@ -45,6 +45,8 @@ const MAX_QUEUED_MEMBERSHIP_CHANGES: usize = 4_096;
 
 /// The result of a read barrier.
 type Authority = Result<Arc<AuthorityView>, Rejection>;
+/// A feed, and the commit count and redaction count of its realm.
+type FeedCounts = (Arc<Feed>, u64, u64);
 
 /// What subscribers of one realm may send.
 #[derive(Clone)]
@@ -52,6 +54,8 @@ pub(super) struct Release {
     /// The commits below this number arrived before the barrier of `authority` began, and are
     /// recorded as served.
     pub end_commit: u64,
+    /// The same bound for the redactions of a closed realm. It is 0 until [`Feed::is_closed`] is set.
+    pub redaction_count: u64,
     pub authority: Authority,
     pub heartbeat_count: u64,
 }
@@ -62,6 +66,8 @@ pub(super) struct Feed {
     pub recent_messages: Mutex<RecentMessages>,
     /// The streams that have begun to wait since the last release. A paused stream does not wait.
     pub waiting_stream_count: AtomicU32,
+    /// Set by the first stream that finds the realm closed.
+    pub is_closed: AtomicBool,
     commit_applied: Notify,
     /// The number of heartbeats, and the time of the last one.
     heartbeat: Mutex<(u64, Instant)>,
@@ -73,6 +79,7 @@ impl Feed {
             release: watch::Sender::default(),
             recent_messages: Mutex::default(),
             waiting_stream_count: AtomicU32::new(0),
+            is_closed: AtomicBool::new(false),
             commit_applied: Notify::new(),
             heartbeat: Mutex::new((0, Instant::now())),
         })
@@ -91,7 +98,7 @@ impl Feed {
     }
 
     /// Publishes a release and returns the number of streams that it wakes.
-    fn release_commits(&self, end_commit: u64, authority: Authority) -> u32 {
+    fn release_commits(&self, end_commit: u64, redaction_count: u64, authority: Authority) -> u32 {
         let mut heartbeat = self.heartbeat.lock();
         if heartbeat.1.elapsed() >= EARLY_HEARTBEAT_INTERVAL {
             *heartbeat = (heartbeat.0 + 1, Instant::now());
@@ -100,6 +107,7 @@ impl Feed {
         let stream_count = self.waiting_stream_count.swap(0, Ordering::Relaxed);
         self.release.send_replace(Some(Release {
             end_commit,
+            redaction_count,
             authority,
             heartbeat_count: heartbeat.0,
         }));
@@ -171,6 +179,13 @@ impl Hub {
     /// Returns the number of commits of `realm` that this node has applied.
     pub fn get_commit_count(&self, realm: &RealmId) -> u64 {
         self.ledgers.get_head(realm).map_or(0, |head| head.number + 1)
+    }
+
+    /// Returns the number of redactions that this node has stored since `realm` was closed.
+    pub(super) fn get_redaction_count(&self, realm: &RealmId) -> u64 {
+        self.ledgers
+            .select_ledger(realm)
+            .map_or(0, |ledger| ledger.get_closed_redactions(realm).count)
     }
 
     /// Waits until this node has applied `min_commit`, or fails with `replica_behind`.
@@ -314,6 +329,7 @@ impl Hub {
             } else if now - last_heartbeat_scan >= BARRIER_INTERVAL {
                 last_heartbeat_scan = now;
                 self.mark_feeds(|feed| feed.is_heartbeat_due(now));
+                self.mark_redacted_feeds();
             }
             pacer.charge_batch(now, std::mem::take(&mut self.state.lock().change_count));
             let pause = PAUSE_PER_WOKEN_STREAM * self.release_commits().await;
@@ -337,14 +353,35 @@ impl Hub {
         changed_realms.extend(selected.map(|(realm, _)| realm));
     }
 
-    /// Returns the changed and marked realms, and the feed and commit count of each.
-    fn take_feeds(&self) -> (Vec<RealmId>, Vec<(Arc<Feed>, u64)>) {
+    /// Includes the closed realms with unreleased redactions in the next release. No commit reports those.
+    fn mark_redacted_feeds(&self) {
+        let closed_feeds: Vec<_> = {
+            let state = self.state.lock();
+            let feeds =
+                state.feeds.iter().filter(|(_, (feed, _))| feed.is_closed.load(Ordering::Relaxed));
+            feeds.map(|(realm, (feed, _))| (*realm, feed.clone())).collect()
+        };
+        for (realm, feed) in closed_feeds {
+            let released_count =
+                feed.release.borrow().as_ref().map_or(0, |release| release.redaction_count);
+            if self.get_redaction_count(&realm) > released_count {
+                self.state.lock().changed_realms.insert(realm);
+            }
+        }
+    }
+
+    /// Returns the changed and marked realms, and the feed and counts of each.
+    fn take_feeds(&self) -> (Vec<RealmId>, Vec<FeedCounts>) {
         let feeds: Vec<_> = {
             let HubState { feeds, changed_realms, .. } = &mut *self.state.lock();
             let realms = std::mem::take(changed_realms).into_iter();
             realms.filter_map(|realm| Some((realm, feeds.get(&realm)?.0.clone()))).collect()
         };
-        let count_commits = |(realm, feed)| (realm, (feed, self.get_commit_count(&realm)));
+        let count_commits = |(realm, feed): (RealmId, Arc<Feed>)| {
+            let is_closed = feed.is_closed.load(Ordering::Relaxed);
+            let redaction_count = if is_closed { self.get_redaction_count(&realm) } else { 0 };
+            (realm, (feed, self.get_commit_count(&realm), redaction_count))
+        };
         feeds.into_iter().map(count_commits).unzip()
     }
 
@@ -358,8 +395,8 @@ impl Hub {
             self.mark_feeds(|_| true);
             (_, feeds) = self.take_feeds();
         }
-        let release = |(feed, end_commit): (Arc<Feed>, u64)| {
-            feed.release_commits(end_commit, authority.clone())
+        let release = |(feed, end_commit, redaction_count): FeedCounts| {
+            feed.release_commits(end_commit, redaction_count, authority.clone())
         };
         feeds.into_iter().map(release).sum()
     }

@@ -15,7 +15,7 @@ use crate::views::Labels;
 /// A chunk ends with the event that takes it over this size.
 pub(super) const MAX_CHUNK_BYTES: usize = 64 << 10;
 const TYPICAL_MESSAGE_BYTES: usize = 1 << 10;
-const MAX_CHUNK_EVENTS: usize = 128;
+pub(super) const MAX_CHUNK_EVENTS: usize = 128;
 /// Rendered bytes that one realm keeps, besides its newest chunk.
 const MAX_RECENT_BYTES: usize = 512 << 10;
 
@@ -65,6 +65,18 @@ fn create_request(start: Cursor, end_commit: u64) -> ScanRequest {
     ScanRequest { start, end_commit, max_events: MAX_CHUNK_EVENTS, max_bytes: MAX_CHUNK_BYTES }
 }
 
+/// Renders `events` for a reader who has `labels`.
+pub(super) fn render_events(
+    source: &RealmSource<'_>,
+    mut events: Vec<EventView>,
+    labels: &Labels,
+) -> Result<Vec<Bytes>> {
+    source.api.add_display_names(source.realm, events.iter_mut().map(|event| &mut event.author))?;
+    labels.name_authors(events.iter_mut().map(|event| &mut event.author));
+    let generation = source.api.station.get_generation(&source.realm);
+    Ok(events.into_iter().map(|event| render_event(event, generation)).collect())
+}
+
 /// Renders the selected events from `start` for one stream.
 pub(super) fn render_chunk(
     source: &RealmSource<'_>,
@@ -75,16 +87,10 @@ pub(super) fn render_chunk(
 ) -> Result<Chunk> {
     let mut scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
     let is_waiting_for_body = scan.stop_at_body_in_transit();
-    source
-        .api
-        .add_display_names(source.realm, scan.events.iter_mut().map(|event| &mut event.author))?;
-    labels.name_authors(scan.events.iter_mut().map(|event| &mut event.author));
     let has_redacted_body = scan.events.iter().any(is_redacted);
-    let generation = source.api.station.get_generation(&source.realm);
     let last_cursor = scan.events.last().map(|event| event.cursor);
-    let messages = scan.events.into_iter().map(|event| render_event(event, generation)).collect();
     Ok(Chunk {
-        messages,
+        messages: render_events(source, scan.events, labels)?,
         last_cursor,
         skipped_count: scan.skipped_count,
         next: scan.next,

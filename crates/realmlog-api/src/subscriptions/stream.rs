@@ -14,8 +14,9 @@ use realmlog_protocol::{CircleId, Cursor, Generation, RealmId, require};
 use tokio::sync::watch;
 
 use super::hub::{FeedHandle, Release};
-use super::messages::{Chunk, render_chunk, render_message};
+use super::messages::{Chunk, MAX_CHUNK_EVENTS, render_chunk, render_events, render_message};
 use crate::body_wait::BodyWait;
+use crate::closed_redactions::{RedactionPosition, is_redaction_cursor};
 use crate::error::{ApiError, Result};
 use crate::read_pool::FETCH_POLL_INTERVAL;
 use crate::reader::{Reader, RealmSource, check_mirroring};
@@ -45,6 +46,10 @@ pub(super) struct Subscriber {
     /// The end of the last message or of a release. In between, `position` can depend on the sizes of
     /// hidden events.
     reported_position: Cursor,
+    /// Replaces `reported_position` once the stream has passed a redaction of a closed realm.
+    redaction_cursor: Option<Cursor>,
+    /// `redaction_cursor` in this node's list, once the stream has looked it up.
+    redaction_position: Option<RedactionPosition>,
     /// When the stream last had nothing to send.
     last_current_time: Option<Instant>,
     /// Whether a release has ended the last wait, so that the stream need not yield.
@@ -115,11 +120,14 @@ impl Subscriber {
         reader.refuse_outsider(&api, realm, query).await?;
         let wait_result = api.wait_for_query(realm, query).await;
         let (handle, releases) = api.hub.subscribe(realm, &reader.bundle.grant)?;
+        // In this order, `end_commit` includes the close if there is a redaction.
+        let redaction_count = api.hub.get_redaction_count(&realm);
         let end_commit = api.hub.get_commit_count(&realm);
         let authority = Ok(Arc::new(reader.authorize(&api).await?));
         api.node.wait_for_catch_up(Some(realm)).await?;
         api.hub.check_stations(&[realm]).await;
-        let position = find_start(api.confirm_query(realm, query, wait_result)?.after)?;
+        let after = api.confirm_query(realm, query, wait_result)?.after;
+        let position = find_start(after)?;
         let heartbeat_count = handle.feed.get_heartbeat_count();
         let mut subscriber = Box::new(Self {
             generation: api.station.get_generation(&realm),
@@ -130,10 +138,12 @@ impl Subscriber {
             only_circle: query.circle,
             handle,
             releases,
-            release: Release { end_commit, authority, heartbeat_count },
+            release: Release { end_commit, redaction_count, authority, heartbeat_count },
             first_live_commit: end_commit,
             position,
             reported_position: position,
+            redaction_cursor: after.filter(is_redaction_cursor),
+            redaction_position: None,
             last_current_time: None,
             is_woken: false,
             readable_circles: HashSet::default(),
@@ -144,7 +154,8 @@ impl Subscriber {
             reported_skipped_count: 0,
             reported_heartbeat: None,
         });
-        let access = subscriber.check_access(&api).map(drop);
+        let access =
+            subscriber.check_access(&api).and_then(|source| source.check_redaction_cursor(after));
         subscriber.record_served().await?;
         access?;
         Ok(subscriber)
@@ -231,9 +242,10 @@ impl Subscriber {
         self.accept_release();
         let api = self.api.clone();
         let source = self.check_access(&api)?;
-        if !self.has_backlog() {
-            return Ok(Vec::new());
+        if !self.has_unread_commits() {
+            return self.advance_redactions(&source);
         }
+        (self.redaction_cursor, self.redaction_position) = (None, None);
         let Chunk {
             messages,
             last_cursor,
@@ -246,7 +258,7 @@ impl Subscriber {
         let earlier_wait = self.body_wait.filter(|_| next == self.position);
         self.body_wait = is_waiting_for_body.then(|| earlier_wait.unwrap_or_else(BodyWait::start));
         (self.position, self.skipped_count) = (next, self.skipped_count + skipped_count);
-        if !self.has_backlog() {
+        if !self.has_unread_commits() {
             self.reported_position = next;
             self.reported_skipped_count += std::mem::take(&mut self.skipped_count);
         } else if last_cursor.is_some() {
@@ -255,8 +267,42 @@ impl Subscriber {
         Ok(messages)
     }
 
+    /// Returns the next released redactions of a closed realm. Call it at the end of the log.
+    fn advance_redactions(&mut self, source: &RealmSource<'_>) -> Result<Vec<Bytes>> {
+        if !self.has_unread_redactions() {
+            return Ok(Vec::new());
+        }
+        let (end_count, last_commit) = (self.release.redaction_count, self.release.end_commit - 1);
+        let mut position = match self.redaction_position {
+            Some(position) => position,
+            None => source.find_redaction_position(self.redaction_cursor, last_commit)?,
+        };
+        let first_count = position.count;
+        let is_selected = |circle: &CircleId| self.readable_circles.contains(circle);
+        let events = source.scan_redactions(
+            &mut position,
+            end_count,
+            MAX_CHUNK_EVENTS,
+            last_commit,
+            is_selected,
+        )?;
+        let messages = render_events(source, events, &self.labels)?;
+        self.reported_skipped_count += position.count - first_count - messages.len() as u64;
+        self.redaction_position = Some(position);
+        self.redaction_cursor = Some(position.to_cursor(last_commit));
+        Ok(messages)
+    }
+
     fn has_backlog(&self) -> bool {
+        self.has_unread_commits() || self.has_unread_redactions()
+    }
+
+    fn has_unread_commits(&self) -> bool {
         self.position.commit_number < self.release.end_commit
+    }
+
+    fn has_unread_redactions(&self) -> bool {
+        self.redaction_position.unwrap_or_default().count < self.release.redaction_count
     }
 
     /// Takes the newest release. Only a release for fewer commits than the stream has is older.
@@ -264,7 +310,8 @@ impl Subscriber {
         if let Some(release) = &*self.releases.borrow_and_update()
             && release.end_commit >= self.release.end_commit
         {
-            self.release = release.clone();
+            let redaction_count = release.redaction_count.max(self.release.redaction_count);
+            self.release = Release { redaction_count, ..release.clone() };
         }
     }
 
@@ -281,6 +328,9 @@ impl Subscriber {
             return Err(ApiError::from_lost_realm(&realm));
         }
         let result = source.ledger.read_membership(&realm, |state| -> Result<()> {
+            if state.is_closed() {
+                self.handle.feed.is_closed.store(true, Ordering::Relaxed);
+            }
             let authority_change = Some(state.get_last_authority_change());
             if self.authority_change != authority_change {
                 self.readable_circles =
@@ -311,7 +361,9 @@ impl Subscriber {
     /// Returns the tokens with which another stream continues this one.
     pub fn get_position(&self) -> StreamPosition {
         StreamPosition {
-            after: find_cursor_before(self.reported_position)
+            after: self
+                .redaction_cursor
+                .or(find_cursor_before(self.reported_position))
                 .map(|cursor| self.generation.encode_cursor(cursor)),
             min_commit: Some(
                 self.generation.encode_commit(self.release.end_commit.saturating_sub(1)),

@@ -1,0 +1,22 @@
+# A redaction in a closed realm reached no subscriber
+
+**Cause.** Streams read only the log, and a closed realm keeps its redactions in a list beside it.
+
+| Option | Assessment |
+|---|---|
+| A new message type | Programs of 0.3.0 ignore it and keep the text. The MCP tool `wait` and `--cursor-file` would need a second position |
+| Events with the head's cursor, sent again at each start | A loop of `wait` or `tail --count 1` never advances |
+| Cursors of a commit after the head | The SDKs pass a cursor's commit as `min_commit`, which no node reaches |
+| **Events with the head's commit number and an index above 4095** | Every client treats them as events and resumes from them unchanged |
+
+Only the last was built. A count alone is no safe cursor: after a recovery, two nodes can hold different lists, and a reader would skip an erasure.
+So the index is `count × 4096 + checksum`, with 12 bits of the XOR of the passed message ids. A mismatch repeats the list, since an erasure is idempotent.
+The ledger already has the XOR of the whole list, so a reader who is current causes no read.
+
+No commit wakes the hub, so it compares the counts of the closed realms that have subscribers every 250 ms. Open realms pay one atomic load per release.
+
+`watch_records` ignored redactions, because only a closed realm can erase a current value. It now reads the put that such a redaction names, and compares the message ids: a closed realm also stores redactions that name the wrong author.
+
+**Limit.** A cursor of a different list passes the checksum once in 4,096 times.
+
+**Tests.** `deletion/closed_redaction_reaches_no_subscriber`, `deletion/closed_redaction_resumes_in_every_interface` and `deletion/closed_redaction_reaches_record_watchers`.
