@@ -118,6 +118,14 @@ impl ControlState {
             revoked_ids.extend(is_revoked.then_some(link.grant_id));
         }
         bundle.check_liveness(time, |grant| revoked_ids.contains(grant))?;
+        // A revocation that a recovery returns late ends the person's later grants without naming them.
+        let person = bundle.grant.person;
+        require!(
+            self.get_grant(&bundle.grant_id).is_some()
+                || !self.read_revocation_status(person.0)?.is_revoked,
+            GrantRevoked,
+            "person {person} is revoked"
+        );
         self.find_live_grant(&bundle.grant_id, time).map(drop)
     }
 

@@ -168,6 +168,23 @@ fn a_recovered_revocation_ends_the_grants_that_were_issued_while_it_was_lost() {
 }
 
 #[test]
+fn a_key_that_a_recovered_revocation_has_ended_is_refused_as_revoked() {
+    let mut fixture = Fixture::new();
+    let (mut restored, grant) = (fixture.organization.clone(), fixture.person.grant.clone());
+    fixture.revoke_person(0).unwrap();
+    let renew = |terms: &mut GrantTerms| *terms = GrantTerms::from_grant(&grant, terms.subject_key);
+    let renewed = restored.add_grant(None, Person, renew).unwrap();
+    let agent = restored.add_agent(&renewed);
+
+    restored.control.commit_recovered_revocations(START_TIME, &fixture.list_revocations()).unwrap();
+
+    for signer in [renewed, agent] {
+        let bundle = restored.cache.get_bundle(&signer.evidence_id).unwrap();
+        assert_code(restored.control.check_bundle(&bundle, restored.time), GrantRevoked);
+    }
+}
+
+#[test]
 fn a_recovered_person_needs_a_live_or_a_proven_issuer() {
     let mut fixture = Fixture::new();
     let TestSigner { key, grant: issuer, grant_id, .. } = fixture.administrator.clone();

@@ -79,15 +79,6 @@ impl AuthorityView {
             "a member of organization {organization} must read from that organization's servers"
         );
         let result = control.check_bundle(bundle, self.get_time());
-        // A revocation that a recovery returns late ends the person's later grants without naming them.
-        if result.as_ref().is_err_and(|rejection| rejection.code == ErrorCode::UnknownGrant) {
-            let person = bundle.grant.person;
-            require!(
-                !control.read_revocation_status(person.0)?.is_revoked,
-                GrantRevoked,
-                "person {person} is revoked"
-            );
-        }
         // Clients renew an expired grant, unless it is also revoked.
         if result.as_ref().is_err_and(|rejection| rejection.code == ErrorCode::GrantExpired) {
             control.check_person_not_revoked(&bundle.grant, self.get_time())?;
