@@ -398,3 +398,27 @@ async fn fork_proof_of_former_station_is_withheld_from_replaying_sibling() {
     assert_eq!(sibling.get_condition(&realm), None);
     assert!(sibling.federation.list_proofs().is_empty());
 }
+
+#[tokio::test]
+async fn a_former_station_copies_missing_bodies_to_its_mirror_without_a_peer() {
+    let consortium = Consortium::start(&[1, 1]);
+    consortium.block_links(0, &[0, 1]);
+    let owner = &consortium.organizations[0];
+    let mut realm = TestRealm::create(&owner.keys, &owner.person, &owner.keys);
+    let root = realm.get_root_circle();
+    consortium.add_member(&mut realm, 0, root, 1);
+    consortium.append_posts(&mut realm, 0, 1);
+    let post_number = realm.get_head().header.number;
+    append_transfer(&consortium, &mut realm, 1, 1);
+    let (node, tenure) = (consortium.get_gateway(0), consortium.commit_at_station(&mut realm, 0));
+    let verifier = Verifier::new(&node.cache, SignaturePolicy::Trusted);
+    let run = verifier.verify_runs(vec![tenure]).remove(0).unwrap();
+    let (mut batch, bodies) = (node.ledgers.mirror.begin_batch(), vec![None; run.commits.len()]);
+    batch.apply_commits(&realm.id, run.commits, bodies, Some(run.certificate)).unwrap();
+    batch.finish().unwrap();
+    assert_eq!(node.read_body(&realm, post_number), BodyStatus::Unavailable);
+
+    node.federation.copy_governed_bodies(realm.id).await.unwrap();
+
+    assert!(node.has_body(&realm, post_number));
+}
