@@ -15,6 +15,22 @@ from harness import (
     run_json,
     wait_until,
 )
+from harness.sdk_clients import run_python_client, run_typescript_client
+
+PYTHON_SOURCE = """
+    async def print_next_post():
+        async with realmlog.connect("beta") as client:
+            async for event in (await client.open_circle(sys.argv[1])).subscribe(after=sys.argv[2]):
+                return print(event.action["post"])
+    asyncio.run(print_next_post())
+"""
+TYPESCRIPT_SOURCE = """
+    const circle = await realmlog.connect("beta").openCircle(process.argv[2]);
+    for await (const event of circle.subscribe({ after: process.argv[3] })) {
+      console.log(event.action.post);
+      process.exit(0);
+    }
+"""
 
 
 def read_stream(*arguments, count):
@@ -47,6 +63,8 @@ def run_scenario():
     assert read_stream(realm, "--after", log_end, count=3) == page["events"]
     first_cursor = page["events"][0]["cursor"]
     assert list_posts(read_stream(realm, "--after", first_cursor, count=2)) == posts[1:]
+    assert posts[1] in run_python_client(PYTHON_SOURCE, realm, first_cursor)
+    assert posts[1] in run_typescript_client(TYPESCRIPT_SOURCE, realm, first_cursor)
     commit_number, index = map(int, first_cursor.split("."))
     for other_index in (index ^ 1, index + 9 * 4096):
         assert list_posts(read_stream(realm, "--after", f"{commit_number}.{other_index}", count=3)) == posts

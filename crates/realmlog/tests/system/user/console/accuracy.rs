@@ -224,6 +224,23 @@ async fn click_selects_its_row_although_an_event_arrives() {
 
 #[tokio::test]
 #[ignore = "needs chromium and chromedriver"]
+async fn redaction_in_a_closed_realm_hides_the_text() {
+    let project = Project::start(1).await;
+    let Project { alice, realm, tasks, .. } = &project;
+    let post = alice.post_message(*realm, *tasks, "a mistake").await.unwrap().event_id;
+    alice.send(*realm, realm.get_root_circle(), Action::RealmClose, "").await.unwrap();
+    let browser = open_console(&project, alice).await;
+    browser.wait_for_text("#timeline", "a mistake").await;
+
+    let message = MessageReference { author: alice.credential().identity(), post };
+    alice.redact_message(*realm, *tasks, message).await.unwrap();
+
+    let rows = browser.wait_for_text("#timeline", "[redacted]").await;
+    assert!(!rows.contains("a mistake"), "{rows}");
+}
+
+#[tokio::test]
+#[ignore = "needs chromium and chromedriver"]
 async fn different_events_keys_circles_and_realms_are_distinguishable() {
     let project = Project::start(1).await;
     let Project { alice, realm, tasks, private, .. } = &project;
