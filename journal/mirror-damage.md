@@ -25,6 +25,9 @@ Bodies are over half of the bytes, and are overwritten in place. The manifest ge
 - **Old files must not outlive redactions.** A realm without a source keeps its directory for good. Each pass therefore zeroes the bodies that it has imported, which also returns their space.
 - **Damage that stays must stop no maintenance.** A span with a damaged record stays whole, and dropping and erasure go on around it.
 - **A torn write looks like damage.** Only an item inside which a log ends counts as torn, and a shutdown now writes a checkpoint. A body with a wrong checksum no longer costs its commit.
+- **The old files must serve a recovery.** An import needs all earlier commits, and a recovering station certifies none before every member has reported, so each waited for the other. The member now
+  answers the station's requests for pages, bodies and evidence from the old files, through an index that one scan builds. The alternative, uncertified pages from the station, needs a new request, and room
+  at the member for the history that it had dropped for lack of room. If commit 0 is dropped and the summary damaged, the realm's id is the one in the manifest under which an event's signature verifies.
 - **A realm's last commit has no successor that reveals it.** Its number comes from the heads that the node saves when it sets the files aside, from the last checkpoint, or from the record's unverified header.
 
 ## Measured
@@ -34,7 +37,7 @@ nothing. A body costs that body. In the record log, each offset needs at most on
 
 ## What remains
 
-- The only copy of a damaged item is lost. If it is a commit, and a later damage forces a rebuild, the realm's later commits stay in `mirror.damaged/` but are not served.
+- The only copy of a damaged item is lost. If it is a commit, and a later damage forces a rebuild, the realm's later commits stay in `mirror.damaged/`, and are served only to its station.
 - A forced rebuild needs a source for dropped history too, since a state is computed from commit 0.
 - After a crash, a file that has lost its end since the last checkpoint cannot be told from a power loss.
 - The bodies of an unreadable record cannot be located, and stay until the directory is removed.

@@ -389,6 +389,8 @@ impl Context {
             [&self.ledgers.governed, &self.ledgers.mirror]
                 .iter()
                 .any(|ledger| number < ledger.count_remote_commits(&realm))
+                // The first read of a damaged mirror's files blocks for long too.
+                || self.ledgers.mirror.get_salvaged_realm(&realm).is_some()
         })
     }
 

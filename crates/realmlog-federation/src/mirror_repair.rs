@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use realmlog_protocol::{Body, Commit, Cursor, OrganizationId, RealmId};
+use realmlog_protocol::{Body, Commit, Cursor, RealmId};
 use realmlog_transport::Link;
 use tokio::time::{Instant, sleep};
 
@@ -98,28 +98,6 @@ impl Context {
             *survey = self.survey_damage(commits).await?;
         }
         Ok(())
-    }
-
-    /// Raises `heads`, the last commits of `station` that this node can serve, to those that only a
-    /// damaged mirror's files hold. Returns `None` if such commits may belong to any station.
-    pub fn include_salvaged_heads(
-        &self,
-        station: &OrganizationId,
-        mut heads: Vec<(RealmId, u64)>,
-    ) -> Option<Vec<(RealmId, u64)>> {
-        for (_, salvaged) in self.ledgers.mirror.list_salvaged_realms() {
-            let realm = salvaged.realm?;
-            let head = self.ledgers.get_head(&realm);
-            let stations = [salvaged.station, head.map(|head| head.station)];
-            stations.iter().flatten().next()?;
-            if stations.contains(&Some(*station))
-                && head.is_none_or(|head| head.number + 1 < salvaged.commit_count)
-            {
-                heads.retain(|(other, _)| *other != realm);
-                heads.push((realm, salvaged.commit_count - 1));
-            }
-        }
-        Some(heads)
     }
 
     /// Asks the station, the siblings and some members for the bodies at `positions`.

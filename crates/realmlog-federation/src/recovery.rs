@@ -2,6 +2,7 @@
 
 mod forks;
 mod lost_commits;
+mod salvaged_commits;
 
 use std::sync::Arc;
 use std::time::Duration;

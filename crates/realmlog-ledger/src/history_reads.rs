@@ -16,7 +16,7 @@ use crate::realm_reader::RealmReader;
 use crate::side_record::SideRecord;
 
 /// A run without an inner certificate is oversized beyond this. One more commit still fits a frame.
-const MAX_RUN_BYTES: usize = 4 << 20;
+pub(crate) const MAX_RUN_BYTES: usize = 4 << 20;
 
 /// What to return if the first certificate lies beyond [`MAX_RUN_BYTES`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

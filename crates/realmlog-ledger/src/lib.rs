@@ -93,7 +93,7 @@ pub use remote::{
 pub use retention::{RetentionClock, RetentionPolicy};
 pub use revocation_archive::DiskRevocationArchive;
 pub use revocation_log::RevocationSegment;
-pub use salvage::{SalvagedRealm, get_damaged_mirrors_directory};
+pub use salvage::{SalvagedPage, SalvagedRealm, get_damaged_mirrors_directory};
 pub use search::{
     EntryFilter, LogId, SearchIndex, SearchPage, SearchRange, SizedCache, map_in_parallel,
 };

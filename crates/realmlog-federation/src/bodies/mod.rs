@@ -72,6 +72,9 @@ impl Context {
         realm: &RealmId,
         cursor: Cursor,
     ) -> Result<Option<Body>> {
+        if self.is_salvaged_commit(realm, cursor.commit_number, caller) {
+            return Ok(self.ledgers.mirror.read_salvaged_body(realm, cursor)?);
+        }
         let Some(ledger) = self.ledgers.select_ledger(realm) else { return Ok(None) };
         // Checked before the read, which may fetch remote history.
         if *caller != self.organization && !ledger.has_current_organization(realm, caller) {

@@ -170,7 +170,10 @@ impl Context {
             return true;
         }
         let mut find_last_visible = |commit: &CommitReference| {
-            let find_number = || self.get_last_visible_commit(&commit.realm, caller);
+            let find_number = || {
+                let salvaged_number = self.find_last_salvaged_commit(&commit.realm, caller);
+                self.get_last_visible_commit(&commit.realm, caller).max(salvaged_number)
+            };
             *last_visible_numbers.entry(commit.realm).or_insert_with(find_number)
         };
         match object {
@@ -211,7 +214,10 @@ impl Context {
         }
         let ledger = self.ledgers.select_ledger(&commit.realm);
         let signer_ids = ledger
-            .and_then(|ledger| ledger.list_signer_evidence(&commit.realm, commit.number).ok()?);
+            .and_then(|ledger| ledger.list_signer_evidence(&commit.realm, commit.number).ok()?)
+            .or_else(|| {
+                self.ledgers.mirror.list_salvaged_signers(&commit.realm, commit.number).ok()
+            });
         let mut named_ids = HashSet::from_iter(signer_ids.unwrap_or_default());
         // Most requests are for a signer's own part, and the ancestors cost a read of each.
         if !named_ids.contains(&id) {

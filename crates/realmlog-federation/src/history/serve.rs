@@ -35,6 +35,7 @@ impl Context {
             {
                 Response::Dropped
             }
+            Err(FederationError::Dropped) => Response::Dropped,
             Err(error) if error.is_transient() => Response::Unavailable,
             Err(_) => Response::NotFound,
         }
@@ -89,6 +90,9 @@ impl Context {
         request: PageRequest,
     ) -> Result<RunWithBodies> {
         let realm = &request.realm;
+        if self.is_salvaged_commit(realm, request.first_number, caller) {
+            return self.read_salvaged_page(request);
+        }
         let last_visible =
             self.get_last_visible_commit(realm, caller).ok_or(FederationError::NotFound)?;
         if request.is_authority_probe()

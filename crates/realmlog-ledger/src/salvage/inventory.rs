@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use realmlog_protocol::{CommitCertificate, CommitHeader, Hash, OrganizationId, RealmId};
 use realmlog_store::{RECORD_HEADER_BYTES, Result, Store};
 
@@ -17,11 +17,13 @@ use crate::remote::ABANDONED_METADATA_NAME;
 use crate::side_record::SideRecord;
 
 const MAX_CHUNK_HEADER_BYTES: usize = 128;
+/// The commits of a realm without an id whose first signature is checked under each candidate id.
+const MAX_IDENTIFICATION_ATTEMPTS: u64 = 16;
 
 /// A realm in a damaged mirror.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SalvagedRealm {
-    /// `None` if both its commit 0 and its summary are damaged.
+    /// `None` if its commit 0 and its summary are unreadable, and no id in the manifest matches it.
     pub realm: Option<RealmId>,
     /// The station of its last known head.
     pub station: Option<OrganizationId>,
@@ -69,6 +71,10 @@ impl Inventory {
             realm.commit_count = head.number + 1;
         }
 
+        let known_ids = HashSet::from_iter(realms.values().filter_map(|realm| realm.realm));
+        let mut candidate_ids = Vec::from_iter(saved_ids.iter().map(|id| RealmId(Hash(*id))));
+        candidate_ids.retain(|id| !known_ids.contains(id));
+
         let checkpoint_end = store.get_checkpoint_ends().get_record_end();
         let saved_state = filter_readable(read_snapshot(store, &LEDGER_STATE_KEY))?.flatten();
         let first_metadata_location = if saved_state.is_some() { checkpoint_end } else { 0 };
@@ -84,7 +90,7 @@ impl Inventory {
                     realm.commit_count = realm.commit_count.max(number + 1);
                     let (state_digest, predecessor) =
                         (header.summary.state_digest, parse_predecessor(&record.payload));
-                    realm.first_commit.get_or_insert(FirstCommit {
+                    let first = realm.first_commit.get_or_insert(FirstCommit {
                         number,
                         state_digest,
                         predecessor,
@@ -92,6 +98,13 @@ impl Inventory {
                     if number == 0 {
                         realm.realm = predecessor.map(RealmId);
                         min_starts.extend(realm.realm.zip(Some(record.location)));
+                    } else if realm.realm.is_none()
+                        && number < first.number + MAX_IDENTIFICATION_ATTEMPTS
+                        && let Some(id) = scan.identify_realm(&record, &candidate_ids)
+                    {
+                        realm.realm = Some(id);
+                        let min_start = min_starts.entry(id).or_default();
+                        *min_start = header.realm_start.max(*min_start);
                     }
                 }
                 LogItem::Side(location, SideRecord::DropRealm { realm }) => {

@@ -9,14 +9,17 @@ mod erasure;
 mod import;
 mod inventory;
 mod literals;
+mod reads;
 mod scan;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use realmlog_protocol::{Domain, Hash, encode};
 use realmlog_store::disk::Disk;
 use realmlog_store::{Store, StoreError};
@@ -24,6 +27,8 @@ use realmlog_store::{Store, StoreError};
 use self::import::Import;
 pub use self::inventory::SalvagedRealm;
 use self::inventory::{FirstCommit, Inventory, SalvagedRealms};
+use self::reads::SalvagedLog;
+pub use self::reads::SalvagedPage;
 pub(crate) use self::scan::{LogItem, LogScan};
 use crate::error::Result;
 use crate::ledger::Ledger;
@@ -43,6 +48,8 @@ pub(crate) struct DamagedMirror {
     realms: SalvagedRealms,
     /// The result of [`Ledgers::count_held_commits`] before the last pass of this process.
     held_commit_count: Option<u64>,
+    /// Built by the first read after a pass.
+    log: Arc<Mutex<Option<Arc<SalvagedLog>>>>,
 }
 
 impl Ledger {
@@ -90,7 +97,8 @@ impl Ledger {
                 Some(realms) => realms,
                 None => self.import_damaged_mirror(&directory)?,
             };
-            let mirror = DamagedMirror { directory, realms, held_commit_count: None };
+            let mirror =
+                DamagedMirror { directory, realms, held_commit_count: None, log: Arc::default() };
             mirror.save_remainder(&self.shared.disk)?;
             self.shared
                 .damaged_mirrors
@@ -139,6 +147,7 @@ impl Ledgers {
                 save_literals(&damaged, &mirror.directory, &shared.disk)?;
                 mirror.save_remainder(&shared.disk)?;
                 mirror.held_commit_count = held_commit_count;
+                mirror.log = Arc::default();
             }
             let remainder = (!mirror.realms.is_empty()).then_some(mirror);
             shared.damaged_mirrors.lock().splice(index..=index, remainder);

@@ -7,7 +7,7 @@ use realmlog_protocol::{Commit, RealmId};
 use realmlog_store::{Record, Result, ScannedRecord, Store, StoreError, StoreReader};
 
 use super::literals::LiteralSearch;
-use crate::commit_record::ChunkHeader;
+use crate::commit_record::{ChunkHeader, decode_chunk};
 use crate::logged_commit::LoggedCommit;
 use crate::side_record::SideRecord;
 
@@ -91,6 +91,18 @@ impl<'a> LogScan<'a> {
         }
         self.last_commits.insert(realm_start, (commit_number + 1, record.location));
         Ok(Some(commit))
+    }
+
+    /// Returns the realm among `candidates` in which the first event of `record` has a valid signature.
+    /// A record omits its realm's id.
+    pub fn identify_realm(&mut self, record: &Record, candidates: &[RealmId]) -> Option<RealmId> {
+        candidates.iter().copied().find(|realm| {
+            let chunk = self.reader.decode_record(record, |input, dictionary| {
+                decode_chunk(*realm, record.location, input, dictionary)
+            });
+            let first_entry = chunk.ok().and_then(|chunk| chunk.entries.into_iter().next());
+            first_entry.is_some_and(|first| self.search.keys.is_event_signed(&first.entry.event))
+        })
     }
 
     /// Lists the commits of a realm that may hold damaged literals, once [`Self::read_commit`] has been

@@ -380,6 +380,85 @@ fn damaged_files_keep_only_the_bodies_that_the_mirror_lacks() {
 }
 
 #[test]
+fn commits_after_dropped_history_are_read_from_the_damaged_files() {
+    let mut fixture = Fixture::new();
+    let realm = fixture.realm.id;
+    let mut mirror = fixture.create_mirror(|options| options.span_bytes = 1);
+    for _ in 0..2 {
+        fixture.commit_posts(2, 20);
+        fixture.synchronize(&mirror, true);
+    }
+    let source = Arc::new(MemorySource::default());
+    source.copy_commits(&fixture.governed, &realm);
+    reopen_over_budget(&mut mirror, &source);
+    wait_until("the history is dropped", || !mirror.has_text_on_disk("post 2"));
+    reopen_with_source(&mut mirror, &source);
+    let first_number = mirror.get_commit_count(&realm);
+    fixture.commit_posts(6, 17);
+    fixture.synchronize(&mirror, true);
+    mirror.write_checkpoint("");
+    mirror.close();
+    mirror.list_files(".snapshot").iter().for_each(|path| fs::write(path, b"").unwrap());
+
+    mirror.reopen_or_substitute();
+
+    assert_eq!(mirror.get_salvaged_realm(&realm).unwrap().commit_count, first_number + 6);
+    let request = |first_number, last_number| HistoryRequest {
+        first_number,
+        last_number,
+        max_bytes: 1 << 20,
+        include_bodies: true,
+    };
+    let read_page = |first, last| mirror.read_salvaged_page(&realm, &request(first, last)).unwrap();
+    let missing_number = mirror.get_commit_count(&realm);
+    assert!(matches!(read_page(missing_number, missing_number), SalvagedPage::Dropped));
+    // Only the fifth and the sixth commit have a certificate.
+    for (last, expected_last) in [(0, 4), (4, 4), (9, 5)] {
+        let SalvagedPage::Intact(page) = read_page(first_number, first_number + last) else {
+            panic!("no page through offset {last}")
+        };
+        let expected = request(first_number, first_number + expected_last);
+        let expected = fixture.governed.read_history_page(&realm, &expected).unwrap().unwrap();
+        assert!(page.run == expected.run && page.bodies == expected.bodies);
+        assert_eq!(page.last_commit_hash, expected.last_commit_hash);
+    }
+    let last = fixture.expected_entries.last().unwrap();
+    let body = mirror.read_salvaged_body(&realm, last.position).unwrap();
+    assert_eq!(body.as_ref(), last.body.get_present());
+    let signers = mirror.list_salvaged_signers(&realm, first_number).unwrap();
+    assert_eq!(signers, [last.entry.event.evidence_id; 17]);
+}
+
+#[test]
+fn realm_without_its_first_commit_and_its_summary_is_identified() {
+    let scenario = Scenario::new(true);
+    let realm = scenario.fixtures[1].realm.id;
+    let mirror = scenario.open_damaged_copy(|directory| {
+        for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
+            let offset = fs::read(&path).unwrap().windows(32).position(|it| it == realm.as_bytes());
+            match path.extension().and_then(|extension| extension.to_str()) {
+                Some("snapshot") => fs::write(&path, b"").unwrap(),
+                Some("records") => offset.into_iter().for_each(|offset| flip_bit(&path, offset)),
+                _ => {}
+            }
+        }
+    });
+
+    assert_eq!(mirror.get_commit_count(&realm), 0);
+    let read_page = |number| {
+        let request = HistoryRequest {
+            first_number: number,
+            last_number: number,
+            max_bytes: 0,
+            include_bodies: true,
+        };
+        mirror.read_salvaged_page(&realm, &request).unwrap()
+    };
+    assert!(matches!(read_page(0), SalvagedPage::Damaged));
+    assert!(matches!(read_page(4), SalvagedPage::Intact(_)));
+}
+
+#[test]
 fn rebuild_revives_no_dropped_realm_and_no_redacted_body() {
     let [mut kept, dropped] = [1, 2].map(|nonce| Fixture::with_genesis_nonce([nonce; 8]));
     let mut mirror = kept.create_mirror(|_| {});
