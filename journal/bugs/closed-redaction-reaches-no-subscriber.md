@@ -15,8 +15,8 @@ The ledger already has the XOR of the whole list, so a reader who is current cau
 
 No commit wakes the hub, so it compares the counts of the closed realms that have subscribers every 250 ms. Open realms pay one atomic load per release.
 
-**Open.** `watch_records` ignores redactions, and a closed realm can erase a current value. It must read the put that such a redaction names, and compare the message ids: a closed realm also stores redactions that name the wrong author.
+A closed realm can erase a current value, so `watch_records` reads the put that such a redaction names, and compares the message ids: a closed realm also stores redactions that name the wrong author.
 
 **Limit.** A cursor of a different list passes the checksum once in 4,096 times.
 
-**Tests.** `deletion/closed_redaction_reaches_no_subscriber`, `deletion/closed_redaction_resumes_in_every_interface` and `deletion/closed_redaction_reaches_record_watchers`, which is expected to fail.
+**Tests.** `deletion/closed_redaction_reaches_no_subscriber`, `deletion/closed_redaction_resumes_in_every_interface` and `deletion/closed_redaction_reaches_record_watchers`.

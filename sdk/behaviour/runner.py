@@ -167,6 +167,9 @@ class CaseRun:
         return "expect" not in step or matches_expectation(response["result"], step["expect"])
 
     def _make_call(self, step: Fields) -> Fields:
+        if step["call"] == "write_json":
+            Path(step["path"]).write_text(json.dumps(step["value"]))
+            return {"result": None}
         if step["call"] == "kill_nodes":
             kill_nodes(step["organization"])
             return {"result": None}

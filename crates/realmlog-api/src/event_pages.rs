@@ -16,7 +16,7 @@ use crate::error::Result;
 use crate::extract::{MAX_PAGE_BYTES, resolve_limit};
 use crate::read_pool::INDEXING_TIMEOUT;
 use crate::reader::RealmSource;
-use crate::scan::{ScanRequest, find_cursor_before, find_start};
+use crate::scan::{ScanRequest, find_cursor_before, find_start, find_transaction_positions};
 
 /// March 1973 in milliseconds. Any earlier time bound other than 0 is a time in seconds.
 const MIN_TIME_BOUND: u64 = 100_000_000_000;
@@ -141,7 +141,7 @@ impl RealmSource<'_> {
         {
             selection
         } else {
-            self.build_selection(self.search_range(&range, circles, &query)?)?
+            self.search_whole_transactions(&range, circles, &query)?
         };
         let Selection { events, is_complete, is_waiting_for_body } = selection;
         if is_waiting_for_body && events.is_empty() {
@@ -214,13 +214,50 @@ impl RealmSource<'_> {
         };
         let mut scan = self.scan_events(&request, |circle| circles.contains(circle))?;
         let is_waiting_for_body = scan.stop_at_body_in_transit();
+        scan.events
+            .iter_mut()
+            .flat_map(|event| &mut event.transaction)
+            .for_each(|it| it.has_more = false);
         let is_complete = scan.next >= range.positions.end;
         let is_dense = scan.events.len() >= range.max_entries.min(scan.skipped_count as usize);
         let selection = Selection { events: scan.events, is_complete, is_waiting_for_body };
         Ok((is_complete || is_waiting_for_body || is_dense).then_some(selection))
     }
 
-    fn search_range(
+    /// Ends the selection after the rest of its last transaction, or before that transaction.
+    fn search_whole_transactions(
+        &self,
+        range: &SearchRange,
+        circles: &HashSet<CircleId>,
+        query: &EventQuery,
+    ) -> Result<Selection> {
+        let mut selection = self.build_selection(self.search_range(range, circles, query)?)?;
+        let last = selection.events.last().filter(|_| !selection.is_complete);
+        let Some((cursor, operations)) =
+            last.and_then(|last| Some((last.cursor, find_transaction_positions(last)?)))
+        else {
+            return Ok(selection);
+        };
+        let positions = match range.is_descending {
+            true => operations.start.max(range.positions.start)..cursor,
+            false => find_start(Some(cursor))?..operations.end.min(range.positions.end),
+        };
+        if positions.is_empty() {
+            return Ok(selection);
+        }
+        let deadline = Instant::now() + INDEXING_TIMEOUT;
+        let (max_entries, max_bytes) = (usize::MAX, usize::MAX);
+        let rest = SearchRange { positions, max_entries, max_bytes, deadline, ..*range };
+        let mut rest = self.build_selection(self.search_range(&rest, circles, query)?)?;
+        match rest.is_complete {
+            true => selection.events.append(&mut rest.events),
+            false => selection.events.retain(|event| !operations.contains(&event.cursor)),
+        }
+        selection.is_waiting_for_body |= rest.is_waiting_for_body;
+        Ok(selection)
+    }
+
+    pub(crate) fn search_range(
         &self,
         range: &SearchRange,
         circles: &HashSet<CircleId>,

@@ -1,9 +1,11 @@
 //! Reads a bounded range of a realm's log, for pages and subscriptions.
 
+use std::ops::Range;
+
 use realmlog_client::{BodyStatus, EventView};
 use realmlog_ledger::{EntryAccess, EntryRequest};
 use realmlog_protocol::limits::MAX_ENTRIES_PER_COMMIT;
-use realmlog_protocol::{CircleId, Cursor, Event, require};
+use realmlog_protocol::{Action, CircleId, Cursor, Event, require};
 
 use crate::error::Result;
 use crate::reader::RealmSource;
@@ -24,62 +26,118 @@ pub(crate) struct ScanRequest {
 pub(crate) struct Scan {
     pub events: Vec<EventView>,
     pub skipped_count: u64,
+    /// The positions of the `record.check` events, which count as skipped.
+    pub check_positions: Vec<Cursor>,
     /// The `start` of the next scan.
     pub next: Cursor,
-    /// The first of `events` whose body is in transit: its index, and `skipped_count` before it.
+    /// The start of the last transaction or other event: its index in `events`, and `skipped_count`
+    /// before it.
+    last_group: (usize, u64),
+    /// The same for the first one with a body in transit.
     first_incomplete: Option<(usize, u64)>,
 }
 
 impl Scan {
-    /// Ends the scan before the first event whose body is in transit, and returns whether it had one.
+    /// Ends the scan before the first event or transaction with a body in transit, and returns whether it had one.
     pub fn stop_at_body_in_transit(&mut self) -> bool {
         let Some((index, skipped_count)) = self.first_incomplete.take() else { return false };
         (self.next, self.skipped_count) = (self.events[index].cursor, skipped_count);
         self.events.truncate(index);
         true
     }
+
+    fn add_event(&mut self, event: EventView) {
+        match self.events.last_mut().and_then(|last| last.transaction.as_mut()) {
+            Some(last) if event.transaction.is_some_and(|next| next.id == last.id) => {
+                last.has_more = true
+            }
+            _ => self.last_group = (self.events.len(), self.skipped_count),
+        }
+        if event.body_status == BodyStatus::Unavailable {
+            self.first_incomplete.get_or_insert(self.last_group);
+        }
+        self.events.push(event);
+    }
 }
 
 impl RealmSource<'_> {
-    /// Returns the events whose circle satisfies `is_selected`. Other bodies are not read.
+    /// Returns the events whose circle satisfies `is_selected`, without checks. Other bodies are not
+    /// read. The limits of `request` never divide a transaction.
     pub fn scan_events(
         &self,
         request: &ScanRequest,
         is_selected: impl Fn(&CircleId) -> bool,
     ) -> Result<Scan> {
         let ScanRequest { start, end_commit, max_events, max_bytes } = *request;
-        let select_access = |event: &Event| match is_selected(&event.find_body_circle()) {
+        let (events, check_positions, last_group, first_incomplete) = Default::default();
+        let mut scan = Scan {
+            events,
+            skipped_count: 0,
+            check_positions,
+            next: start,
+            last_group,
+            first_incomplete,
+        };
+        let end = Cursor { commit_number: end_commit, entry_index: 0 };
+        let request =
+            EntryRequest { start, max_entries: max_events.max(MIN_SCANNED_ENTRIES), max_bytes };
+        self.extend_scan(&mut scan, &request, end, max_events, &is_selected)?;
+        if let Some(positions) = scan.events.last().and_then(find_transaction_positions)
+            && positions.contains(&scan.next)
+        {
+            let max_entries = (positions.end.entry_index - scan.next.entry_index) as usize;
+            let request = EntryRequest { start: scan.next, max_entries, max_bytes: usize::MAX };
+            self.extend_scan(&mut scan, &request, end, usize::MAX, &is_selected)?;
+        }
+        Ok(scan)
+    }
+
+    fn extend_scan(
+        &self,
+        scan: &mut Scan,
+        request: &EntryRequest,
+        end: Cursor,
+        max_events: usize,
+        is_selected: impl Fn(&CircleId) -> bool,
+    ) -> Result<()> {
+        let is_listed = |event: &Event, circle| {
+            is_selected(&circle) && !matches!(event.action, Action::RecordCheck { .. })
+        };
+        let select_access = |event: &Event| match is_listed(event, event.find_body_circle()) {
             true => EntryAccess::WithBody,
             false => EntryAccess::HeaderOnly,
         };
-        let entry_request =
-            EntryRequest { start, max_entries: max_events.max(MIN_SCANNED_ENTRIES), max_bytes };
         let page = self.ledger.read_selected_entry_page(
             &self.realm,
-            &entry_request,
+            request,
             max_events,
             select_access,
         )?;
-        let end = Cursor { commit_number: end_commit, entry_index: 0 };
-        let next = page.next.min(end).max(start);
-        let mut scan = Scan { events: Vec::new(), skipped_count: 0, next, first_incomplete: None };
+        scan.next = page.next.min(end).max(request.start);
         for entry in page.entries.into_iter().take_while(|entry| entry.position < end) {
             if scan.events.len() == max_events {
                 scan.next = entry.position;
                 break;
             }
-            if is_selected(&entry.entry.event.get_body_circle(entry.event_id)) {
-                let event = self.build_event_view(entry)?;
-                if event.body_status == BodyStatus::Unavailable {
-                    scan.first_incomplete.get_or_insert((scan.events.len(), scan.skipped_count));
-                }
-                scan.events.push(event);
-            } else {
-                scan.skipped_count += 1;
+            let event = &entry.entry.event;
+            if matches!(event.action, Action::RecordCheck { .. }) {
+                scan.check_positions.push(entry.position);
+            }
+            match is_listed(event, event.get_body_circle(entry.event_id)) {
+                true => scan.add_event(self.build_event_view(entry)?),
+                false => scan.skipped_count += 1,
             }
         }
-        Ok(scan)
+        Ok(())
     }
+}
+
+/// Returns the positions of all operations of the transaction of `event`.
+pub(crate) fn find_transaction_positions(event: &EventView) -> Option<Range<Cursor>> {
+    let (transaction, cursor) = (event.transaction?, event.cursor);
+    let first_index = cursor.entry_index - u32::from(transaction.index);
+    let end = Cursor { entry_index: first_index + u32::from(transaction.count), ..cursor };
+    Some(Cursor { entry_index: first_index, ..cursor }..end)
 }
 
 /// Validates a client's `after` cursor and returns the first position of the log after it.

@@ -16,10 +16,11 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use realmlog_federation::wire::{
     AnnouncedHead, HeadsKind, Message, MisbehaviourProof, RunWithBodies, STREAM_CHANNEL,
+    SUCCESSION_SUPPORT_CHANNEL,
 };
 use realmlog_protocol::{Hash, Identity, OrganizationId, PersonId, decode, encode};
 use realmlog_testkit::LocalFederation;
-use realmlog_transport::{Frame, Link, Session};
+use realmlog_transport::{Frame, Handler, Link, Session};
 
 use crate::MockPeer;
 use crate::exchange::find_head;
@@ -54,6 +55,17 @@ impl MockPeer {
     }
 }
 
+struct SupportAnnouncer;
+
+impl Handler for SupportAnnouncer {
+    fn handle_frames(&self, _: &Session, _: Vec<Frame>) {}
+
+    fn handle_session_up(&self, session: &Session) {
+        // The next session repeats it.
+        let _ = session.send(SUCCESSION_SUPPORT_CHANNEL, &[]);
+    }
+}
+
 impl LyingMember {
     /// Connects to every organization of `federation`.
     pub async fn start(federation: &LocalFederation) -> Result<Self> {
@@ -64,6 +76,14 @@ impl LyingMember {
             Vec::from_iter(federation.list_organizations().iter().map(|member| member.id()));
         try_join_all(organizations.iter().map(|id| peer.connect(*id))).await?;
         Ok(Self { peer, organizations, recent_runs: Mutex::default() })
+    }
+
+    /// Announces rules version 2. Until then this member counts as one of release 0.3.0.
+    pub fn announce_support(&self) {
+        self.peer.transport.register(SUCCESSION_SUPPORT_CHANNEL, Arc::new(SupportAnnouncer));
+        for session in self.peer.transport.list_sessions() {
+            SupportAnnouncer.handle_session_up(&session);
+        }
     }
 
     /// Returns the person whom a realm adds as a member.

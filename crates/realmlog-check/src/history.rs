@@ -215,6 +215,13 @@ pub struct SentEvent {
     pub signed_at: Time,
 }
 
+impl SentEvent {
+    /// Returns whether pages without an `action` and subscriptions show the event.
+    pub fn is_listed(&self) -> bool {
+        !matches!(self.action, Action::RecordCheck { .. })
+    }
+}
+
 /// One submission request, for one realm.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {

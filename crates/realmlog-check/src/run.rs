@@ -51,6 +51,9 @@ pub async fn record_history(
     let disk_watcher =
         settings.disk_budget_bytes.map(|_| DiskWatcher::start(&api.nodes, DISK_SAMPLE_INTERVAL));
     let workload = Arc::new(Workload::create(api.clone(), federation, size).await?);
+    if let Some(member) = workload.lying_member.as_ref().filter(|_| load.transaction_rate > 0) {
+        member.announce_support();
+    }
     workload.wait_for_members().await?;
     api.recorder.print_progress(&format!("the load starts on {} nodes", api.nodes.len()));
     let schedule = Schedule::new(federation, &workload);

@@ -9,15 +9,15 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use realmlog_protocol::{
     Action, Basis, Body, CircleId, Event, EvidenceBundle, EvidenceId, Grant, GrantId, Hash,
-    Identity, OrganizationId, ReadToken, RealmId, Signable, Signed, SigningKey, Submission,
-    Timestamp, encode,
+    Idempotency, Identity, OrganizationId, ReadToken, RealmId, Signable, Signed, SigningKey,
+    Submission, Timestamp, encode, link_transaction,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::files::{KeyFile, read_json_file, write_json_file};
 use crate::signed_lifetime::require_signed_lifetime;
 use crate::types::encoding::base64_borsh;
-use crate::{ClientError, Result};
+use crate::{ClientError, Draft, Result};
 
 /// Returns the local clock's time.
 pub fn get_current_time() -> Timestamp {
@@ -157,6 +157,35 @@ impl Credential {
         action: Action,
         content: Bytes,
     ) -> Submission {
+        let (event, body) = self.build_event(realm, circle, basis, action, content);
+        Submission { event: event.sign(self.key()), body }
+    }
+
+    /// Like [`Self::sign_event`], for the operations of one transaction.
+    pub fn sign_transaction(
+        &self,
+        realm: RealmId,
+        basis: Basis,
+        drafts: impl IntoIterator<Item = Draft>,
+        idempotency: Option<Idempotency>,
+    ) -> Vec<Submission> {
+        let build_event = |draft: Draft| {
+            self.build_event(realm, draft.circle, basis, draft.action, draft.content)
+        };
+        let (mut events, bodies): (Vec<_>, Vec<_>) = drafts.into_iter().map(build_event).unzip();
+        link_transaction(&mut events, idempotency);
+        let sign = |(event, body): (Event, _)| Submission { event: event.sign(self.key()), body };
+        events.into_iter().zip(bodies).map(sign).collect()
+    }
+
+    fn build_event(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        basis: Basis,
+        action: Action,
+        content: Bytes,
+    ) -> (Event, Option<Body>) {
         let is_message = matches!(action, Action::MessagePost | Action::MessageEdit(_));
         let body = (is_message || !content.is_empty()).then(|| Body::new(content));
         let event = Event {
@@ -170,7 +199,7 @@ impl Credential {
             action,
             body: body.as_ref().map(Body::compute_digest),
         };
-        Submission { event: event.sign(self.key()), body }
+        (event, body)
     }
 
     /// Returns a bearer token that reads as this signer until `lifetime` has passed.

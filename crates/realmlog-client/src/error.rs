@@ -30,6 +30,23 @@ pub enum ClientError {
         /// The signed event.
         submission: Box<Submission>,
     },
+    /// No operation of the transaction committed, and none will.
+    #[error("refused: operation {operation_index}: {}", redact_secrets(&reason.to_string()))]
+    RefusedOperation {
+        /// The index of the operation that has failed.
+        operation_index: usize,
+        /// The verdict on that operation.
+        reason: Rejection,
+    },
+    /// The transaction may have committed or may still commit. To find out, repeat it with its
+    /// idempotency key, or pass `submissions` to [`Connection::submit`](crate::Connection::submit).
+    #[error("the outcome of the transaction is unknown: {reason}")]
+    UnknownTransaction {
+        /// The last failure. It is no verdict on the transaction.
+        reason: Rejection,
+        /// The signed operations.
+        submissions: Vec<Submission>,
+    },
     /// A grant or revocation may have committed or may still commit.
     #[error("the outcome of the grant or revocation is unknown: {reason}")]
     UnknownControl {
@@ -77,8 +94,12 @@ impl ClientError {
     /// so that no such write matches the code of a refusal.
     pub fn code(&self) -> ErrorCode {
         match self {
-            Self::Refused(reason) | Self::Expired(reason) => reason.code,
-            Self::Unknown { .. } | Self::UnknownControl { .. } => ErrorCode::UnknownOutcome,
+            Self::Refused(reason)
+            | Self::Expired(reason)
+            | Self::RefusedOperation { reason, .. } => reason.code,
+            Self::Unknown { .. }
+            | Self::UnknownTransaction { .. }
+            | Self::UnknownControl { .. } => ErrorCode::UnknownOutcome,
             Self::Api(problem) => problem.code,
             Self::Transport { cause, .. } if cause.kind() == io::ErrorKind::TimedOut => {
                 ErrorCode::Timeout
@@ -104,6 +125,10 @@ impl ClientError {
     pub fn to_rejection(&self) -> Rejection {
         match self {
             Self::Refused(reason) | Self::Expired(reason) => reason.clone(),
+            Self::RefusedOperation { operation_index, reason } => Rejection::new(
+                reason.code,
+                format!("operation {operation_index}: {}", reason.message),
+            ),
             Self::Api(problem) => Rejection::new(problem.code, &problem.detail),
             _ => Rejection::new(self.code(), self.to_string()),
         }

@@ -42,10 +42,14 @@ pub mod types;
 
 pub use all_realms::{AllRealmsItem, AllRealmsSubscription};
 pub use client::{
-    Client, Committed, DisplayName, Draft, NameVersion, NameVersionQuery, RecordWrite,
-    RecoveryConfirmation, RestoredDisplayName, RestoredState,
+    Client, Committed, CommittedTransaction, DisplayName, Draft, IdempotentRequest, NameVersion,
+    NameVersionQuery, Operation, RecordWrite, RecoveryConfirmation, RestoredDisplayName,
+    RestoredState, Transaction, TransactionResult,
 };
-pub use connection::{Attempts, Connection, ConnectionOptions, needs_retry};
+pub use connection::{
+    Attempts, Connection, ConnectionOptions, align_transaction_outcomes, conclude_transaction,
+    may_precede_key_check, needs_retry,
+};
 pub use contexts::{Context, Contexts, get_home_directory};
 pub use credential::{Credential, get_current_time, get_time_after};
 pub use error::{ClientError, Result, collect_write_results};

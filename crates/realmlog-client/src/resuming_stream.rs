@@ -1,5 +1,6 @@
 //! A stream of server-sent events that is opened again, on any node, when it breaks.
 
+use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ pub(crate) struct ResumingStream {
 struct MessageReader {
     stream: OpenStream,
     decoder: MessageDecoder,
+    /// Decoded messages. Those of a transaction stay here until its last one has arrived.
+    messages: VecDeque<Message>,
     /// Set from the first wait for a chunk until that chunk arrives.
     idle_deadline: Option<Instant>,
 }
@@ -97,15 +100,25 @@ impl ResumingStream {
                     ClientError::Refused(reject!(Internal, "cannot open the stream: {error}"))
                 })??;
                 let decoder = MessageDecoder::default();
-                closed.insert(MessageReader { stream, decoder, idle_deadline: None })
+                closed.insert(MessageReader {
+                    stream,
+                    decoder,
+                    messages: VecDeque::new(),
+                    idle_deadline: None,
+                })
             }
         };
         loop {
+            if !reader.messages.back().is_some_and(has_more_operations)
+                && let Some(message) = reader.messages.pop_front()
+            {
+                return Ok(message);
+            }
             match reader.decoder.pop_message() {
                 Some(message) if message.name == "close" => {
                     return Err(ClientError::Api(parse_data(&message)?));
                 }
-                Some(message) => return Ok(message),
+                Some(message) => reader.messages.push_back(message),
                 None => reader.receive_chunk().await.map_err(|error| {
                     client.connection().transport().report_broken_stream(&reader.stream, error)
                 })?,
@@ -122,6 +135,12 @@ impl MessageReader {
         self.decoder.push_chunk(&chunk.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
+}
+
+/// Returns whether `message` is an event whose `transaction` has `has_more`. A node renders that field
+/// last, so the data need not be parsed twice.
+fn has_more_operations(message: &Message) -> bool {
+    message.data.ends_with(br#""has_more":true}}"#)
 }
 
 /// A node sends its first message before it finds that it lacks the capacity or the history for a

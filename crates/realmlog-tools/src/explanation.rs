@@ -1,5 +1,7 @@
 //! Asks a node whether an action is allowed.
 
+use std::str::FromStr;
+
 use anyhow::Result;
 use realmlog_client::{Client, Explanation};
 use realmlog_protocol::{
@@ -10,10 +12,29 @@ use realmlog_protocol::{
 /// The arguments of `realmlog explain`.
 pub struct ExplanationQuery {
     pub path: String,
-    pub action: Permission,
+    pub action: ExplainedAction,
     pub key: Option<String>,
     pub person: Option<String>,
     pub role: Role,
+    pub idempotency_key: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+pub enum ExplainedAction {
+    Permission(Permission),
+    /// It has no permission of its own.
+    RecordCheck,
+}
+
+impl FromStr for ExplainedAction {
+    type Err = <Permission as FromStr>::Err;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        match name {
+            "record.check" => Ok(Self::RecordCheck),
+            _ => name.parse().map(Self::Permission),
+        }
+    }
 }
 
 pub async fn fetch_explanation(
@@ -28,7 +49,8 @@ pub async fn fetch_explanation(
         result => result?,
     };
     let action = build_action(client, realm, circle, arguments).await?;
-    Ok(client.explain(realm, circle, action).await?)
+    let key = arguments.idempotency_key.as_deref();
+    Ok(client.explain_with_key(realm, circle, action, key).await?)
 }
 
 async fn build_action(
@@ -51,7 +73,10 @@ async fn build_action(
     };
     let (role, expected, override_hold) = (arguments.role, ExpectedVersion::Any, false);
     let message = MessageReference { author: member, post: EventId::ZERO };
-    Ok(Some(match arguments.action {
+    let ExplainedAction::Permission(permission) = arguments.action else {
+        return Ok(Some(Action::RecordCheck { key, expected }));
+    };
+    Ok(Some(match permission {
         Permission::Read => return Ok(None),
         Permission::RealmClose => Action::RealmClose,
         Permission::MemberAdd => Action::MemberAdd { member, role },

@@ -8,4 +8,5 @@ pub mod record_access;
 pub mod results;
 mod seen_version;
 pub mod seen_versions;
+pub mod transactions;
 mod version_files;

@@ -147,7 +147,7 @@ impl RecordAccess<'_> {
         self.send_write(key, value, RecordWrite { expected, hold, override_hold }).await
     }
 
-    async fn resolve_expected_version(&self, key: &str) -> Result<ExpectedVersion> {
+    pub(crate) async fn resolve_expected_version(&self, key: &str) -> Result<ExpectedVersion> {
         match self.find_read_state(key)? {
             ReadState::Unread if !self.seen_versions.has_files() => Ok(ExpectedVersion::Absent),
             ReadState::Unread => self.resolve_unread_version(key).await,
@@ -213,36 +213,56 @@ impl RecordAccess<'_> {
             Some(value) => self.client.put_record(self.realm, self.circle, key, value, write).await,
             None => self.client.delete_record(self.realm, self.circle, key, write).await,
         };
+        match &result {
+            Ok(committed) => self.observe_write(key, value, write, committed),
+            Err(error) => self.observe_failure(key, write.expected, error.code())?,
+        }
+        Ok(result?)
+    }
+
+    pub(crate) fn observe_write(
+        &self,
+        key: &str,
+        value: Option<Bytes>,
+        write: RecordWrite,
+        committed: &Committed,
+    ) {
+        let version = ExpectedVersion::Exact(committed.get_record_version());
+        let observation = Observation::Write {
+            version: value.as_ref().map_or(ExpectedVersion::Absent, |_| version),
+            fingerprint: Some(
+                value
+                    .map_or(ABSENT_FINGERPRINT, |value| compute_fingerprint(&Some(Content(value)))),
+            ),
+            is_claim: write.hold.is_some(),
+            is_conditional: write.expected != ExpectedVersion::Any,
+        };
+        self.store_outcome(key, observation);
+        if write.hold.is_some() && self.seen_versions.get_worker_name().is_some() {
+            self.store_latest_claim(version);
+        }
+    }
+
+    /// Fails with a more exact message if `code` says that the version last seen is outdated.
+    pub(crate) fn observe_failure(
+        &self,
+        key: &str,
+        expected: ExpectedVersion,
+        code: ErrorCode,
+    ) -> Result<()> {
         let is_seen_version = || {
             let state = self.find_read_state(key);
-            matches!(state, Ok(ReadState::Seen(seen)) if seen.version == write.expected)
+            matches!(state, Ok(ReadState::Seen(seen)) if seen.version == expected)
         };
-        match &result {
-            Ok(committed) => {
-                let version = ExpectedVersion::Exact(committed.get_record_version());
-                let observation = Observation::Write {
-                    version: value.as_ref().map_or(ExpectedVersion::Absent, |_| version),
-                    fingerprint: Some(value.map_or(ABSENT_FINGERPRINT, |value| {
-                        compute_fingerprint(&Some(Content(value)))
-                    })),
-                    is_claim: write.hold.is_some(),
-                    is_conditional: write.expected != ExpectedVersion::Any,
-                };
-                self.store_outcome(key, observation);
-                if write.hold.is_some() && self.seen_versions.get_worker_name().is_some() {
-                    self.store_latest_claim(version);
-                }
-            }
-            Err(error) if error.code() == ErrorCode::VersionConflict && is_seen_version() => {
+        match code {
+            ErrorCode::VersionConflict if is_seen_version() => {
                 return Err(self.report_conflict(key, Observation::WriteConflict));
             }
             // The version is of a lost history. A read may replace it, as after a conflict.
-            Err(error) if error.code() == ErrorCode::InvalidCursor => {
-                self.store_outcome(key, Observation::WriteConflict);
-            }
-            Err(_) => {}
+            ErrorCode::InvalidCursor => self.store_outcome(key, Observation::WriteConflict),
+            _ => {}
         }
-        Ok(result?)
+        Ok(())
     }
 
     /// Writes a record's value back with a hold, and returns that value too.

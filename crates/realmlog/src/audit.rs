@@ -291,7 +291,7 @@ fn print_proof_report(
     let ProofReport { commit_number, entry_index, event, .. } = report;
     let mut fields = vec![
         ("verified event", report.event_id.to_string()),
-        ("action", format!("{} in circle {}", event.action.get_permission(), event.circle)),
+        ("action", format!("{} in circle {}", event.action.get_name(), event.circle)),
         (
             "committed",
             format!("{commit_number}.{entry_index} at {}", format_time(report.timestamp)),

@@ -132,7 +132,7 @@ fn print_event(realm: RealmId, event: ExportedEvent, output: Output) -> Result<(
             shorten_id(identity.person),
             shorten_id(identity.organization)
         ),
-        event.action.get_permission().to_string(),
+        event.action.get_name().to_owned(),
         describe_action(event.action, &event.key, text),
     ];
     let message = find_message_reference(event.action, event.event_id, identity);

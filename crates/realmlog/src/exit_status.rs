@@ -5,6 +5,7 @@ use std::io;
 use realmlog_client::{ClientError, Problem};
 use realmlog_protocol::{ErrorCode, Rejection, reject};
 pub use realmlog_tools::results::find_rejection;
+use realmlog_tools::transactions::find_operation_index;
 use serde_json::json;
 
 use crate::argument_secrets::ArgumentSecrets;
@@ -44,7 +45,10 @@ pub fn report_error(error: &anyhow::Error, secrets: &ArgumentSecrets, json: bool
     if json {
         // The code is null for a local failure that has none.
         let code = find_rejection(error).map(|rejection| rejection.code);
-        let document = json!({ "error": { "code": code, "message": message } });
+        let mut document = json!({ "error": { "code": code, "message": message } });
+        if let Some(index) = find_operation_index(error) {
+            document["error"]["operation_index"] = index.into();
+        }
         eprintln!("{}", escape_json(&document.to_string()));
     } else {
         eprintln!("error: {}", escape_lines(&message));

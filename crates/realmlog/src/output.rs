@@ -37,8 +37,15 @@ impl Output {
     }
 
     pub fn print_commit(self, committed: &Committed) -> Result<()> {
-        let text = format!("committed event {} at {}", committed.event_id, committed.get_cursor());
-        self.print(&describe_commit(committed), text)
+        self.print_result(&describe_commit(committed))
+    }
+
+    /// `result` has the fields of [`describe_commit`].
+    pub fn print_result(self, result: &Value) -> Result<()> {
+        let [id, cursor] =
+            ["event_id", "cursor"].map(|name| result[name].as_str().unwrap_or_default());
+        let prefix = if result["is_repeated"] == true { "already " } else { "" };
+        self.print(result, format!("{prefix}committed event {id} at {cursor}"))
     }
 }
 

@@ -7,7 +7,20 @@ from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 from typing import Any
 
-from realmlog import Circle, Client, Committed, Connection, Credential, RealmlogError, Record
+from realmlog import (
+    Check,
+    Circle,
+    Client,
+    Committed,
+    Connection,
+    Credential,
+    Delete,
+    Post,
+    Put,
+    RealmlogError,
+    Record,
+    Transaction,
+)
 
 Fields = dict[str, Any]
 OPERATIONS: dict[str, Callable[..., Awaitable[Any]]] = {}
@@ -129,6 +142,55 @@ async def wait_for_commit(_: Client, circle: Circle, commit_number: int) -> Any:
 @register_operation
 async def post_message(_: Client, circle: Circle, text: str) -> Any:
     return describe_commit(await circle.post_message(text))
+
+
+def parse_operation(fields: Fields) -> Put | Delete | Check | Post:
+    match fields["action"]:
+        case "record.put":
+            return Put(fields["key"], fields["value"], expected=fields.get("expect"))
+        case "record.delete":
+            return Delete(fields["key"], expected=fields.get("expect"))
+        case "record.check":
+            return Check(fields["key"], fields["expect"])
+    return Post(fields["text"])
+
+
+@register_operation
+async def commit_transaction(
+    _: Client, circle: Circle, operations: list[Fields], **options: Any
+) -> Any:
+    try:
+        result = await circle.commit_transaction(list(map(parse_operation, operations)), **options)
+    except RealmlogError as error:
+        if error.operation_index is None:
+            raise
+        return {"code": error.code, "operation_index": error.operation_index}
+    commits = list(map(describe_commit, result.operations))
+    return {"id": result.id, "is_repeated": result.is_repeated, "operations": commits}
+
+
+@register_operation
+async def increment_counter(_: Client, circle: Circle, count: int, **options: Any) -> Any:
+    """Run `count` functions at the same time, and return their sorted values, or 0 for none."""
+
+    async def increment(transaction: Transaction) -> int:
+        record = await transaction.get_record("counter")
+        value = int(record.text if record else 0) + 1
+        transaction.put_record("counter", str(value))
+        return value
+
+    runs = (circle.run_transaction(increment, **options) for _ in range(count))
+    return sorted(result.value or 0 for result in await asyncio.gather(*runs))
+
+
+@register_operation
+async def read_transaction(_: Client, circle: Circle, after: str) -> Any:
+    texts = []
+    async with aclosing(circle.subscribe(after)) as subscription:
+        async for event in subscription:
+            texts.append(event.text)
+            if not (event.transaction and event.transaction["has_more"]):
+                return texts
 
 
 @register_operation

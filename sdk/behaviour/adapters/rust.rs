@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use realmlog_client::{
     Client, ClientError, Committed, Content, Context, Credential, EventOrder, EventQuery,
-    RecordListQuery, RecordView, Result,
+    IdempotentRequest, Operation, RecordListQuery, RecordView, Result, Transaction,
 };
 use realmlog_protocol::{CircleId, CircleScope, ExpectedVersion, RealmId, Role, Scope, Selection};
 use serde::Deserialize;
@@ -262,6 +262,20 @@ async fn call_circle(
                 Vec::from_iter(page.events.iter().map(|event| event.content.as_ref()?.as_text()));
             json!({ "texts": texts, "cursor": page.cursor.to_string(), "has_more": page.has_more })
         }
+        "commit_transaction" => commit_transaction(client, realm, circle, arguments).await?,
+        "increment_counter" => increment_counter(client, realm, circle, arguments).await?,
+        "read_transaction" => {
+            let query = json!({ "circle": circle, "after": arguments.0["after"] });
+            let query: EventQuery = serde_json::from_value(query).expect("`after` is a cursor");
+            let (mut subscription, mut texts) = (client.subscribe(realm, query), Vec::new());
+            loop {
+                let event = subscription.next_event().await?;
+                texts.push(json!(event.content.as_ref().and_then(Content::as_text)));
+                if !event.has_more_operations() {
+                    break texts.into();
+                }
+            }
+        }
         "put_record" => {
             let (key, value) = (arguments.get_text("key")?, arguments.get_text("value")?);
             let expected =
@@ -329,6 +343,61 @@ async fn post_to_subscribers(
         }
     }
     Ok(())
+}
+
+async fn commit_transaction(
+    client: &Client,
+    realm: RealmId,
+    circle: CircleId,
+    arguments: &Arguments,
+) -> Result<Value> {
+    let parse_operation = |fields: &Arguments| {
+        let expected = fields.parse::<Option<_>>("expect")?.unwrap_or(ExpectedVersion::Any);
+        let key = fields.get_text("key");
+        Ok(match fields.get_text("action")?.as_str() {
+            "record.put" => Operation::put(circle, key?, fields.get_text("value")?, expected),
+            "record.delete" => Operation::delete(circle, key?, expected),
+            "record.check" => Operation::check(circle, key?, expected),
+            _ => Operation::post(circle, fields.get_text("text")?),
+        })
+    };
+    let inputs: Vec<Arguments> = arguments.parse("operations")?;
+    let operations = inputs.iter().map(parse_operation).collect::<Result<Vec<_>>>()?;
+    let key: Option<String> = arguments.parse("idempotency_key")?;
+    match client.commit_transaction(realm, &operations, key.as_deref()).await {
+        Ok(result) => {
+            let commits = Vec::from_iter(result.operations.into_iter().map(describe_commit));
+            Ok(json!({ "id": result.id, "is_repeated": result.is_repeated, "operations": commits }))
+        }
+        Err(ClientError::RefusedOperation { operation_index, reason }) => {
+            Ok(json!({ "code": reason.code, "operation_index": operation_index }))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+async fn increment_counter(
+    client: &Client,
+    realm: RealmId,
+    circle: CircleId,
+    arguments: &Arguments,
+) -> Result<Value> {
+    let increment = async |transaction: &mut Transaction| -> Result<u64> {
+        let old = transaction.get_record(circle, "counter").await?;
+        let value =
+            old.map_or(0, |text| serde_json::from_slice(&text).expect("it is a number")) + 1;
+        transaction.put_record(circle, "counter", u64::to_string(&value));
+        Ok(value)
+    };
+    let key: Option<String> = arguments.parse("idempotency_key")?;
+    let content = arguments.parse::<Option<String>>("request")?.unwrap_or_default();
+    let request = key.as_deref().map(|key| IdempotentRequest { key, content: content.as_bytes() });
+    let runs =
+        (0..arguments.parse("count")?).map(|_| client.run_transaction(realm, request, increment));
+    let mut values =
+        Vec::from_iter(try_join_all(runs).await?.iter().map(|it| it.value.unwrap_or(0)));
+    values.sort();
+    Ok(values.into())
 }
 
 fn create_client(ClientSettings { context, timeouts, .. }: &ClientSettings) -> Result<Client> {

@@ -10,6 +10,7 @@ import {
   Credential,
   RealmlogError,
   type RealmRecord,
+  type Transaction,
 } from "../../typescript/dist/index.js";
 
 // biome-ignore lint/suspicious/noExplicitAny: each case supplies the fields that its call needs
@@ -156,6 +157,40 @@ const OPERATIONS: Record<string, Operation> = {
   list_events: async ({ client: _, circle, newest_first: newestFirst, ...options }) => {
     const { events, cursor, has_more } = await circle.listEvents({ newestFirst, ...options });
     return { texts: events.map((event) => event.text), cursor, has_more };
+  },
+
+  commit_transaction: async ({ circle, operations, idempotency_key: idempotencyKey }) => {
+    const parse = ({ expect, text, ...fields }: Fields) => ({
+      ...fields,
+      expected: expect,
+      content: text,
+    });
+    try {
+      const result = await circle.commitTransaction(operations.map(parse), { idempotencyKey });
+      return { ...result, operations: result.operations.map(describeCommit) };
+    } catch (error) {
+      if (!(error instanceof RealmlogError) || error.operationIndex === undefined) throw error;
+      return { code: error.code, operation_index: error.operationIndex };
+    }
+  },
+
+  increment_counter: async ({ circle, count, idempotency_key: idempotencyKey, request }) => {
+    const increment = async (transaction: Transaction) => {
+      const value = Number((await transaction.getRecord("counter"))?.text ?? 0) + 1;
+      transaction.putRecord("counter", String(value));
+      return value;
+    };
+    const run = () => circle.runTransaction(increment, { idempotencyKey, request });
+    const results = await Promise.all(Array.from({ length: count }, run));
+    return results.map(({ value }) => value ?? 0).sort((left, right) => left - right);
+  },
+
+  read_transaction: async ({ circle, after }) => {
+    const texts = [];
+    for await (const { text, transaction } of circle.subscribe({ after })) {
+      texts.push(text);
+      if (!transaction?.has_more) return texts;
+    }
   },
 
   put_record: async ({ circle, key, value, expected }) =>

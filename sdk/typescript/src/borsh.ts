@@ -46,7 +46,7 @@ export function decode<T>(codec: Codec<T>, data: Buffer): T {
   return value;
 }
 
-function defineInteger(size: 1 | 4): Codec<number> {
+function defineInteger(size: 1 | 2 | 4): Codec<number> {
   return {
     write(cursor, value) {
       if (!Number.isInteger(value)) throw new RangeError(`expected an integer, got ${value}`);
@@ -58,6 +58,7 @@ function defineInteger(size: 1 | 4): Codec<number> {
 }
 
 export const U8 = defineInteger(1);
+export const U16 = defineInteger(2);
 export const U32 = defineInteger(4);
 /** A `u64` that a signer chooses, such as a time. It is a `bigint` only from 2^53 on. */
 export const WIDE_U64: Codec<number | bigint> = {

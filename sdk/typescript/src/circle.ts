@@ -3,6 +3,7 @@
 import { encode } from "./borsh.js";
 import { claimPendingRecords, type RecordFilter } from "./claims.js";
 import { RealmlogError, UnknownOutcomeError } from "./errors.js";
+import { hashIdempotencyKey } from "./idempotency.js";
 import { generateHex } from "./keys.js";
 import { checkCircleName, checkRecordKey, encodeText, parseId } from "./names.js";
 import { DEFAULT_PAGE_ITEMS, fetchEvents, type ListEventsOptions } from "./pages.js";
@@ -21,7 +22,16 @@ import { fetchRecord, fetchRecords, followRecords } from "./records.js";
 import type { RealmSession } from "./session.js";
 import { followEvents, type StreamOptions } from "./subscription.js";
 import {
+  Committer,
+  type IdempotencyOptions,
+  type Operation,
+  type RunOptions,
+  type Transaction,
+  type TransactionResult,
+} from "./transactions.js";
+import {
   type Committed,
+  type CommittedTransaction,
   type Content,
   createRecord,
   type EventPage,
@@ -65,7 +75,7 @@ export function createDescriptor(name: string): Buffer {
 }
 
 function createRecordAction(
-  type: "record.put" | "record.delete",
+  type: "record.put" | "record.delete" | "record.check",
   key: string,
   { expected = "any", holdUntil = null, overrideHold = false }: PutOptions = {},
 ): Action {
@@ -106,8 +116,31 @@ export class Circle {
   }
 
   /** Commits a message. */
-  postMessage(content: Content): Promise<Committed> {
-    return this.sendAction({ type: "message.post" }, content);
+  postMessage(content: Content, options?: IdempotencyOptions): Promise<Committed> {
+    if (options?.idempotencyKey === undefined) {
+      return this.sendAction({ type: "message.post" }, content);
+    }
+    const committed = this.commitTransaction([{ action: "message.post", content }], options);
+    return committed.then(({ operations }) => operations[0]);
+  }
+
+  /** Commits all `operations` in order, or none. An error's `operationIndex` names the cause. */
+  commitTransaction(
+    operations: Operation[],
+    options: IdempotencyOptions = {},
+  ): Promise<CommittedTransaction> {
+    return new Committer(this.#writer, this).commitTransaction(operations, options);
+  }
+
+  /**
+   * Runs `run`, and commits its writes if the records that it has read are unchanged. Otherwise it
+   * runs it again, until `retryTimeoutMs`. An exception commits nothing.
+   */
+  runTransaction<T>(
+    run: (transaction: Transaction) => Promise<T> | T,
+    options: RunOptions = {},
+  ): Promise<TransactionResult<T>> {
+    return new Committer(this.#writer, this).runTransaction(run, options);
   }
 
   /** Replaces the content of this person's message, whose post has the event id `post`. */
@@ -192,7 +225,7 @@ export class Circle {
 
   /** Reads a record, and verifies the station's proof of its value or absence. */
   async getRecord(key: string): Promise<RealmRecord | null> {
-    return fetchRecord(this.#session, this.id, key, await this.#hashKey(key));
+    return fetchRecord(this.#session, this.id, key, await this.hashRecordKey(key));
   }
 
   /** Returns the records whose key starts with `prefix`, sorted by key, without proofs. */
@@ -301,18 +334,26 @@ export class Circle {
 
   /** Asks whether `action` would be allowed, and if not why. `key` selects a record. */
   async explainAction(
-    action: "read" | "message.post" | "record.put" | "record.delete" | Action,
+    action: "read" | "message.post" | "record.put" | "record.delete" | "record.check" | Action,
     key?: string,
+    { idempotencyKey }: IdempotencyOptions = {},
   ): Promise<Explanation> {
     let fields: Action | null = null;
-    if (action === "record.put" || action === "record.delete") {
-      fields = createRecordAction(action, key === undefined ? ZERO_HASH : await this.#hashKey(key));
+    if (action === "record.put" || action === "record.delete" || action === "record.check") {
+      fields = createRecordAction(
+        action,
+        key === undefined ? ZERO_HASH : await this.hashRecordKey(key),
+      );
     } else if (action !== "read") {
       fields = typeof action === "string" ? { type: action } : action;
     }
     const { connection, signer, minCommit } = this.#session;
     const body = { realm: this.realmId, circle: this.id, action: fields, min_commit: minCommit };
-    const request = { path: "/v1/explain", body };
+    const idempotency_key =
+      idempotencyKey === undefined
+        ? undefined
+        : await hashIdempotencyKey(this.#session, idempotencyKey);
+    const request = { path: "/v1/explain", body: { ...body, idempotency_key } };
     for (;;) {
       const credential = signer.getCredential();
       const explanation = await signer.fetchJson<Explanation>(connection, request);
@@ -332,7 +373,10 @@ export class Circle {
     const record = this.id + key;
     const expected = options.expected ?? seenVersions.selectDefaultVersion(record, key);
     const type = value ? "record.put" : "record.delete";
-    const action = createRecordAction(type, await this.#hashKey(key), { ...options, expected });
+    const action = createRecordAction(type, await this.hashRecordKey(key), {
+      ...options,
+      expected,
+    });
     const body = encode(RECORD_BODY, { key, value: value ?? Buffer.alloc(0) });
     const committed = await this.sendAction(action, body);
     seenVersions.observeWrite(record, options.holdUntil != null);
@@ -351,7 +395,8 @@ export class Circle {
     return { author: { organization: author.organization, person: author.person }, post: event_id };
   }
 
-  async #hashKey(key: string): Promise<string> {
+  /** Hashes `key` with the circle's secret, as actions and the state hold it. */
+  async hashRecordKey(key: string): Promise<string> {
     encodeText("the key", key);
     // Concurrent callers share one request, and a failed request is not reused.
     this.#secret ??= this.#fetchSecret().catch((error) => {

@@ -7,6 +7,9 @@ import { redactSecrets } from "./redaction.js";
  * and never will, unless it is an {@link UnknownOutcomeError}.
  */
 export class RealmlogError extends Error {
+  /** The operation of a transaction that has failed. */
+  declare operationIndex?: number;
+
   constructor(
     readonly code: string,
     message: string,
@@ -14,6 +17,19 @@ export class RealmlogError extends Error {
   ) {
     super(`${code}: ${redactSecrets(String(message))}`);
   }
+}
+
+/** Returns a copy of `error` that names the operation at `index` of a transaction. */
+export function nameOperation(error: RealmlogError, index: number): RealmlogError {
+  const message = `operation ${index}: ${error.message.slice(error.code.length + 2)}`;
+  const named = new RealmlogError(error.code, message, error.retryable);
+  named.operationIndex = index;
+  return named;
+}
+
+/** Returns whether `error` is a {@link RealmlogError} with `code`. */
+export function hasCode(error: unknown, code: string): error is RealmlogError {
+  return error instanceof RealmlogError && error.code === code;
 }
 
 /** A node did not answer. */

@@ -20,8 +20,16 @@ export type {
 } from "./protocol.js";
 export type { RenewalOptions } from "./renewal.js";
 export type {
+  IdempotencyOptions,
+  Operation,
+  RunOptions,
+  Transaction,
+  TransactionResult,
+} from "./transactions.js";
+export type {
   Author,
   Committed,
+  CommittedTransaction,
   EventPage,
   Explanation,
   Head,
@@ -31,4 +39,5 @@ export type {
   RealmRecord,
   RecordPage,
   StaleReason,
+  TransactionView,
 } from "./types.js";

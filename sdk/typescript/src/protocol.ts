@@ -16,6 +16,7 @@ import {
   encode,
   STRING,
   U8,
+  U16,
   U32,
   U64,
   type Value,
@@ -101,25 +102,54 @@ const ACTION_VARIANTS = {
   }),
   "record.delete": defineStruct({ key: HASH, expected: EXPECTED, override_hold: BOOL }),
 };
-const ACTION = defineTaggedEnum(ACTION_VARIANTS);
+const ACTION = defineTaggedEnum({
+  ...ACTION_VARIANTS,
+  "record.check": defineStruct({ key: HASH, expected: EXPECTED }),
+});
 const BODY = defineDomain(0x21, defineStruct({ salt: SALT, content: BYTES }));
 const BODY_DIGEST = defineStruct({ hash: HASH, length: U32 });
 export const RECORD_BODY = defineStruct({ key: STRING, value: BYTES });
 export const RECORD_KEY = defineDomain(0x23, defineStruct({ secret: HASH, key: STRING }));
 export const CIRCLE_DESCRIPTOR = defineStruct({ secret: HASH, name: STRING });
+const FIELDS_BEFORE_LINK = {
+  realm: HASH,
+  circle: HASH,
+  evidence_id: HASH,
+  basis: BASIS,
+  nonce: defineHex(8),
+  not_after: OPTIONAL_TIME,
+};
+const FIELDS_AFTER_LINK = { action: ACTION, body: defineOption(BODY_DIGEST) };
 export const EVENT = defineDomain(
   0x20,
+  defineStruct({ ...FIELDS_BEFORE_LINK, ...FIELDS_AFTER_LINK }),
+);
+const IDEMPOTENCY = defineStruct({ key: HASH, fingerprint: HASH });
+const TRANSACTION = defineDomain(
+  0x2d,
+  defineStruct({ idempotency: defineOption(IDEMPOTENCY), events: defineVector(EVENT) }),
+);
+const LINK_TAG = 0x80;
+const TRANSACTION_LINK = defineStruct({
+  id: HASH,
+  index: U16,
+  count: U16,
+  idempotency: defineOption(IDEMPOTENCY),
+});
+/** An event that is an operation of a transaction. */
+export const OPERATION = defineDomain(
+  0x20,
   defineStruct({
-    realm: HASH,
-    circle: HASH,
-    evidence_id: HASH,
-    basis: BASIS,
-    nonce: defineHex(8),
-    not_after: OPTIONAL_TIME,
-    action: ACTION,
-    body: defineOption(BODY_DIGEST),
+    ...FIELDS_BEFORE_LINK,
+    tag: U8,
+    transaction: TRANSACTION_LINK,
+    ...FIELDS_AFTER_LINK,
   }),
 );
+export const OPERATION_SUBMISSION = defineStruct({
+  event: defineSigned(OPERATION),
+  body: defineOption(BODY),
+});
 export const SUBMISSION = defineStruct({ event: defineSigned(EVENT), body: defineOption(BODY) });
 
 export const ENTRY = defineDomain(
@@ -202,6 +232,22 @@ const PERMISSION = defineNames<Permission>(
   ...(Object.keys(ACTION_VARIANTS) as Permission[]),
   "read",
 );
+function defineIdempotencyHash<T>(content: Codec<T>) {
+  return defineDomain(0x2f, defineStruct({ secret: HASH, tag: U8, scope: HASH, content }));
+}
+const OPERATION_DESCRIPTION = defineStruct({
+  permission: PERMISSION,
+  circle: HASH,
+  key: STRING,
+  content: BYTES,
+  expected: EXPECTED,
+  hold_ms: defineOption(U64),
+  override_hold: BOOL,
+});
+/** The preimages of a key (tag 0, in its realm) and of a function's fingerprint (2, for its key). */
+export const IDEMPOTENT_BYTES = defineIdempotencyHash(BYTES);
+/** The preimage of the fingerprint of operations (tag 1, for their key). */
+export const IDEMPOTENT_OPERATIONS = defineIdempotencyHash(defineVector(OPERATION_DESCRIPTION));
 const SCOPE = defineStruct({
   realms: defineSelection(HASH),
   circles: defineSelection(defineStruct({ circle: HASH, include_descendants: BOOL })),
@@ -276,7 +322,9 @@ export const BUNDLE = defineVector(EVIDENCE);
 export type Identity = Value<typeof IDENTITY>;
 /** What an event does. See docs/protocol.md. */
 export type Action = Value<typeof ACTION>;
-export type Permission = Action["type"] | "read";
+export type Permission = keyof typeof ACTION_VARIANTS | "read";
+export type Idempotency = Value<typeof IDEMPOTENCY>;
+export type OperationDescription = Value<typeof OPERATION_DESCRIPTION>;
 export type Role = Value<typeof ROLE>;
 export type ExpectedVersion = Value<typeof EXPECTED>;
 export type Basis = Value<typeof BASIS>;
@@ -298,6 +346,19 @@ export interface StationIdentity {
   genesis: Value<typeof GENESIS>;
   rotations: Signed<Value<typeof ROOT_ROTATION>>[];
   certificate: Signed<Value<typeof STATION_CERTIFICATE>>;
+}
+
+/** Makes `events` the operations of one transaction. */
+export function linkTransaction(
+  events: Value<typeof EVENT>[],
+  idempotency: Idempotency | null,
+): Value<typeof OPERATION>[] {
+  const id = computeHash(TRANSACTION, { idempotency, events });
+  return events.map((event, index) => ({
+    ...event,
+    tag: LINK_TAG,
+    transaction: { id, index, count: events.length, idempotency: index === 0 ? idempotency : null },
+  }));
 }
 
 export function computeBodyDigest(body: Value<typeof BODY>): BodyDigest {

@@ -12,6 +12,7 @@ import {
   computeHash,
   computeRecordVersion,
   type Hold,
+  MAX_ENTRIES_PER_COMMIT,
   RECORD_BODY,
   RECORD_STATE_KEY,
   RECORD_STATE_VALUE,
@@ -24,7 +25,9 @@ import {
   type BodyStatus,
   type ContentView,
   createRecord,
+  type EventView,
   parseContent,
+  type RealmEvent,
   type RealmRecord,
 } from "./types.js";
 
@@ -47,6 +50,12 @@ interface RecordResponse {
 
 interface RecordPageView {
   records: RecordView[];
+  next: string | null;
+  has_transactions?: boolean;
+}
+
+interface RecordChangePage {
+  changes: { hashed_key: string; record: RecordView | null }[];
   next: string | null;
 }
 
@@ -95,7 +104,8 @@ export async function fetchRecord(
 
 /**
  * Joins pages until there are `limit` records or no more. Returns the records by hashed key in key
- * order, the cursor at the end of the commit of the first record's page, and the next token.
+ * order, the cursor at the end of the commit of the first record's page, and the next token. In
+ * a realm with transactions, a complete listing reflects exactly the commit of that cursor.
  */
 export async function fetchRecords(
   session: RealmSession,
@@ -111,7 +121,8 @@ export async function fetchRecords(
   let isAtStart = true;
   for (;;) {
     query.limit = Math.min(limit - records.size, MAX_PAGE_ITEMS);
-    const { head, records: views, next } = await session.fetchJson<RecordPageView>(path, query);
+    const page = await session.fetchJson<RecordPageView>(path, query);
+    const { head, records: views, next } = page;
     session.seenVersions.observeListing(circle + prefix);
     // An empty page repeats its position. A page of records without keys has passed all keys.
     if (isAtStart) cursor = computeCursor(head);
@@ -121,9 +132,41 @@ export async function fetchRecords(
       records.set(view.hashed_key, parseRecord(view.key, view));
       session.seenVersions.observeRead(circle + view.key);
     }
+    const through = computeCursor(head);
+    if (!after && next === null && page.has_transactions && through !== cursor) {
+      const changeQuery = { prefix, after: cursor, through };
+      return {
+        records: await applyChanges(session, circle, records, changeQuery),
+        cursor: through,
+        next,
+      };
+    }
     if (next === null || records.size >= limit) return { records, cursor, next };
     query.after = next;
   }
+}
+
+/** Returns `records` in key order after the writes that `query` selects. */
+async function applyChanges(
+  session: RealmSession,
+  circle: string,
+  records: Map<string, RealmRecord>,
+  query: Query,
+): Promise<Map<string, RealmRecord>> {
+  const path = `/circles/${circle}/record-changes`;
+  while (query.after) {
+    const { changes, next } = await session.fetchJson<RecordChangePage>(path, query);
+    for (const { hashed_key, record } of changes) {
+      records.delete(hashed_key);
+      if (record === null || record.key === null) continue;
+      records.set(hashed_key, parseRecord(record.key, record));
+      session.seenVersions.observeRead(circle + record.key);
+    }
+    query.after = next;
+  }
+  const items = [...records].map((item) => ({ item, bytes: Buffer.from(item[1].key) }));
+  items.sort((left, right) => left.bytes.compare(right.bytes));
+  return new Map(items.map(({ item }) => item));
 }
 
 export async function* followRecords(
@@ -140,19 +183,55 @@ export async function* followRecords(
     yield record;
   }
   records.clear();
+  const changes: RealmRecord[] = [];
   for await (const event of followEvents(session, circle, cursor, options)) {
-    const { action } = event;
-    if (action.type !== "record.put" && action.type !== "record.delete") continue;
-    const { key, version: knownVersion } = known.get(action.key) ?? { key: event.key, version: -1 };
-    const version = computeRecordVersion(event.cursor);
-    if (!key?.startsWith(prefix) || version <= knownVersion) continue;
-    session.seenVersions.observeRead(circle + key);
-    if (action.type === "record.delete") {
-      known.delete(action.key);
-      yield { key, value: null, text: "", version, hold_until: null, is_deleted: true };
-    } else {
-      known.set(action.key, { key, version });
-      yield createRecord(key, event.content, version, action.hold_until);
+    const record =
+      convertEvent(event, prefix, known) ?? (await findErasedRecord(session, event, known));
+    if (record) {
+      session.seenVersions.observeRead(circle + record.key);
+      if (changes.length > 0) changes[changes.length - 1].has_more = true;
+      changes.push(record);
     }
+    if (!event.transaction?.has_more) for (const change of changes.splice(0)) yield change;
   }
+}
+
+/** Returns the record whose current value `event` erases. Only a closed realm allows that. */
+async function findErasedRecord(
+  session: RealmSession,
+  { action, cursor, message_id }: RealmEvent,
+  known: Map<string, { key: string; version: number }>,
+): Promise<RealmRecord | null> {
+  if (action.type !== "message.redact" || Number(cursor.split(".")[1]) < MAX_ENTRIES_PER_COMMIT)
+    return null;
+  const detail = await session
+    .fetchJson<{ event: EventView }>(`/events/${action.post}`)
+    .catch((error) => {
+      if (!["not_found", "unverified_absence", "not_circle_member"].includes(error?.code))
+        throw error;
+    });
+  const put = detail?.event;
+  if (put?.action.type !== "record.put" || put.message_id !== message_id) return null;
+  const current = known.get(put.action.key);
+  if (current?.version !== computeRecordVersion(put.cursor)) return null;
+  return createRecord(current.key, null, current.version, put.action.hold_until);
+}
+
+/** Returns the new version that `event` writes under `prefix`, and updates `known`. */
+function convertEvent(
+  event: RealmEvent,
+  prefix: string,
+  known: Map<string, { key: string; version: number }>,
+): RealmRecord | null {
+  const { action } = event;
+  if (action.type !== "record.put" && action.type !== "record.delete") return null;
+  const { key, version: knownVersion } = known.get(action.key) ?? { key: event.key, version: -1 };
+  const version = computeRecordVersion(event.cursor);
+  if (!key?.startsWith(prefix) || version <= knownVersion) return null;
+  if (action.type === "record.delete") {
+    known.delete(action.key);
+    return { key, value: null, text: "", version, hold_until: null, is_deleted: true };
+  }
+  known.set(action.key, { key, version });
+  return createRecord(key, event.content, version, action.hold_until);
 }

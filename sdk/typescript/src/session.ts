@@ -2,7 +2,12 @@
 
 import { OrganizationClock } from "./clock.js";
 import type { Connection, Query, Request } from "./connection.js";
-import { InvalidResponseError, RealmlogError, UnknownOutcomeError } from "./errors.js";
+import {
+  InvalidResponseError,
+  nameOperation,
+  RealmlogError,
+  UnknownOutcomeError,
+} from "./errors.js";
 import { decodeVersion, encodeCommit, isLost, isReplaced } from "./generation.js";
 import { fetchEvents } from "./pages.js";
 import { verifyCommitSignature, verifyInclusion } from "./proofs.js";
@@ -11,19 +16,28 @@ import {
   type CommitHeader,
   computeRecordVersion,
   MAX_ENTRIES_PER_COMMIT,
+  type Receipt,
   type StationSignature,
   ZERO_HASH,
 } from "./protocol.js";
 import { SeenVersions } from "./seen-versions.js";
 import type { Signer } from "./signer.js";
-import { canStillCommit, type Draft, type Outcome, type Submission } from "./submission.js";
-import type { Committed, Generation, Head } from "./types.js";
+import {
+  canStillCommit,
+  type Draft,
+  type Failure,
+  type Outcome,
+  type Submission,
+} from "./submission.js";
+import type { Committed, CommittedTransaction, Generation, Head } from "./types.js";
 
 const MAX_BASIS_AGE_MS = 60_000;
 export const ZERO_BASIS: Basis = { commit_number: 0, state_digest: ZERO_HASH };
 const LOST_POSITION_CODES = ["invalid_cursor", "unknown_basis", "wrong_basis_digest"];
 
-function getExpectedVersion({ action }: Draft): number | undefined {
+/** Returns the version that a draft expects, or the highest that one of its operations does. */
+function getExpectedVersion({ action, operations }: Draft): number | undefined {
+  if (operations) return Math.max(...operations.map((item) => getExpectedVersion(item) ?? 0));
   return "expected" in action && typeof action.expected === "number" ? action.expected : undefined;
 }
 
@@ -45,6 +59,8 @@ export class RealmSession {
   /** The `minCommit` for which a realm list's wait has timed out. */
   unavailableCommit?: number;
   station = ZERO_HASH;
+  /** The evidence id of a credential, and the request for its secret. */
+  idempotencySecret?: [string, Promise<{ secret: string }>];
   readonly seenVersions = new SeenVersions();
   readonly #clock = new OrganizationClock(() =>
     this.signer.fetchJson(this.connection, { path: "/v1/time", query: { realm: this.realmId } }),
@@ -138,6 +154,16 @@ export class RealmSession {
 
   /** Replaces the token that `draft` expects with the version to sign. */
   decodeDraft(draft: Draft, basis: Basis): Draft {
+    if (draft.operations) {
+      const operations = draft.operations.map((item, index) => {
+        try {
+          return this.decodeDraft(item, basis);
+        } catch (error) {
+          throw error instanceof RealmlogError ? nameOperation(error, index) : error;
+        }
+      });
+      return { ...draft, operations };
+    }
     const token = getExpectedVersion(draft);
     if (token === undefined || !("expected" in draft.action)) return draft;
     const expected = decodeVersion(this.#generation, token, basis.commit_number);
@@ -181,12 +207,34 @@ export class RealmSession {
     outcome: Outcome,
     knownStation: string,
   ): Promise<Committed> {
-    const { eventId } = submission;
-    if (outcome.type !== "committed") {
-      const { error } = outcome;
-      await this.observeFailure(error);
-      throw canStillCommit(submission, outcome) ? new UnknownOutcomeError(eventId, error) : error;
+    if (outcome.type !== "committed") throw await this.#convertFailure(submission, outcome);
+    return this.verifyReceipt(submission.eventId, outcome, knownStation);
+  }
+
+  /** Like `acceptOutcome`, for the merged outcome of a transaction. */
+  async acceptTransaction(
+    submission: Submission,
+    outcome: Outcome,
+    knownStation: string,
+  ): Promise<CommittedTransaction> {
+    if (outcome.type !== "committed") throw await this.#convertFailure(submission, outcome);
+    const { id = "", operations: signed = [] } = submission.transaction ?? {};
+    const operations = [];
+    for (const [index, receipt] of (outcome.receipts ?? []).entries()) {
+      operations.push(await this.verifyReceipt(signed[index].eventId, receipt, knownStation));
     }
+    return { id, operations, is_repeated: false };
+  }
+
+  async #convertFailure(submission: Submission, failure: Failure): Promise<RealmlogError> {
+    const { error } = failure;
+    await this.observeFailure(error);
+    const isUnknown = canStillCommit(submission, failure);
+    return isUnknown ? new UnknownOutcomeError(submission.eventId, error) : error;
+  }
+
+  /** Throws an {@link UnknownOutcomeError} unless the receipt `outcome` proves `eventId`. */
+  async verifyReceipt(eventId: string, outcome: Receipt, knownStation: string): Promise<Committed> {
     const { number, state_digest, timestamp } = outcome.header;
     try {
       verifyInclusion(outcome, eventId);

@@ -11,6 +11,7 @@ import {
   ApiError,
   convertParseErrors,
   InvalidResponseError,
+  nameOperation,
   RealmlogError,
   TransportError,
 } from "./errors.js";
@@ -21,6 +22,10 @@ import {
   type Basis,
   computeBodyDigest,
   EVENT,
+  type Idempotency,
+  linkTransaction,
+  OPERATION,
+  OPERATION_SUBMISSION,
   OUTCOMES,
   type Receipt,
   SUBMISSION,
@@ -32,19 +37,26 @@ const FIRST_RETRYABLE_CODE = 200;
 const PERMANENT_CODES = new Set([
   "realm_closed",
   "body_mismatch",
+  "duplicate_transaction",
+  "idempotency_conflict",
   ...Object.entries(ERROR_CODES)
     .filter(([number]) => [1, 2, 3, 8].includes(Math.floor(Number(number) / 10)))
     .map(([, code]) => code),
 ]);
 
-/** An event before it has a basis and a signature. */
+/** These only repeat that another operation of the transaction is missing or has failed. */
+const EFFECT_RANKS: Record<string, number> = { invalid_transaction: 1, transaction_aborted: 2 };
+
+/** An event before it has a basis and a signature, or a transaction of `operations`. */
 export interface Draft {
   circle: string;
   action: Action;
   content: Buffer | null;
+  operations?: Draft[];
+  idempotency?: Idempotency;
 }
 
-/** A signed event. */
+/** A signed event or transaction. */
 export interface Submission {
   eventId: string;
   action: Action;
@@ -52,13 +64,15 @@ export interface Submission {
   cost: number;
   /** True once any copy has had an unknown outcome. */
   wasUnknown: boolean;
+  transaction?: { id: string; operations: { eventId: string; action: Action }[] };
 }
 
-interface Failure {
+export interface Failure {
   type: "refused" | "expired" | "unknown";
   error: RealmlogError;
 }
-export type Outcome = ({ type: "committed" } & Receipt) | Failure;
+/** That of a transaction has the `receipts` of all its operations. */
+export type Outcome = ({ type: "committed"; receipts?: Receipt[] } & Receipt) | Failure;
 
 /** Raises `minCount` so that consecutive additions of one member share a request and a commit. */
 export function extendBatch<T>(
@@ -75,25 +89,82 @@ export function extendBatch<T>(
   return count;
 }
 
-export function signDraft(
-  credential: Credential,
-  realm: string,
-  basis: Basis,
-  { circle, action, content }: Draft,
-): Submission {
-  const body = content && { salt: generateHex(16), content };
-  const event = credential.key.signObject(EVENT, {
+export function countDraftBytes({ content, operations = [] }: Draft): number {
+  return operations.reduce((total, item) => total + countDraftBytes(item), content?.length ?? 0);
+}
+
+export function measureDraftCost({ content, operations }: Draft): number {
+  if (!operations) return measureCost(content);
+  return operations.reduce((total, item) => total + measureCost(item.content), 0);
+}
+
+function buildEvent(credential: Credential, realm: string, basis: Basis, draft: Draft) {
+  const body = draft.content && { salt: generateHex(16), content: draft.content };
+  const event = {
     realm,
-    circle,
+    circle: draft.circle,
     evidence_id: credential.evidenceId,
     basis,
     nonce: generateHex(8),
     not_after: null,
-    action,
+    action: draft.action,
     body: body && computeBodyDigest(body),
-  });
-  const encoded = encode(SUBMISSION, { event, body });
-  return { eventId: event.hash, action, encoded, cost: measureCost(content), wasUnknown: false };
+  };
+  return { event, body };
+}
+
+export function signDraft(
+  credential: Credential,
+  realm: string,
+  basis: Basis,
+  draft: Draft,
+): Submission {
+  const common = { action: draft.action, cost: measureDraftCost(draft), wasUnknown: false };
+  if (!draft.operations) {
+    const { event, body } = buildEvent(credential, realm, basis, draft);
+    const signed = credential.key.signObject(EVENT, event);
+    return {
+      eventId: signed.hash,
+      encoded: encode(SUBMISSION, { event: signed, body }),
+      ...common,
+    };
+  }
+  const items = draft.operations.map((item) => buildEvent(credential, realm, basis, item));
+  const events = linkTransaction(
+    items.map((item) => item.event),
+    draft.idempotency ?? null,
+  );
+  const signed = events.map((event) => credential.key.signObject(OPERATION, event));
+  const encodings = signed.map((event, index) =>
+    encode(OPERATION_SUBMISSION, { event, body: items[index].body }),
+  );
+  const operations = signed.map(({ hash, content }) => ({ eventId: hash, action: content.action }));
+  const transaction = { id: events[0].transaction.id, operations };
+  return { eventId: signed[0].hash, encoded: Buffer.concat(encodings), transaction, ...common };
+}
+
+/** Returns the outcome of a transaction. The station refuses one that is repeated in part. */
+function mergeOutcomes(submission: Submission, outcomes: Outcome[]): Outcome {
+  const receipts = outcomes.filter((outcome) => outcome.type === "committed");
+  const failures = outcomes.filter((outcome) => outcome.type !== "committed");
+  if (failures.length === 0) return { ...receipts[0], receipts };
+  const unknown = failures.find((failure) => failure.type === "unknown");
+  if (unknown) return unknown;
+  if (receipts.length > 0) {
+    const message = "another copy committed during the answer to this one";
+    return { type: "unknown", error: new RealmlogError("timeout", message, true) };
+  }
+  const transient = failures.find((failure) => failure.error.retryable);
+  if (transient) return transient;
+  const ranks = failures.map((failure) => EFFECT_RANKS[failure.error.code] ?? 0);
+  const index = ranks.indexOf(Math.min(...ranks));
+  // Whether the refusal is permanent depends on the action that has failed.
+  submission.action = submission.transaction?.operations[index].action ?? submission.action;
+  return { type: failures[index].type, error: nameOperation(failures[index].error, index) };
+}
+
+function countEvents(submissions: Submission[]): number {
+  return submissions.reduce((total, item) => total + (item.transaction?.operations.length ?? 1), 0);
 }
 
 /** Returns whether any copy may be in the log or reach it, given the latest outcome. */
@@ -117,7 +188,7 @@ export function mayHaveBeenProcessed(error: RealmlogError): boolean {
 /** Compresses a large invitation, which cannot be split to fit a proxy's body limit. */
 async function sendBatch(connection: Connection, submissions: Submission[]) {
   const body = Buffer.concat([
-    encode(U32, submissions.length),
+    encode(U32, countEvents(submissions)),
     ...submissions.map((submission) => submission.encoded),
   ]);
   if (body.length > MAX_BATCH_BYTES && submissions.at(-1)?.action.type === "member.add") {
@@ -131,12 +202,11 @@ async function submitOnce(connection: Connection, submissions: Submission[]): Pr
   try {
     const response = await sendBatch(connection, submissions);
     const outcomes = convertParseErrors("the batch response", () => decode(OUTCOMES, response));
-    if (outcomes.length !== submissions.length) {
-      throw new InvalidResponseError(
-        `${outcomes.length} outcomes for ${submissions.length} events`,
-      );
+    const eventCount = countEvents(submissions);
+    if (outcomes.length !== eventCount) {
+      throw new InvalidResponseError(`${outcomes.length} outcomes for ${eventCount} events`);
     }
-    return outcomes.map((outcome) => {
+    const parsed = outcomes.map((outcome): Outcome => {
       if (outcome.type === "committed") return outcome;
       const { type, code, message } = outcome;
       const name = ERROR_CODES[code] ?? `code_${code}`;
@@ -145,6 +215,13 @@ async function submitOnce(connection: Connection, submissions: Submission[]): Pr
         return { type: "refused", error: new RealmlogError(name, message, true) };
       }
       return { type, error: new RealmlogError(name, message, code >= FIRST_RETRYABLE_CODE) };
+    });
+    let offset = 0;
+    return submissions.map((submission) => {
+      if (!submission.transaction) return parsed[offset++];
+      const start = offset;
+      offset += submission.transaction.operations.length;
+      return mergeOutcomes(submission, parsed.slice(start, offset));
     });
   } catch (error) {
     if (!(error instanceof RealmlogError)) throw error;

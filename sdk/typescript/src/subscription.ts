@@ -10,6 +10,8 @@ import { parseEvent, parseJson, type RealmEvent, type StaleReason } from "./type
 
 const IDLE_TIMEOUT_MS = 9000;
 const MAX_MESSAGE_BYTES = 16 * 1024 * 1024;
+/** A node renders the `has_more` of an event's `transaction` last. */
+const CONTINUED_TRANSACTION_SUFFIX = '"has_more":true}}';
 
 export interface StreamOptions {
   signal?: AbortSignal;
@@ -38,6 +40,8 @@ async function* readMessages(connection: Connection, request: Request) {
   const decoder = new TextDecoder();
   const nodeIndex = connection.preferredIndex;
   let bufferedByteCount = 0;
+  // The events of a transaction wait here for its last one.
+  const operations: EventSourceMessage[] = [];
   for await (const chunk of connection.streamResponse(request, IDLE_TIMEOUT_MS)) {
     parser.feed(decoder.decode(chunk, { stream: true }));
     bufferedByteCount = messages.length > 0 ? 0 : bufferedByteCount + chunk.length;
@@ -50,6 +54,11 @@ async function* readMessages(connection: Connection, request: Request) {
         if (error.retryable) connection.preferNextNode(nodeIndex);
         throw error;
       }
+      if (message.data.endsWith(CONTINUED_TRANSACTION_SUFFIX)) {
+        operations.push(message);
+        continue;
+      }
+      if (operations.length > 0) yield* operations.splice(0);
       yield message;
     }
   }

@@ -85,6 +85,25 @@ export interface Committed {
   receipt: Receipt;
 }
 
+/** A committed transaction. */
+export interface CommittedTransaction {
+  id: string;
+  /** One item per operation. */
+  operations: Committed[];
+  /** An earlier call with the same idempotency key has committed it. */
+  is_repeated: boolean;
+}
+
+/** The transaction of which an event is an operation. */
+export interface TransactionView {
+  id: string;
+  index: number;
+  /** It includes checks, and the operations in circles that the reader may not see. */
+  count: number;
+  /** The next event of a subscription is another operation of this transaction. */
+  has_more: boolean;
+}
+
 /** A committed event. */
 export interface RealmEvent {
   cursor: string;
@@ -103,6 +122,7 @@ export interface RealmEvent {
    * if the event has a body that cannot be read; `body_status` says why.
    */
   text: string | null;
+  transaction?: TransactionView;
 }
 export type EventView = Omit<RealmEvent, "content" | "text"> & { content: ContentView };
 
@@ -126,6 +146,8 @@ export interface RealmRecord {
   version: number;
   hold_until: number | null;
   is_deleted: boolean;
+  /** Present if the next item of `watchRecords` is another change of the same transaction. */
+  has_more?: true;
 }
 
 /** Records in key order. `next` is the `after` of the next page, or null on the last. */

@@ -3,26 +3,28 @@
 import { setImmediate } from "node:timers/promises";
 import type { Backlog } from "./backlog.js";
 import { RealmlogError } from "./errors.js";
-import { countBatch, measureCost, type StationFlow } from "./flow.js";
-import { MAX_BODY_BYTES } from "./protocol.js";
+import { countBatch, type StationFlow } from "./flow.js";
+import { type Idempotency, MAX_BODY_BYTES } from "./protocol.js";
 import type { RealmSession } from "./session.js";
 import { isGrantError } from "./signer.js";
 import {
+  countDraftBytes,
   type Draft,
   extendBatch,
+  measureDraftCost,
   type Outcome,
   type Submission,
   signDraft,
   submitEvents,
 } from "./submission.js";
-import type { Committed } from "./types.js";
+import type { Committed, CommittedTransaction } from "./types.js";
 
 const MAX_BATCH_EVENTS = 256;
 const MAX_CONCURRENT_BATCHES = 8;
 
 interface Write {
   draft: Draft;
-  resolve(committed: Committed): void;
+  resolve(committed: Committed | CommittedTransaction): void;
   reject(error: unknown): void;
   backlog: Backlog;
   position: number;
@@ -37,6 +39,15 @@ function needsReplacement(submission: Submission, outcome: Outcome, wasRenewed: 
   return wasRenewed && isGrantError(error) && !submission.wasUnknown;
 }
 
+export function checkBodyLength({ content }: Draft): void {
+  if (content && content.length > MAX_BODY_BYTES) {
+    throw new RealmlogError(
+      "body_too_large",
+      `${content.length} body bytes exceed ${MAX_BODY_BYTES}`,
+    );
+  }
+}
+
 function getQueueTime(batch: Write[]): number {
   return batch[batch.length - 1].queueTime;
 }
@@ -49,11 +60,18 @@ export class Writer {
   constructor(readonly session: RealmSession) {}
 
   commitDraft(draft: Draft): Promise<Committed> {
+    return this.#enqueueWrite(draft) as Promise<Committed>;
+  }
+
+  commitTransaction(operations: Draft[], idempotency?: Idempotency): Promise<CommittedTransaction> {
+    const draft = { ...operations[0], content: null, operations, idempotency };
+    return this.#enqueueWrite(draft) as Promise<CommittedTransaction>;
+  }
+
+  #enqueueWrite(draft: Draft): Promise<Committed | CommittedTransaction> {
     return new Promise((resolve, reject) => {
-      const length = draft.content?.length ?? 0;
-      if (length > MAX_BODY_BYTES) {
-        throw new RealmlogError("body_too_large", `${length} body bytes exceed ${MAX_BODY_BYTES}`);
-      }
+      checkBodyLength(draft);
+      const length = countDraftBytes(draft);
       const { backlog } = this.#getFlow();
       const position = backlog.admitWrite(length, /^(message|record)\./.test(draft.action.type));
       this.#queue.push({ draft, resolve, reject, backlog, position, queueTime: performance.now() });
@@ -71,7 +89,7 @@ export class Writer {
       } catch (error) {
         for (const write of batch) write.reject(error);
       }
-      for (const { backlog, draft } of batch) backlog.releaseWrite(draft.content?.length ?? 0);
+      for (const { backlog, draft } of batch) backlog.releaseWrite(countDraftBytes(draft));
     }
     this.#workerCount--;
   }
@@ -79,7 +97,7 @@ export class Writer {
   #takeBatch(): Write[] {
     const costs = this.#queue
       .slice(0, MAX_BATCH_EVENTS)
-      .map(({ draft }) => measureCost(draft.content));
+      .map(({ draft }) => measureDraftCost(draft));
     const minCount = countBatch(costs, this.#getFlow().window.getBatchBytes());
     const count = extendBatch(this.#queue, minCount, (write) => write.draft.action);
     return this.#queue.splice(0, count);
@@ -137,7 +155,9 @@ export class Writer {
       if (canReplace && needsReplacement(submission, outcomes[index], wasRenewed)) {
         replaced.push(write);
       } else {
-        const result = this.session.acceptOutcome(submission, outcomes[index], station);
+        const result: Promise<Committed | CommittedTransaction> = submission.transaction
+          ? this.session.acceptTransaction(submission, outcomes[index], station)
+          : this.session.acceptOutcome(submission, outcomes[index], station);
         if (outcomes[index].type === "committed")
           write.backlog.recordCommit(write.position, write.queueTime);
         await result.then(write.resolve, write.reject);

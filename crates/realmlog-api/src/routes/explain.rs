@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use realmlog_client::{ExplainRequest, Explanation};
 use realmlog_core::{CheckError, History, RealmState, VerifiedBundle};
 use realmlog_protocol::{
-    Action, BodyDigest, ErrorCode, Event, Hash, Permission, RecordKey, Rejection, Timestamp, reject,
+    Action, BodyDigest, ErrorCode, Event, Hash, Idempotency, Permission, RecordKey, Rejection,
+    Timestamp, TransactionId, TransactionLink, reject,
 };
 use utoipa_axum::routes;
 
@@ -96,9 +97,10 @@ fn check_request(
         basis: build_head(state)?.get_basis(),
         nonce: [0; 8],
         not_after: None,
-        transaction: None,
+        transaction: build_link(state, bundle, request, time).map(Box::new),
+        body: (!matches!(action, Action::RecordCheck { .. }))
+            .then_some(BodyDigest { hash: Hash::ZERO, length: 0 }),
         action,
-        body: Some(BodyDigest { hash: Hash::ZERO, length: 0 }),
     };
     let result = match state.check_event(&event, bundle, time, history) {
         Err(CheckError::Invalid(Rejection { code: ErrorCode::UnknownRecord, .. }))
@@ -120,6 +122,21 @@ fn check_request(
             CheckError::Invalid(rejection) => state.restrict_refusal(&event, bundle, rejection),
         })
     })
+}
+
+/// Makes a check, or an action with an idempotency key, the first of several operations.
+fn build_link(
+    state: &RealmState,
+    bundle: &VerifiedBundle,
+    request: &ExplainRequest,
+    time: Timestamp,
+) -> Option<TransactionLink> {
+    let idempotency = request.idempotency_key.map(|key| {
+        let record = state.find_idempotency_record(&bundle.get_actor(), &key, time);
+        Idempotency { key, fingerprint: record.map_or(Hash::ZERO, |record| record.fingerprint) }
+    });
+    (idempotency.is_some() || matches!(request.action, Some(Action::RecordCheck { .. })))
+        .then_some(TransactionLink { id: TransactionId::ZERO, index: 0, count: 2, idempotency })
 }
 
 fn build_explanation(
@@ -163,7 +180,12 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         NotAuthor => "Only a message's author can edit it. Post a new message.",
         VersionConflict | UnknownRecord => "Read the record again and expect its current version.",
         RecordHeld => "Wait until the hold ends, or have an admin override it.",
-        LimitExceeded => "Remove items, or use another circle or realm.",
+        DuplicateTransaction | IdempotencyConflict => {
+            "The same request gets its first receipts. Use a new idempotency key for another."
+        }
+        LimitExceeded => {
+            "Remove items, let idempotency keys expire, or use another circle or realm."
+        }
         Forbidden => "Ask your organization's operator to change the mirror policy or quota.",
         UpgradeRequired => "Ask your organization's operator to upgrade the nodes.",
         Quarantined => {

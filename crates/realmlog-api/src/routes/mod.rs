@@ -12,11 +12,13 @@ mod labels;
 mod node;
 mod query_guard;
 mod realms;
+mod record_changes;
 mod records;
 mod restored_state;
 mod roster;
 mod station_heads;
 mod submissions;
+mod transactions;
 
 use std::sync::Arc;
 
@@ -65,10 +67,12 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
         .merge(restored_state::list_routes())
         .merge(node::list_routes())
         .merge(realms::list_routes())
+        .merge(record_changes::list_routes())
         .merge(records::list_routes())
         .merge(roster::list_routes())
         .merge(station_heads::list_routes())
         .merge(submissions::list_routes())
+        .merge(transactions::list_routes())
         .split_for_parts();
     let operations = list_operations_without_query(&document);
     router

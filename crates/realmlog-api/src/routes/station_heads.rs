@@ -33,15 +33,26 @@ async fn get_station_head(
     Path(realm): Path<RealmId>,
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<Head>> {
+    let head = reach_station_head(&state, &reader, realm, query.min_commit).await?;
+    Ok(state.encode_response(&realm, head))
+}
+
+/// Waits for every commit that the station of `realm` has made, and returns a head that covers them.
+pub(super) async fn reach_station_head(
+    state: &ApiState,
+    reader: &Reader,
+    realm: RealmId,
+    min_commit: Option<u64>,
+) -> Result<Head> {
     let read_head = |state: &RealmState| {
         access::check_realm(state, &reader.bundle)?;
         Ok((build_head(state)?, state.get_settings().is_some_and(|settings| settings.closed)))
     };
     let read = |source: &RealmSource<'_>| source.read_state(read_head);
-    let (head, is_closed) = reader.read_realm(&state, realm, query.min_commit, read).await?;
+    let (head, is_closed) = reader.read_realm(state, realm, min_commit, read).await?;
     let station = head.station;
     if is_closed || station == state.organization {
-        return Ok(state.encode_response(&realm, head));
+        return Ok(head);
     }
     state.node.check_realm(&realm)?;
     let heads = state.station.fetch_station_heads(station).await?;
@@ -50,9 +61,9 @@ async fn get_station_head(
             reject!(StationUnavailable, "station {station} reports no head of realm {realm}")
         })?;
     state.hub.wait_for_commit(realm, commit_count.checked_sub(1)).await?;
-    let (head, _) = reader.read_realm(&state, realm, None, read).await?;
+    let (head, _) = reader.read_realm(state, realm, None, read).await?;
     require!(head.station == station, ReplicaBehind, "realm {realm} has left station {station}");
-    Ok(state.encode_response(&realm, head))
+    Ok(head)
 }
 
 /// Lists the realms of the caller's person like `/v1/realms`, and says whether any may be missing.

@@ -61,7 +61,7 @@ async fn submit_event(
     Json(submit_all(&state, client, vec![request.into()]).await.swap_remove(0).into())
 }
 
-async fn submit_all(
+pub(super) async fn submit_all(
     state: &ApiState,
     client: ClientId,
     submissions: Vec<Submission>,

@@ -12,7 +12,7 @@ use crate::reader::RealmSource;
 use crate::scan::ScanRequest;
 use crate::views::Labels;
 
-/// A chunk ends with the event that takes it over this size.
+/// A chunk ends with the event or transaction that takes it over this size.
 pub(super) const MAX_CHUNK_BYTES: usize = 64 << 10;
 const TYPICAL_MESSAGE_BYTES: usize = 1 << 10;
 pub(super) const MAX_CHUNK_EVENTS: usize = 128;
@@ -104,8 +104,7 @@ pub(super) fn render_chunk(
 pub(super) struct RecentMessages {
     start: Cursor,
     end: Cursor,
-    /// An event whose body this node lacked has no rendering.
-    messages: VecDeque<(Cursor, CircleId, Option<Bytes>)>,
+    messages: VecDeque<RecentMessage>,
     byte_count: usize,
     /// The last event that was already redacted when it was rendered.
     last_redacted: Option<Cursor>,
@@ -113,13 +112,25 @@ pub(super) struct RecentMessages {
     redaction_version: Option<u64>,
 }
 
-fn count_retained_bytes(rendering: &Option<Bytes>) -> usize {
-    rendering.as_ref().map_or(TYPICAL_MESSAGE_BYTES, Bytes::len)
+struct RecentMessage {
+    cursor: Cursor,
+    /// `None` for a `record.check`, which no stream selects.
+    circle: Option<CircleId>,
+    /// An event whose body this node lacked has none.
+    rendering: Option<Bytes>,
+    /// Whether a later message is a rendered operation of the same transaction.
+    has_more: bool,
+}
+
+impl RecentMessage {
+    fn count_retained_bytes(&self) -> usize {
+        self.rendering.as_ref().map_or(TYPICAL_MESSAGE_BYTES, Bytes::len)
+    }
 }
 
 impl RecentMessages {
     /// Like [`render_chunk`]. Returns `None` if `start` is before the retained range, or if the
-    /// first selected event has no rendering.
+    /// first selected event or transaction needs a rendering of its own.
     pub fn copy_chunk(
         &mut self,
         source: &RealmSource<'_>,
@@ -148,21 +159,37 @@ impl RecentMessages {
             has_redacted_body: self.last_redacted >= Some(start),
         };
         let mut byte_count = 0;
-        let first_index = self.messages.partition_point(|(cursor, ..)| *cursor < start);
-        for (cursor, circle, bytes) in self.messages.range(first_index..) {
-            if *cursor >= end || byte_count >= MAX_CHUNK_BYTES {
-                chunk.next = end.min(*cursor);
-                break;
+        let first_index = self.messages.partition_point(|message| message.cursor < start);
+        // The start of the current event or transaction, and the chunk's state there.
+        let (mut group_start, mut is_in_group) = ((start, 0, 0, None), false);
+        // Whether the chunk's last message announces another.
+        let mut has_more = false;
+        for message in self.messages.range(first_index..) {
+            let cursor = message.cursor;
+            if !is_in_group {
+                if cursor >= end || byte_count >= MAX_CHUNK_BYTES {
+                    chunk.next = end.min(cursor);
+                    break;
+                }
+                group_start =
+                    (cursor, chunk.messages.len(), chunk.skipped_count, chunk.last_cursor);
             }
-            match bytes {
-                _ if !is_selected(circle) => chunk.skipped_count += 1,
+            is_in_group = message.has_more;
+            let mut is_usable = true;
+            match &message.rendering {
+                _ if !message.circle.as_ref().is_some_and(&is_selected) => chunk.skipped_count += 1,
                 Some(bytes) => {
                     byte_count += bytes.len();
                     chunk.messages.push(bytes.clone());
-                    chunk.last_cursor = Some(*cursor);
+                    (chunk.last_cursor, has_more) = (Some(cursor), message.has_more);
                 }
-                None if chunk.messages.is_empty() => return Ok(None),
-                None => return Ok(Some(Chunk { next: *cursor, ..chunk })),
+                None => is_usable = false,
+            }
+            if !is_usable || (has_more && !is_in_group) {
+                let (next, message_count, skipped_count, last_cursor) = group_start;
+                chunk.messages.truncate(message_count);
+                let chunk = Chunk { next, skipped_count, last_cursor, ..chunk };
+                return Ok((message_count > 0).then_some(chunk));
             }
         }
         Ok(Some(chunk))
@@ -170,10 +197,10 @@ impl RecentMessages {
 
     fn extend_range(&mut self, source: &RealmSource<'_>, end_commit: u64) -> Result<()> {
         while self.byte_count > MAX_RECENT_BYTES
-            && let Some((.., bytes)) = self.messages.pop_front()
+            && let Some(message) = self.messages.pop_front()
         {
-            self.byte_count -= count_retained_bytes(&bytes);
-            self.start = self.messages.front().map_or(self.end, |(cursor, ..)| *cursor);
+            self.byte_count -= message.count_retained_bytes();
+            self.start = self.messages.front().map_or(self.end, |message| message.cursor);
         }
         let mut scan = source.scan_events(&create_request(self.end, end_commit), |_| true)?;
         source.api.add_display_names(
@@ -181,17 +208,32 @@ impl RecentMessages {
             scan.events.iter_mut().map(|event| &mut event.author),
         )?;
         let generation = source.api.station.get_generation(&source.realm);
+        let mut checks = scan.check_positions.into_iter().peekable();
         for event in scan.events {
-            let (cursor, circle) = (event.cursor, event.circle);
+            let (cursor, circle, has_more) =
+                (event.cursor, Some(event.circle), event.has_more_operations());
+            while let Some(position) = checks.next_if(|position| *position < cursor) {
+                self.add_check(position);
+            }
             if is_redacted(&event) {
                 self.last_redacted = Some(cursor);
             }
-            let bytes = (event.body_status != BodyStatus::Unavailable)
+            let rendering = (event.body_status != BodyStatus::Unavailable)
                 .then(|| render_event(event, generation));
-            self.byte_count += count_retained_bytes(&bytes);
-            self.messages.push_back((cursor, circle, bytes));
+            self.add_message(RecentMessage { cursor, circle, rendering, has_more });
         }
+        checks.for_each(|position| self.add_check(position));
         self.end = scan.next;
         Ok(())
+    }
+
+    fn add_check(&mut self, cursor: Cursor) {
+        let has_more = self.messages.back().is_some_and(|last| last.has_more);
+        self.add_message(RecentMessage { cursor, circle: None, rendering: None, has_more });
+    }
+
+    fn add_message(&mut self, message: RecentMessage) {
+        self.byte_count += message.count_retained_bytes();
+        self.messages.push_back(message);
     }
 }

@@ -1,7 +1,9 @@
 //! Completes a response: adds the names of its authors, and converts its positions to tokens.
 
 use axum::Json;
-use realmlog_client::{Author, EventDetail, EventPage, MemberList, RecordPage, RecordResponse};
+use realmlog_client::{
+    Author, EventDetail, EventPage, MemberList, RecordChangePage, RecordPage, RecordResponse,
+};
 use realmlog_protocol::RealmId;
 
 use super::tokens::EncodeTokens;
@@ -29,6 +31,13 @@ impl RealmResponse for EventDetail {
 impl RealmResponse for RecordPage {
     fn list_authors(&mut self) -> impl Iterator<Item = &mut Author> {
         self.records.iter_mut().flat_map(|record| &mut record.holder)
+    }
+}
+
+impl RealmResponse for RecordChangePage {
+    fn list_authors(&mut self) -> impl Iterator<Item = &mut Author> {
+        let records = self.changes.iter_mut().flat_map(|change| &mut change.record);
+        records.flat_map(|record| &mut record.holder)
     }
 }
 

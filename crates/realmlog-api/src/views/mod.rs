@@ -110,6 +110,7 @@ impl RealmSource<'_> {
             body_status: body.status,
             key: body.key,
             content: body.content,
+            transaction: event.transaction.map(|link| (*link).into()),
         })
     }
 }

@@ -4,7 +4,8 @@
 
 use axum::Json;
 use realmlog_client::{
-    CircleList, EventDetail, EventPage, EventQuery, EventView, Head, MemberList, RealmView,
+    CircleList, EventDetail, EventPage, EventQuery, EventView, Head, IdempotencyKeyResponse,
+    IdempotentTransaction, MemberList, OperationReceipt, RealmView, RecordChange, RecordChangePage,
     RecordPage, RecordResponse, RecordView,
 };
 use realmlog_ledger::LedgerKind;
@@ -71,6 +72,11 @@ encode_fields! {
     EventPage { head, events, cursor }
     RecordResponse { head, record }
     RecordPage { head, records }
+    RecordChange { record }
+    RecordChangePage { head, changes, next }
+    OperationReceipt { cursor }
+    IdempotentTransaction { operations }
+    IdempotencyKeyResponse { head, transaction }
 }
 
 impl ApiState {

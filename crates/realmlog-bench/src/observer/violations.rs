@@ -32,6 +32,8 @@ pub enum ViolationKind {
     WrongBodies,
     /// A reader outside a circle received one of its bodies.
     LeakedBodies,
+    /// A listing or a page shows part of a transaction.
+    PartialTransactions,
 }
 
 /// The violations of a run.

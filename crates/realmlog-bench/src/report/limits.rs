@@ -81,7 +81,8 @@ fn get_allowed_count(pass: &PassConditions, kind: ViolationKind) -> u64 {
         ViolationKind::UncommittedEventsReportedFinal => pass.max_uncommitted_events_reported_final,
         ViolationKind::InvalidReceipts
         | ViolationKind::WrongBodies
-        | ViolationKind::LeakedBodies => 0,
+        | ViolationKind::LeakedBodies
+        | ViolationKind::PartialTransactions => 0,
     }
 }
 

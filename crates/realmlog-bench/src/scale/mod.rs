@@ -12,6 +12,7 @@ mod replay;
 mod restart;
 mod setup;
 mod traffic;
+mod transactions;
 mod wide;
 
 use std::fmt;
@@ -37,6 +38,8 @@ pub enum Command {
     Restart(restart::Arguments),
     /// Run the main job on nodes that write ten times their disk budget, with an archive
     Disk(disk::Arguments),
+    /// Move money between accounts in transactions, and compare their event rate with single writes
+    Transactions(transactions::Arguments),
 }
 
 /// Runs `command` and prints its report. Fails if any answer was wrong.
@@ -46,6 +49,9 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
         Command::Wide(arguments) => print_figures(wide::run(arguments).await?, json),
         Command::Idle(arguments) => print_figures(idle::run(arguments).await?, json),
         Command::Replay(arguments) => print_figures(replay::run(arguments).await?, json),
+        Command::Transactions(arguments) => {
+            print_figures(transactions::run(arguments).await?, json)
+        }
         Command::Disk(arguments) => print_figures(disk::run(arguments).await?, json),
         Command::Restart(arguments) => print_figures(restart::run(arguments).await?, json),
     }

@@ -142,7 +142,9 @@ fn has_public_cursor(read: &Read) -> bool {
 fn is_selected(history: &HistoryIndex, filter: &ReadFilter, entry: &LogEntry) -> bool {
     filter.circle.is_none_or(|circle| circle == entry.circle)
         && filter.author.is_none_or(|author| author == history.grants[&entry.sent.grant].person)
-        && filter.action.is_none_or(|action| action == entry.sent.action.get_permission())
+        && filter
+            .action
+            .map_or(entry.sent.is_listed(), |action| action == entry.sent.action.get_permission())
         && filter.since.is_none_or(|since| entry.read.timestamp >= since)
         && filter.until.is_none_or(|until| entry.read.timestamp < until)
 }

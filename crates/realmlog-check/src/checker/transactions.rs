@@ -96,6 +96,7 @@ fn check_read(read: &Read, log: &LogModel, report: &mut Report) {
         let is_missing = |other: &&LogEntry| {
             get_transaction_id(other) == Some(id)
                 && other.circle == entry.circle
+                && other.sent.is_listed()
                 && Some(other.read.cursor) > read.after
                 && !shown_ids.contains(&other.read.id)
         };

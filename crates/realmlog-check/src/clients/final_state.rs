@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use realmlog_client::{BodyStatus, Credential, EventQuery, GrantQuery};
+use realmlog_protocol::Permission;
 use realmlog_testkit::retry_until_ok;
 
 use super::api::summarize_event;
@@ -83,7 +84,34 @@ impl Workload {
         realm: &Realm,
         min_commit: u64,
     ) -> Result<Vec<ReadEvent>> {
-        let mut query = EventQuery { min_commit: Some(min_commit), ..EventQuery::default() };
+        let query = EventQuery { min_commit: Some(min_commit), ..EventQuery::default() };
+        self.read_events(node, reader, realm, query).await
+    }
+
+    /// Like [`Self::read_log`], with the `record.check` events.
+    async fn read_whole_log(
+        &self,
+        node: NodeIndex,
+        reader: &Credential,
+        realm: &Realm,
+        min_commit: u64,
+    ) -> Result<Vec<ReadEvent>> {
+        let mut events = self.read_log(node, reader, realm, min_commit).await?;
+        let (action, before) = (Some(Permission::Read), events.last().map(|event| event.cursor));
+        let query =
+            EventQuery { action, before, min_commit: Some(min_commit), ..EventQuery::default() };
+        events.extend(self.read_events(node, reader, realm, query).await?);
+        events.sort_by_key(|event| event.cursor);
+        Ok(events)
+    }
+
+    async fn read_events(
+        &self,
+        node: NodeIndex,
+        reader: &Credential,
+        realm: &Realm,
+        mut query: EventQuery,
+    ) -> Result<Vec<ReadEvent>> {
         let mut events = Vec::new();
         loop {
             let page = self.api.read_page(node, reader, realm.id, query).await?;
@@ -113,7 +141,8 @@ impl Workload {
         let mut draft = self.draft_post(realm, 0, 0);
         draft.basis = self.retry_on_nodes(reader, get_head).await?.get_basis();
         let receipt = self.require_receipt(reader, &self.api.sign_event(reader, draft)).await?;
-        let read_log = |node| self.read_log(node, reader, realm, receipt.cursor.commit_number);
+        let read_log =
+            |node| self.read_whole_log(node, reader, realm, receipt.cursor.commit_number);
         let events = self.retry_on_nodes(reader, read_log).await?;
         self.api.recorder.add_record(Record::FinalLog { realm: realm.id, events });
         Ok(())

@@ -6,16 +6,19 @@ mod current_views;
 mod display_names;
 mod enrolment;
 mod grants;
+mod idempotency;
 mod invitations;
 mod name_versions;
 mod person_references;
 mod positions;
+mod read_modify_write;
 mod reads;
 mod records;
 mod renewal;
 mod restored_state;
 mod shared_reads;
 mod signer;
+mod transactions;
 mod writes;
 
 use std::path::Path;
@@ -23,17 +26,19 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_protocol::{CircleId, CircleSecret, RealmId};
+use realmlog_protocol::{Actor, CircleId, CircleSecret, Hash, RealmId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::display_names::DisplayName;
 pub use self::name_versions::{NameVersion, NameVersionQuery};
 use self::positions::RealmPosition;
+pub use self::read_modify_write::{IdempotentRequest, Transaction, TransactionResult};
 pub use self::records::RecordWrite;
 pub use self::restored_state::{RecoveryConfirmation, RestoredDisplayName, RestoredState};
 use self::shared_reads::SharedReads;
 use self::signer::Signer;
+pub use self::transactions::{CommittedTransaction, Operation};
 pub use self::writes::{Committed, Draft};
 use crate::transport::Request;
 use crate::{ClientError, Connection, Credential, Result};
@@ -62,6 +67,7 @@ struct ClientState {
     unavailable_commits: HashMap<RealmId, Option<u64>>,
     station_clocks: HashMap<RealmId, Arc<crate::connection::OrganizationClock>>,
     secrets: HashMap<CircleId, CircleSecret>,
+    idempotency_secret: Option<(Actor, Hash)>,
 }
 
 impl Client {

@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use realmlog_protocol::{
-    Action, Basis, CommitHeader, Cursor, ErrorCode, EvidenceId, ExpectedVersion, Generation,
-    KeyEpoch, OrganizationId, RealmId, Timestamp, reject,
+    Basis, CommitHeader, Cursor, ErrorCode, EvidenceId, Generation, KeyEpoch, OrganizationId,
+    RealmId, Timestamp, reject,
 };
 
 use super::ClientState;
@@ -124,12 +124,8 @@ impl Client {
         mut position: RealmPosition,
         drafts: &mut [Draft],
     ) -> Result<RealmPosition> {
-        let find_commit = |draft: &Draft| match draft.action {
-            Action::RecordPut { expected: ExpectedVersion::Exact(version), .. }
-            | Action::RecordDelete { expected: ExpectedVersion::Exact(version), .. } => {
-                Some(Cursor::from_record_version(version).commit_number)
-            }
-            _ => None,
+        let find_commit = |draft: &Draft| {
+            Some(Cursor::from_record_version(draft.action.get_expected_version()?).commit_number)
         };
         let newest_token = drafts.iter().filter_map(find_commit).max().unwrap_or(0);
         if newest_token > position.get_min_commit() {

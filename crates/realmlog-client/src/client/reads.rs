@@ -132,8 +132,23 @@ impl Client {
         circle: CircleId,
         action: Option<Action>,
     ) -> Result<Explanation> {
-        let request =
-            ExplainRequest { realm, circle, action, min_commit: self.get_min_commit(realm) };
+        self.explain_with_key(realm, circle, action, None).await
+    }
+
+    /// Like [`Self::explain`], for the first operation of a transaction under `idempotency_key`.
+    pub async fn explain_with_key(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        action: Option<Action>,
+        idempotency_key: Option<&str>,
+    ) -> Result<Explanation> {
+        let idempotency_key = match idempotency_key {
+            Some(key) => Some(self.hash_idempotency_key(realm, key).await?),
+            None => None,
+        };
+        let min_commit = self.get_min_commit(realm);
+        let request = ExplainRequest { realm, circle, action, min_commit, idempotency_key };
         loop {
             let credential = self.credential();
             let explanation: Explanation =

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use realmlog_protocol::{
     Action, Body, CircleId, Cursor, ErrorCode, ExpectedVersion, Generation, RealmId, Record,
     RecordBody, RecordKey, StateKey, StateProof, StateValue, Timestamp, encode, reject,
@@ -10,8 +11,8 @@ use realmlog_protocol::{
 
 use crate::{
     Client, ClientError, Committed, Draft, EventQuery, MAX_PAGE_ITEMS, OrganizationTime,
-    RecordListQuery, RecordPage, RecordQuery, RecordResponse, RecordView, Result, Subscription,
-    get_current_time,
+    RecordChangePage, RecordChangeQuery, RecordListQuery, RecordPage, RecordQuery, RecordResponse,
+    RecordView, Result, Subscription, get_current_time,
 };
 
 const MAX_CLOCK_MEASUREMENTS: usize = 3;
@@ -265,8 +266,8 @@ impl Client {
     }
 
     /// Joins pages, in key order, until there are `limit` records or no more match. It ignores
-    /// `query.limit`. The result's `head` is that of its first record's page; later pages can
-    /// reflect later commits.
+    /// `query.limit`. The result's `head` is that of its first record's page, and later pages can
+    /// reflect later commits. In a realm with transactions, a complete listing reflects only `head`.
     pub async fn collect_records(
         &self,
         realm: RealmId,
@@ -286,15 +287,51 @@ impl Client {
             page.inspect(|RecordPage { head, .. }| _ = self.observe_head(realm, head))
         };
         let mut result = read_page(query.after, limit).await?;
+        let mut last_head = result.head;
         while result.next.is_some() && result.records.len() < limit {
             let page = read_page(result.next, limit - result.records.len()).await?;
             if result.records.is_empty() {
                 result.head = page.head;
             }
             result.records.extend(page.records);
-            result.next = page.next;
+            (result.next, last_head) = (page.next, page.head);
+            result.has_transactions |= page.has_transactions;
+        }
+        let is_complete = query.after.is_none() && result.next.is_none();
+        if result.has_transactions && is_complete && last_head != result.head {
+            let (after, through) = (result.head.get_cursor(), last_head.get_cursor());
+            let query = RecordChangeQuery {
+                prefix: query.prefix.clone(),
+                after,
+                through,
+                min_commit: None,
+            };
+            self.apply_record_changes(realm, circle, query, &mut result.records).await?;
+            result.head = last_head;
         }
         Ok(result)
+    }
+
+    /// Applies the writes that `query` selects to `records`, which stay in key order.
+    async fn apply_record_changes(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        mut query: RecordChangeQuery,
+        records: &mut Vec<RecordView>,
+    ) -> Result<()> {
+        let path = format!("/v1/realms/{realm}/circles/{circle}/record-changes");
+        let mut changes = HashMap::default();
+        loop {
+            let page: RecordChangePage = self.get_json(&path, &query).await?;
+            changes.extend(page.changes.into_iter().map(|it| (it.hashed_key, it.record)));
+            let Some(next) = page.next else { break };
+            query.after = next;
+        }
+        records.retain(|record| !changes.contains_key(&record.hashed_key));
+        records.extend(changes.into_values().flatten());
+        records.sort_by(|left, right| get_sort_key(left).cmp(&get_sort_key(right)));
+        Ok(())
     }
 
     /// Lists the records of `circle` and follows its events from the listing's commit, with no gap.
@@ -312,6 +349,11 @@ impl Client {
         };
         Ok((records, self.subscribe(realm, query)))
     }
+}
+
+/// The records without a key come last.
+fn get_sort_key(record: &RecordView) -> (bool, Option<&str>, RecordKey) {
+    (record.key.is_none(), record.key.as_deref(), record.hashed_key)
 }
 
 fn add_duration(time: Timestamp, duration: Duration) -> Timestamp {

@@ -98,18 +98,23 @@ impl Client {
         Ok(results)
     }
 
+    /// Returns a position that is recent enough to be a basis.
+    pub(super) async fn get_recent_position(&self, realm: RealmId) -> Result<RealmPosition> {
+        match self.get_position(realm) {
+            Some(position) if position.observed_at.elapsed() < MAX_BASIS_AGE => Ok(position),
+            _ => {
+                let read = async { Ok(self.observe_head(realm, &self.get_head(realm).await?)) };
+                Box::pin(self.head_reads.run_read(realm, read)).await
+            }
+        }
+    }
+
     async fn commit_drafts(
         &self,
         realm: RealmId,
         mut drafts: Vec<Draft>,
     ) -> Result<Vec<Result<Committed>>> {
-        let position = match self.get_position(realm) {
-            Some(position) if position.observed_at.elapsed() < MAX_BASIS_AGE => position,
-            _ => {
-                let read = async { Ok(self.observe_head(realm, &self.get_head(realm).await?)) };
-                Box::pin(self.head_reads.run_read(realm, read)).await?
-            }
-        };
+        let position = self.get_recent_position(realm).await?;
         let mut position = self.decode_versions(realm, position, &mut drafts).await?;
         let mut backoff = self.connection.transport().start_backoff();
         let mut credential = self.credential();
@@ -192,7 +197,9 @@ impl Client {
             Outcome::Expired(reason) => return Err(ClientError::Expired(reason)),
             Outcome::Unknown(reason) => reason,
             Outcome::Committed(receipt) => {
-                match self.verify_receipt(&submission, receipt, station).await {
+                let event_id = submission.event.compute_id();
+                let realm = submission.event.get_target_realm(event_id);
+                match self.verify_receipt(realm, event_id, receipt, station).await {
                     Ok(committed) => return Ok(committed),
                     Err(error) => error.to_rejection(),
                 }
@@ -201,14 +208,14 @@ impl Client {
         Err(ClientError::Unknown { reason, submission: Box::new(submission) })
     }
 
-    async fn verify_receipt(
+    pub(super) async fn verify_receipt(
         &self,
-        submission: &Submission,
+        realm: RealmId,
+        event_id: EventId,
         receipt: Box<Receipt>,
         station: OrganizationId,
     ) -> Result<Committed> {
-        let event_id = submission.event.compute_id();
-        let (realm, header) = (submission.event.get_target_realm(event_id), receipt.header);
+        let header = receipt.header;
         if header.realm != realm || !receipt.includes_event(&event_id) {
             let message = format!("the receipt does not prove event {event_id} in realm {realm}");
             return Err(ClientError::InvalidResponse(message));

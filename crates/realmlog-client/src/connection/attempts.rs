@@ -8,8 +8,8 @@ use borsh::BorshSerialize;
 use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, Submission};
 use tokio::sync::OwnedMutexGuard;
 
-use super::StationFlow;
 use super::flow::{Feedback, Reservation, measure_cost};
+use super::{StationFlow, align_transaction_outcomes};
 use crate::transport::Backoff;
 use crate::{ClientError, Connection};
 
@@ -76,10 +76,19 @@ impl Attempts<'_> {
         reservation: Reservation<'_>,
         submissions: &[impl Borrow<Submission> + BorshSerialize],
     ) -> Vec<Outcome> {
-        let outcomes = match self.connection.send_batch(self.station, submissions).await {
+        let mut outcomes: Vec<_> = match self.connection.send_batch(self.station, submissions).await
+        {
             Ok(outcomes) => outcomes.into_iter().map(mark_unsent).collect(),
             Err(error) => vec![convert_error(&error); submissions.len()],
         };
+        let mut remaining_outcomes = &mut outcomes[..];
+        for group in submissions.chunk_by(|_, next| next.borrow().event.continues_transaction()) {
+            let group_outcomes = remaining_outcomes.split_off_mut(..group.len());
+            group_outcomes
+                .filter(|_| group.len() > 1)
+                .into_iter()
+                .for_each(align_transaction_outcomes);
+        }
         let has_failed = outcomes.iter().any(needs_retry);
         let has_receipt = outcomes.iter().any(|outcome| matches!(outcome, Outcome::Committed(_)));
         reservation.finish_request(match outcomes.iter().any(is_transient) {

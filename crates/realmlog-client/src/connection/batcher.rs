@@ -39,22 +39,37 @@ impl Connection {
         station: OrganizationId,
         submission: Submission,
     ) -> Outcome {
-        let outcome = self.enqueue_submission(station, submission).await;
-        outcome
-            .unwrap_or_else(|_| Outcome::Unknown(reject!(Internal, "the runtime is shutting down")))
+        let (key, (sender, receiver)) = ((submission.event.realm, station), oneshot::channel());
+        self.enqueue_submissions(key, [(submission, sender)]);
+        receiver.await.unwrap_or_else(|_| build_shutdown_outcome())
     }
 
-    fn enqueue_submission(
+    /// Like [`Self::submit_batched`], for the operations of one transaction.
+    pub(crate) async fn submit_batched_transaction(
         &self,
         station: OrganizationId,
-        submission: Submission,
-    ) -> oneshot::Receiver<Outcome> {
-        let (key, (sender, receiver)) = ((submission.event.realm, station), oneshot::channel());
-        let mut queues = self.0.batcher.queues.lock();
+        submissions: &[Submission],
+    ) -> Vec<Outcome> {
+        let (senders, receivers): (Vec<_>, Vec<_>) =
+            submissions.iter().map(|_| oneshot::channel()).unzip();
+        let key = (submissions[0].event.realm, station);
+        self.enqueue_submissions(key, submissions.iter().cloned().zip(senders));
+        let mut outcomes = Vec::with_capacity(receivers.len());
+        for receiver in receivers {
+            outcomes.push(receiver.await.unwrap_or_else(|_| build_shutdown_outcome()));
+        }
+        outcomes
+    }
+
+    fn enqueue_submissions(
+        &self,
+        key: QueueKey,
+        items: impl IntoIterator<Item = (Submission, oneshot::Sender<Outcome>)>,
+    ) {
+        let (mut queues, now) = (self.0.batcher.queues.lock(), Instant::now());
         let queue = queues.entry(key).or_default();
-        queue.items.push_back((submission, sender, Instant::now()));
+        queue.items.extend(items.into_iter().map(|(submission, sender)| (submission, sender, now)));
         self.start_task_if_needed(key, queue);
-        receiver
     }
 
     fn start_task_if_needed(&self, key: QueueKey, queue: &mut Queue) {
@@ -72,7 +87,10 @@ impl Connection {
         let max_bytes = self.get_flow(Some(station)).window.get_batch_bytes();
         let items = self.update_queue(key, |queue| {
             let costs = queue.items.iter().map(|(submission, ..)| measure_cost(submission));
-            let (item_count, _) = measure_chunk(costs, max_bytes);
+            let (mut item_count, _) = measure_chunk(costs, max_bytes);
+            let later_items = queue.items.range(item_count..);
+            item_count +=
+                later_items.take_while(|item| item.0.event.continues_transaction()).count();
             queue.has_new_task = false;
             // A caller that has been cancelled no longer counts in the backlog.
             Vec::from_iter(
@@ -100,4 +118,8 @@ impl Connection {
         }
         result
     }
+}
+
+fn build_shutdown_outcome() -> Outcome {
+    Outcome::Unknown(reject!(Internal, "the runtime is shutting down"))
 }

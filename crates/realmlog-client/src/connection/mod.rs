@@ -7,6 +7,7 @@ mod clock;
 mod control;
 mod flow;
 mod submit;
+mod transactions;
 mod verifier;
 
 use std::sync::Arc;
@@ -25,6 +26,9 @@ pub(crate) use self::clock::OrganizationClock;
 pub(crate) use self::control::Issuer;
 use self::flow::SendWindow;
 pub(crate) use self::submit::Order;
+pub use self::transactions::{
+    align_transaction_outcomes, conclude_transaction, may_precede_key_check,
+};
 use self::verifier::Verifier;
 use crate::transport::{Request, Transport};
 use crate::{ClientError, NodeInfo, Result};

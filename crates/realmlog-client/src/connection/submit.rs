@@ -111,9 +111,13 @@ impl Connection {
             let mut event_count = retry_count;
             if retry_count == 0 {
                 (event_count, _) = measure_chunk(costs.clone(), flow.window.get_batch_bytes());
-                let get_action = |position: usize| &submissions[pending[position]].event.action;
+                let get_event = |position: usize| &submissions[pending[position]].event;
                 while event_count < pending.len().min(MAX_BATCH_EVENTS)
-                    && is_same_invitation(get_action(event_count - 1), get_action(event_count))
+                    && (get_event(event_count).continues_transaction()
+                        || is_same_invitation(
+                            &get_event(event_count - 1).action,
+                            &get_event(event_count).action,
+                        ))
                 {
                     event_count += 1;
                 }
@@ -238,7 +242,7 @@ fn may_be_node_fault(outcome: &Outcome) -> bool {
         && get_reason(outcome).is_none_or(|reason| reason.code != ErrorCode::Overloaded)
 }
 
-fn get_reason(outcome: &Outcome) -> Option<&Rejection> {
+pub(super) fn get_reason(outcome: &Outcome) -> Option<&Rejection> {
     match outcome {
         Outcome::Unknown(reason) | Outcome::Refused(reason) | Outcome::Expired(reason) => {
             Some(reason)

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::encoding::{cursor_text, optional_cursor, optional_identity};
-use super::{Author, Content, GrantView, Head};
+use super::{Author, Content, GrantView, Head, TransactionView};
 
 /// Returns the message or record value that the event `event_id` of `author` creates, edits or
 /// redacts. A redaction erases the events of its circle that have the same reference.
@@ -65,7 +65,7 @@ pub struct EventQuery {
     /// Only the post with this event id, its edits and its redaction.
     #[param(value_type = Option<String>)]
     pub message: Option<EventId>,
-    /// The maximum number of events in a page. A subscription ignores it.
+    /// The number of events at which a page ends, or after the rest of its last transaction. A subscription ignores it.
     pub limit: Option<usize>,
     /// The read reflects at least this commit, or fails with `replica_behind`.
     pub min_commit: Option<u64>,
@@ -165,6 +165,22 @@ pub struct EventView {
     pub key: Option<String>,
     /// A message's content, a record's value, or the name of a new realm or circle.
     pub content: Option<Content>,
+    /// Present if the event is an operation of a transaction.
+    // Subscriptions rely on it being the last field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transaction: Option<TransactionView>,
+}
+
+impl EventView {
+    /// Returns whether this event and `other` are operations of one transaction.
+    pub fn shares_transaction(&self, other: &Self) -> bool {
+        self.transaction.zip(other.transaction).is_some_and(|(left, right)| left.id == right.id)
+    }
+
+    /// Returns whether the next event of a subscription is another operation of this one's transaction.
+    pub fn has_more_operations(&self) -> bool {
+        self.transaction.is_some_and(|transaction| transaction.has_more)
+    }
 }
 
 /// An event with its signed header and delegation chain.

@@ -11,6 +11,7 @@ mod realms;
 mod records;
 mod roster;
 mod submissions;
+mod transactions;
 
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub use realms::*;
 pub use records::*;
 pub use roster::*;
 pub use submissions::*;
+pub use transactions::*;
 
 /// The response header in which a follower gives the client URL of its leader.
 pub const LEADER_HEADER: &str = "realmlog-leader";

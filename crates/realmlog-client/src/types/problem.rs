@@ -54,7 +54,8 @@ fn get_http_status(code: ErrorCode) -> StatusCode {
         NotFound | UnknownRealm | UnknownEvidence | UnknownGrant | UnverifiedAbsence => {
             StatusCode::NOT_FOUND
         }
-        Quarantined | Diverged => StatusCode::CONFLICT,
+        Quarantined | Diverged | DuplicateTransaction | IdempotencyConflict
+        | TransactionAborted => StatusCode::CONFLICT,
         RequestTooLarge | BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         Overloaded => StatusCode::TOO_MANY_REQUESTS,
         Internal => StatusCode::INTERNAL_SERVER_ERROR,

@@ -1,12 +1,12 @@
 //! Records.
 
 use realmlog_protocol::{
-    BodyDigest, CircleId, EventId, Hold, OrganizationId, RecordKey, StateProof,
+    BodyDigest, CircleId, Cursor, EventId, Hold, OrganizationId, RecordKey, StateProof,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::encoding::optional_proof;
+use super::encoding::{cursor_text, optional_cursor, optional_proof};
 use super::{Author, BodyStatus, Content, Head};
 
 /// Where the caller's person or their agents hold records that they can no longer read.
@@ -107,4 +107,46 @@ pub struct RecordPage {
     /// The `after` value for the next page, or null on the last page.
     #[schema(value_type = Option<String>)]
     pub next: Option<EventId>,
+    /// Whether the realm can have transactions, which pages with different heads could show in part.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_transactions: bool,
+}
+
+/// Selects the writes to a circle's records between two cursors.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct RecordChangeQuery {
+    /// Omit puts whose plaintext key does not start with this text.
+    pub prefix: Option<String>,
+    /// Only writes after this cursor, `COMMIT.INDEX`.
+    #[serde(with = "cursor_text")]
+    #[param(value_type = String)]
+    pub after: Cursor,
+    /// Only writes through this cursor.
+    #[serde(with = "cursor_text")]
+    #[param(value_type = String)]
+    pub through: Cursor,
+    /// It has no effect: the read waits for `through`.
+    pub min_commit: Option<u64>,
+}
+
+/// A put or a deletion.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RecordChange {
+    #[schema(value_type = String)]
+    pub hashed_key: RecordKey,
+    /// Null for a deletion.
+    pub record: Option<RecordView>,
+}
+
+/// Writes to a circle's records, in log order. A page with more to come can be empty.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RecordChangePage {
+    pub head: Head,
+    pub changes: Vec<RecordChange>,
+    /// The `after` value for the next page, or null on the last page.
+    #[serde(with = "optional_cursor")]
+    #[schema(value_type = Option<String>)]
+    pub next: Option<Cursor>,
 }

@@ -1,7 +1,7 @@
 //! The JSON form of submissions and their outcomes, and dry runs.
 
 use realmlog_protocol::{
-    Action, Body, CircleId, Outcome, RealmId, Receipt, Rejection, SignedEvent, Submission,
+    Action, Body, CircleId, Hash, Outcome, RealmId, Receipt, Rejection, SignedEvent, Submission,
     Timestamp,
 };
 use serde::{Deserialize, Serialize};
@@ -89,6 +89,10 @@ pub struct ExplainRequest {
     pub action: Option<Action>,
     /// The lowest commit to judge against.
     pub min_commit: Option<u64>,
+    /// Asks about the action as the first operation of a transaction with this hashed key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub idempotency_key: Option<Hash>,
 }
 
 /// The result of a dry run.

@@ -46,7 +46,7 @@ pub struct EntryFilter<'a> {
     pub circles: &'a HashSet<CircleId>,
     /// The person who signed it, or whose agent did.
     pub author: Option<Identity>,
-    /// The kind of its action.
+    /// The kind of its action. Only `read` selects a `record.check`.
     pub action: Option<Permission>,
     /// The earliest commit time.
     pub since: Option<Timestamp>,
@@ -236,7 +236,7 @@ fn select_rows<E>(
     filter: &EntryFilter,
     resolve_author: impl Fn(&EvidenceId) -> Result<Identity, E>,
 ) -> Result<Vec<Row>, E> {
-    let action_mask = filter.action.map_or(u32::MAX, get_action_bit);
+    let action_mask = filter.action.map_or(!get_action_bit(Permission::Read), get_action_bit);
     let circles = block.circles.iter().zip(&block.action_masks);
     let circles = circles.map(|(id, mask)| mask & action_mask != 0 && filter.circles.contains(id));
     if !circles.clone().any(|is_selected| is_selected) {
@@ -258,7 +258,7 @@ fn select_rows<E>(
     }
     let circles = Vec::from_iter(circles);
     let is_match = |row: &&Row| {
-        filter.action.is_none_or(|action| action == row.action)
+        get_action_bit(row.action) & action_mask != 0
             && circles[usize::from(row.circle_index)]
             && signers.as_ref().is_none_or(|signers| signers[usize::from(row.signer_index)])
     };

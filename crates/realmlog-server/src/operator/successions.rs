@@ -11,7 +11,7 @@ pub(super) fn check_successions(node: &Node) -> Vec<Finding> {
             0 => String::new(),
             count => format!(" and of {count} more"),
         };
-        format!("{name} gets no commits after the recovery of realm {realm}{others} until it has upgraded all its nodes")
+        format!("{name} gets no commits after the recovery or first transaction of realm {realm}{others} until it has upgraded all its nodes")
     });
     let mut transfers = node.station.list_late_transfers();
     let confirmed = transfers.iter().filter(|(_, transfer)| transfer.is_confirmed);

@@ -2,7 +2,7 @@
 
 use realmlog_archive::Annotation;
 use realmlog_core::RevocationStatus;
-use realmlog_protocol::{Hash, Rejection, reject};
+use realmlog_protocol::{Actor, Hash, Rejection, reject};
 
 use crate::Station;
 use crate::errors::convert_ledger_error;
@@ -40,6 +40,11 @@ impl Station {
     /// Returns the revocations of `subject`, such as a person id.
     pub fn read_revocation_status(&self, subject: Hash) -> Result<RevocationStatus, Rejection> {
         self.read_control_state(|control| control.read_revocation_status(subject))
+    }
+
+    /// Returns a secret of `actor` that renewals and recoveries keep, and that no partner can derive.
+    pub fn derive_idempotency_secret(&self, actor: &Actor) -> Result<Hash, Rejection> {
+        Ok(self.read_address_key()?.derive_idempotency_secret(actor))
     }
 
     fn read_address_key(&self) -> Result<AddressKey, Rejection> {

@@ -5,7 +5,7 @@ use realmlog_archive::{Annotation, ArchivedGrant};
 use realmlog_core::{ControlCommit, ControlState, VerifiedBundle, VerifiedControlEvent};
 use realmlog_ledger::{Ledger, LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    ControlAction, Domain, EvidenceObject, GrantId, GrantKind, Hash, PersonId, Rejection,
+    Actor, ControlAction, Domain, EvidenceObject, GrantId, GrantKind, Hash, PersonId, Rejection,
     Timestamp, decode, encode, reject,
 };
 
@@ -30,6 +30,11 @@ impl AddressKey {
             content => content.err().map(Err),
         };
         contents.find_map(find_key).transpose()
+    }
+
+    /// Returns the secret with which `actor` hashes its idempotency keys.
+    pub fn derive_idempotency_secret(&self, actor: &Actor) -> Hash {
+        Domain::Idempotency.hash(&(self.0, 3u8, actor))
     }
 
     /// Returns the revocation subject of `address`. Only ASCII letters are folded, since the other

@@ -1,8 +1,8 @@
 //! The tools' pages of circles, records and events. Each ends where its budget does.
 
 use anyhow::Result;
-use realmlog_client::{EventQuery, EventView, RealmList, RecordListQuery, RecordView};
-use realmlog_protocol::{CircleId, ErrorCode, RealmId, reject};
+use realmlog_client::{EventQuery, EventView, RealmList, RecordListQuery, RecordView, StaleReason};
+use realmlog_protocol::{CircleId, Cursor, ErrorCode, RealmId, reject};
 use serde_json::{Value, json};
 
 use super::AgentTools;
@@ -112,6 +112,22 @@ impl AgentTools {
         }
     }
 
+    /// Returns the result of `wait` for the operations of the transaction from `first` on.
+    pub(super) async fn list_transaction(
+        &self,
+        realm: RealmId,
+        query: EventQuery,
+        first: Cursor,
+        stale_reason: Option<StaleReason>,
+    ) -> Result<Value> {
+        let after = Some(Cursor::from_record_version(first.to_record_version() - 1));
+        let query = EventQuery { after, min_commit: Some(first.commit_number), ..query };
+        let page = self.list_events(realm, query, 1).await?;
+        Ok(
+            json!({ "events": page["events"], "cursor": page["cursor"], "stale_reason": stale_reason }),
+        )
+    }
+
     pub(super) async fn list_events(
         &self,
         realm: RealmId,
@@ -124,8 +140,23 @@ impl AgentTools {
             let page = self.client.list_events(realm, &query).await?;
             let (next_query, total_count) =
                 (query.continue_after(&page), events.len() + page.events.len());
-            let fits = |event: &EventView| list.push_item(event, Some(select_content(event)));
-            events.extend(page.events.into_iter().take_while(fits));
+            for group in page.events.chunk_by(EventView::shares_transaction) {
+                let fits = |event: &&EventView| list.push_item(event, Some(select_content(event)));
+                let fitting_count = group.iter().take_while(fits).count();
+                // Only a transaction that exceeds the budget on its own is divided.
+                if fitting_count == group.len() || events.is_empty() {
+                    events.extend_from_slice(&group[..fitting_count]);
+                }
+                if fitting_count < group.len() {
+                    list.items.truncate(events.len());
+                    if let Some(last) =
+                        list.items.last_mut().filter(|_| events[0].shares_transaction(&group[0]))
+                    {
+                        last["transaction"]["has_more"] = true.into();
+                    }
+                    break;
+                }
+            }
             match (events.last().filter(|_| events.len() < total_count), next_query) {
                 (Some(last), _) => break (page.head, last.cursor, true),
                 (None, Some(next_query)) if events.len() < limit => query = next_query,

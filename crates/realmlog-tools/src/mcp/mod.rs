@@ -34,8 +34,9 @@ use self::waiting::{WaitResult, wait_for_next_event};
 use crate::explanation::{ExplanationQuery, fetch_explanation};
 use crate::queries::{parse_time, resolve_author, resolve_query};
 use crate::record_access::{ClaimOptions, RecordAccess, WriteOptions};
-use crate::results::{describe_commit, describe_put, find_rejection};
+use crate::results::{describe_put, find_rejection};
 use crate::seen_versions::SeenVersions;
+use crate::transactions::{TransactionAccess, find_operation_index, post_message};
 
 pub const DEFAULT_MAX_RESULT_BYTES: u32 = 32 << 10;
 const DEFAULT_ITEM_LIMIT: usize = 50;
@@ -133,7 +134,7 @@ impl AgentTools {
         .await
     }
 
-    /// Waits for the next event. Pass the returned `cursor` as `after` to miss none.
+    /// Waits for the next event or transaction. Pass the returned `cursor` as `after` to miss none.
     /// `stale_reason` is not null if events may exist that have not reached you yet.
     #[tool(name = "wait", annotations(read_only_hint = true))]
     async fn wait_for_event(
@@ -148,6 +149,9 @@ impl AgentTools {
             };
             let timeout = Duration::from_secs(input.timeout_seconds.unwrap_or(DEFAULT_WAIT_SECONDS).min(MAX_WAIT_SECONDS));
             let WaitResult { event, cursor, stale_reason } = wait_for_next_event(&self.client, realm, query, after, timeout).await?;
+            if let Some(first) = event.as_ref().filter(|event| event.transaction.is_some_and(|it| it.count > 1)) {
+                return self.list_transaction(realm, query, first.cursor, stale_reason).await;
+            }
             self.access_records(realm, realm.get_root_circle()).observe_events(event.as_slice())?;
             let event = event.map(|event| self.budget.render_item(&event, select_content(&event), 0)).transpose()?;
             Ok(json!({ "events": Vec::from_iter(event), "cursor": cursor.to_string(), "stale_reason": stale_reason }))
@@ -162,8 +166,36 @@ impl AgentTools {
         Parameters(input): Parameters<Lenient<PostParameters>>,
     ) -> CallToolResult {
         self.run_tool(input, |input| async move {
-            let (realm, circle) = self.client.resolve_circle(&input.circle).await?;
-            Ok(describe_commit(&self.client.post_message(realm, circle, input.text).await?))
+            let target = self.client.resolve_circle(&input.circle).await?;
+            post_message(&self.client, target, input.text.into(), input.idempotency_key.as_deref())
+                .await
+        })
+        .await
+    }
+
+    /// Writes, deletes and checks records and posts messages in one realm: all of it, or nothing.
+    /// If someone else has written a record since you read it, this fails with `version_conflict`
+    /// and its `operation_index`: read it again and decide anew.
+    #[tool(name = "transact")]
+    async fn commit_transaction(
+        &self,
+        Parameters(input): Parameters<Lenient<TransactParameters>>,
+    ) -> CallToolResult {
+        self.run_tool(input, |input| async move {
+            let Self { client, seen_versions, budget, .. } = self;
+            let realm = client.resolve_realm(&input.realm).await?;
+            let access = TransactionAccess { client, seen_versions, realm };
+            let key = input.idempotency_key.as_deref();
+            let mut result = access.commit_inputs(&input.operations, key).await?;
+            let mut list = budget.start_list();
+            let operations = result["operations"].as_array().into_iter().flatten();
+            let omitted_count = input.operations.len()
+                - operations.take_while(|item| list.push_item(item, None)).count();
+            if omitted_count > 0 {
+                result["operations"] = list.items.into();
+                result["omitted_operation_count"] = omitted_count.into();
+            }
+            Ok(result)
         })
         .await
     }
@@ -256,6 +288,7 @@ impl AgentTools {
                 key: input.key,
                 person: None,
                 role: Role::Writer,
+                idempotency_key: input.idempotency_key,
             };
             let mut explanation = json!(fetch_explanation(&self.client, &arguments).await?);
             // A scope can list thousands of realms and circles.
@@ -314,6 +347,9 @@ impl AgentTools {
         let message = redact_secrets(&format!("{error:#}")).into_owned();
         let mut value =
             json!({ "error": { "code": code, "message": message, "retryable": retryable } });
+        if let Some(index) = find_operation_index(error) {
+            value["error"]["operation_index"] = index.into();
+        }
         self.budget.shorten_strings(&mut value);
         value
     }

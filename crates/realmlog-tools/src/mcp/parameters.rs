@@ -3,6 +3,8 @@
 use schemars::JsonSchema;
 use serde::Deserialize;
 
+use crate::transactions::OperationInput;
+
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ListParameters {
@@ -59,6 +61,18 @@ pub struct PostParameters {
     /// REALM/CIRCLE.
     pub circle: String,
     pub text: String,
+    /// Any unique text. For 24 hours, a repetition with it returns the first result and posts nothing.
+    pub idempotency_key: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TransactParameters {
+    pub realm: String,
+    /// Up to 1,000. Each sees the effects of those before it.
+    pub operations: Vec<OperationInput>,
+    /// Any unique text. For 24 hours, a repetition with it returns the first result and writes nothing.
+    pub idempotency_key: Option<String>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -113,4 +127,6 @@ pub struct ExplainParameters {
     pub action: String,
     /// The record of a record action.
     pub key: Option<String>,
+    /// Also says whether you have used this idempotency key.
+    pub idempotency_key: Option<String>,
 }

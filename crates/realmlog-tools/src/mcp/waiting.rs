@@ -46,7 +46,7 @@ pub async fn wait_for_next_event(
     let query = EventQuery { after: Some(cursor), ..query };
     match timeout(RESPONSE_TIMEOUT, client.collect_events(realm, &query, 1)).await {
         Ok(page) => {
-            result.event = page?.events.pop();
+            result.event = page?.events.into_iter().next();
             result.cursor = result.event.as_ref().map_or(cursor, |event| event.cursor);
         }
         Err(_) => result.stale_reason = reconnecting,

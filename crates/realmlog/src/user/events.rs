@@ -88,7 +88,7 @@ pub struct TailArguments {
     /// Start with the realm's first event
     #[arg(long, conflicts_with = "after")]
     from_start: bool,
-    /// Exit after this many events
+    /// Exit after this many events, or after the rest of the last one's transaction
     #[arg(long, value_name = "N")]
     count: Option<u64>,
 }
@@ -141,7 +141,7 @@ pub async fn follow_events(arguments: TailArguments, session: &Session) -> Resul
         match subscription.next_item().await? {
             SubscriptionItem::Event(event) => {
                 session.output.print(&event, escape_text(&format_columns(&event).join("  ")))?;
-                remaining_count -= 1;
+                remaining_count = reduce_count(remaining_count, &event);
             }
             SubscriptionItem::Progress(progress) => {
                 reasons.report_change(None, progress.stale_reason, session)
@@ -149,6 +149,11 @@ pub async fn follow_events(arguments: TailArguments, session: &Session) -> Resul
         }
     }
     Ok(())
+}
+
+/// Counts `event` for `--count`, which never ends inside a transaction.
+fn reduce_count(remaining_count: u64, event: &EventView) -> u64 {
+    (remaining_count - 1).max(event.has_more_operations().into())
 }
 
 async fn follow_all_realms(
@@ -176,7 +181,7 @@ async fn follow_all_realms(
                 );
                 session.output.print(&event, escape_text(&text))?;
                 cursor_file.set_cursor(event.realm, Some(event.item.cursor));
-                remaining_count -= 1;
+                remaining_count = reduce_count(remaining_count, &event.item);
             }
             AllRealmsItem::Progress(InRealm { realm, item }) => {
                 cursor_file.set_cursor(realm, item.cursor);
@@ -262,7 +267,9 @@ pub fn describe_action(action: &Action, key_text: &Option<String>, content: Stri
         Action::RealmTransfer(transfer) => format!("to {}", shorten_id(transfer.station)),
         Action::RealmUpgrade { rules_version } => format!("to rules version {rules_version}"),
         Action::RecordPut { key, .. } => format!("{} = {content}", format_name(key_text, key)),
-        Action::RecordDelete { key, .. } => format_name(key_text, key),
+        Action::RecordDelete { key, .. } | Action::RecordCheck { key, .. } => {
+            format_name(key_text, key)
+        }
         _ => content,
     }
 }
@@ -270,11 +277,15 @@ pub fn describe_action(action: &Action, key_text: &Option<String>, content: Stri
 fn format_columns(event: &EventView) -> [String; 5] {
     let content = format_content(&event.content, event.body_status);
     let detail = describe_action(&event.action, &event.key, content);
+    let step = event
+        .transaction
+        .filter(|it| it.count > 1)
+        .map(|it| format!(" ({}/{})", it.index + 1, it.count));
     [
         event.cursor.to_string(),
         format_time(event.timestamp),
         format_author(&event.author),
-        event.action.get_permission().to_string(),
+        event.action.get_name().to_owned() + &step.unwrap_or_default(),
         detail,
     ]
 }

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use clap::Args;
 use realmlog_client::Explanation;
-use realmlog_protocol::{Permission, Role};
-use realmlog_tools::explanation::{ExplanationQuery, fetch_explanation};
+use realmlog_protocol::Role;
+use realmlog_tools::explanation::{ExplainedAction, ExplanationQuery, fetch_explanation};
 
 use super::Session;
 use crate::output::{format_fields, format_name};
@@ -15,7 +15,7 @@ pub struct Arguments {
     #[arg(value_name = "CIRCLE")]
     path: String,
     /// `read`, or an action such as message.post, record.put or member.add
-    action: Permission,
+    action: ExplainedAction,
     /// The record of a record action
     #[arg(long)]
     key: Option<String>,
@@ -25,12 +25,15 @@ pub struct Arguments {
     /// The role that member.add or member.set_role gives
     #[arg(long, default_value = "writer")]
     role: Role,
+    /// Also say whether you have used this idempotency key
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
 }
 
 /// Prints the explanation, and fails with the denial's exit status.
 pub async fn run(arguments: Arguments, session: &Session) -> Result<()> {
-    let Arguments { path, action, key, person, role } = arguments;
-    let query = ExplanationQuery { path, action, key, person, role };
+    let Arguments { path, action, key, person, role, idempotency_key } = arguments;
+    let query = ExplanationQuery { path, action, key, person, role, idempotency_key };
     let explanation = fetch_explanation(&session.create_client()?, &query).await?;
     let Explanation { allowed, commit_number, rule, error, failing_link, remedy } =
         explanation.clone();

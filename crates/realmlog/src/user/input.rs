@@ -36,6 +36,10 @@ pub struct ContentSource {
 }
 
 impl ContentSource {
+    pub fn from_file(path: PathBuf) -> Self {
+        Self { text: None, file: Some(path) }
+    }
+
     pub fn open_reader(self) -> Result<Box<dyn BufRead + Send>> {
         Ok(match self.file {
             None => Box::new(io::Cursor::new(self.text.unwrap_or_default())),
@@ -45,14 +49,18 @@ impl ContentSource {
     }
 
     /// Reads on a detached thread, so that a signal ends a command that waits for standard input.
-    pub async fn read_content(self) -> Result<Vec<u8>> {
-        let mut reader = self.open_reader()?.take(MAX_BODY_BYTES as u64 + 1);
+    pub async fn read_bytes(self, max_bytes: usize) -> Result<Vec<u8>> {
+        let mut reader = self.open_reader()?.take(max_bytes as u64);
         let (sender, receiver) = tokio::sync::oneshot::channel();
         std::thread::spawn(move || {
             let mut content = Vec::new();
             sender.send(reader.read_to_end(&mut content).map(|_| content))
         });
-        let content = receiver.await??;
+        Ok(receiver.await??)
+    }
+
+    pub async fn read_content(self) -> Result<Vec<u8>> {
+        let content = self.read_bytes(MAX_BODY_BYTES + 1).await?;
         require!(
             content.len() <= MAX_BODY_BYTES,
             BodyTooLarge,

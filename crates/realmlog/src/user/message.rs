@@ -8,6 +8,7 @@ use encoding_rs::{Encoding, UTF_8};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use realmlog_client::{Client, Draft};
 use realmlog_protocol::{Action, CircleId, EventId, MessageReference, RealmId, reject, require};
+use realmlog_tools::transactions::post_message;
 use serde_json::json;
 use tokio::sync::mpsc;
 
@@ -31,6 +32,9 @@ pub struct PostArguments {
     /// With --lines, convert the file from this encoding, such as utf-16le [default: utf-8]
     #[arg(long, requires = "lines", conflicts_with = "text", value_parser = parse_encoding)]
     encoding: Option<&'static Encoding>,
+    /// For 24 hours, a repetition with this key prints the first result and posts nothing
+    #[arg(long, value_name = "KEY", conflicts_with = "lines")]
+    idempotency_key: Option<String>,
 }
 
 #[derive(Subcommand)]
@@ -64,7 +68,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         InvalidRequest,
         "event {} is a {}, not a message.post",
         event.event_id,
-        event.action.get_permission()
+        event.action.get_name()
     );
     let message = MessageReference { author: event.author.get_identity(), post: event.event_id };
     let committed = match command {
@@ -88,7 +92,9 @@ pub async fn post_messages(arguments: PostArguments, session: &Session) -> Resul
     let (realm, circle) = arguments.circle.resolve(&client).await?;
     if !arguments.lines {
         let content = arguments.content.read_content().await?;
-        return session.output.print_commit(&client.post_message(realm, circle, content).await?);
+        let key = arguments.idempotency_key.as_deref();
+        let result = post_message(&client, (realm, circle), content.into(), key).await?;
+        return session.output.print_result(&result);
     }
     let (reader, (sender, lines)) =
         (arguments.content.open_reader()?, mpsc::channel(LINES_PER_REQUEST));

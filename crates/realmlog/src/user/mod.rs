@@ -23,6 +23,7 @@ mod redaction;
 mod restored_state;
 mod session;
 mod status;
+mod transaction;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -50,6 +51,8 @@ pub enum Command {
     Message(Group<message::Command>),
     /// Read, write or claim records
     Record(Group<record::Command>),
+    /// Commit several writes, checks and posts together, or none
+    Transaction(Single<transaction::Arguments>),
     /// List committed events, or show one with its delegation chain
     Events(Single<events::ListArguments>),
     /// Print events as they commit
@@ -106,6 +109,9 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         }
         Command::Message(group) => message::run(group.command, &open(group.session)).await,
         Command::Record(group) => record::run(group.command, &open(group.session)).await,
+        Command::Transaction(single) => {
+            transaction::run(single.arguments, &open(single.session)).await
+        }
         Command::Events(single) => {
             events::list_events(single.arguments, &open(single.session)).await
         }

@@ -6,9 +6,12 @@ from .connection import Connection
 from .contexts import connect
 from .credential import Credential
 from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
+from .operations import Check, Delete, Operation, Post, Put
+from .transactions import Transaction, TransactionResult
 from .types import (
     Author,
     Committed,
+    CommittedTransaction,
     Event,
     EventPage,
     ExpectedVersion,
@@ -25,11 +28,14 @@ from .types import (
 
 __all__ = [
     "Author",
+    "Check",
     "Circle",
     "Client",
     "Committed",
+    "CommittedTransaction",
     "Connection",
     "Credential",
+    "Delete",
     "Event",
     "EventPage",
     "ExpectedVersion",
@@ -37,6 +43,9 @@ __all__ = [
     "Head",
     "Identity",
     "InvalidResponseError",
+    "Operation",
+    "Post",
+    "Put",
     "Realm",
     "RealmList",
     "RealmlogError",
@@ -44,6 +53,8 @@ __all__ = [
     "RecordPage",
     "Role",
     "StaleReason",
+    "Transaction",
+    "TransactionResult",
     "UnknownOutcomeError",
     "connect",
 ]

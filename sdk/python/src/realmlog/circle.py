@@ -3,22 +3,26 @@
 import asyncio
 import secrets
 import sys
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from datetime import datetime
-from typing import Literal
+from typing import Literal, TypeVar
 
 from .claims import claim_pending_records
 from .connection import Request
 from .errors import RealmlogError, UnknownOutcomeError
+from .idempotency import hash_key
 from .names import check_circle_name, check_record_key, encode_text, parse_id
+from .operations import Operation, Post
 from .pages import encode_time_bound, fetch_events
 from .protocol import CIRCLE_DESCRIPTOR, RECORD_BODY, ZERO_HASH, Fields, hash_record_key
 from .records import fetch_record, fetch_records, follow_records
 from .session import RealmSession
 from .submission import Draft
 from .subscription import StaleHandler, follow_events
+from .transactions import Committer, Transaction, TransactionResult
 from .types import (
     Committed,
+    CommittedTransaction,
     Content,
     Event,
     EventPage,
@@ -33,6 +37,8 @@ from .types import (
     parse_event,
 )
 from .writer import Writer
+
+T = TypeVar("T")
 
 
 def create_descriptor(name: str) -> bytes:
@@ -81,9 +87,40 @@ class Circle:
         body = None if content is None else encode_content(content)
         return await self._writer.enqueue_draft(Draft(self.id, action, body))
 
-    async def post_message(self, content: Content) -> Committed:
-        """Commit a message."""
-        return await self.send_action({"type": "message.post"}, content)
+    async def post_message(
+        self, content: Content, *, idempotency_key: str | None = None
+    ) -> Committed:
+        """Commit a message. A repetition under `idempotency_key` returns the first receipt."""
+        if idempotency_key is None:
+            return await self.send_action({"type": "message.post"}, content)
+        committed = await self.commit_transaction([Post(content)], idempotency_key=idempotency_key)
+        return committed.operations[0]
+
+    async def commit_transaction(
+        self, operations: Sequence[Operation], *, idempotency_key: str | None = None
+    ) -> CommittedTransaction:
+        """Commit all `operations` in order, or none. An error's `operation_index` names the cause.
+
+        For 24 hours, the same operations of this actor under `idempotency_key` return the first
+        receipts, and others fail with `idempotency_conflict`.
+        """
+        committer = Committer(self._session, self._writer, self)
+        return await committer.commit_transaction(operations, idempotency_key)
+
+    async def run_transaction(
+        self,
+        function: Callable[[Transaction], Awaitable[T]],
+        *,
+        idempotency_key: str | None = None,
+        request: Content = b"",
+    ) -> TransactionResult[T]:
+        """Run `function`, and commit its writes if the records that it has read are unchanged.
+
+        Otherwise run it again, until `retry_timeout`. An exception commits nothing. `request`
+        describes the function's arguments: another under `idempotency_key` is a conflict.
+        """
+        committer = Committer(self._session, self._writer, self)
+        return await committer.run_transaction(function, idempotency_key, request)
 
     async def edit_message(self, post: str, content: Content) -> Committed:
         """Replace the content of this person's message, whose post has the event id `post`."""
@@ -184,7 +221,7 @@ class Circle:
 
     async def get_record(self, key: str) -> Record | None:
         """Read a record, and verify the station's proof of its value or absence."""
-        return await fetch_record(self._session, self.id, key, await self._hash_key(key))
+        return await fetch_record(self._session, self.id, key, await self.hash_record_key(key))
 
     async def list_records(self, prefix: str = "") -> list[Record]:
         """Return the records whose key starts with `prefix`, sorted by key, without proofs."""
@@ -286,15 +323,17 @@ class Circle:
 
     async def explain_action(
         self,
-        action: Literal["read", "message.post", "record.put", "record.delete"] | Fields,
+        action: Literal["read", "message.post", "record.put", "record.delete", "record.check"]
+        | Fields,
         *,
         key: str | None = None,
+        idempotency_key: str | None = None,
     ) -> Explanation:
         """Ask whether `action` would be allowed, and if not why. `key` selects a record."""
         fields = {"type": action} if isinstance(action, str) else action
         if isinstance(action, str) and action.startswith("record."):
             fields = create_record_action(
-                action, ZERO_HASH if key is None else await self._hash_key(key)
+                action, ZERO_HASH if key is None else await self.hash_record_key(key)
             )
         session = self._session
         body = {
@@ -303,6 +342,8 @@ class Circle:
             "action": None if action == "read" else fields,
             "min_commit": session.min_commit,
         }
+        if idempotency_key is not None:
+            body["idempotency_key"] = await hash_key(session, idempotency_key)
         signer, request = session.signer, Request("/v1/explain", {}, body)
         while True:
             credential = signer.get_credential()
@@ -324,7 +365,7 @@ class Circle:
         if expected is None:
             expected = seen_versions.select_default_version(record)
         action_type = "record.delete" if value is None else "record.put"
-        hashed_key = await self._hash_key(key)
+        hashed_key = await self.hash_record_key(key)
         action = create_record_action(action_type, hashed_key, expected, hold_until, override_hold)
         body = RECORD_BODY.encode({"key": key, "value": value or b""})
         committed = await self.send_action(action, body)
@@ -352,7 +393,8 @@ class Circle:
         author = {"organization": event.author["organization"], "person": event.author["person"]}
         return {"type": action_type, "author": author, "post": event.event_id}
 
-    async def _hash_key(self, key: str) -> str:
+    async def hash_record_key(self, key: str) -> str:
+        """Hash `key` with the circle's secret, as actions and the state hold it."""
         encode_text("the key", key)
         if self._secret is None:
             # Concurrent callers share one request, and a failed request is not reused.

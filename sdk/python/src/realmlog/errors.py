@@ -10,12 +10,23 @@ class RealmlogError(Exception):
     """A failure with a stable `code`, such as `version_conflict`.
 
     A write that raises it did not commit and never will, unless it is an `UnknownOutcomeError`.
+    `operation_index` is the operation of a transaction that has failed.
     """
+
+    operation_index: int | None = None
 
     def __init__(self, code: str, message: str, *, retryable: bool = False) -> None:
         super().__init__(f"{code}: {redact_secrets(message)}")
         self.code = code
         self.retryable = retryable
+
+
+def name_operation(error: RealmlogError, index: int) -> RealmlogError:
+    """Return a copy of `error` that names the operation at `index` of a transaction."""
+    message = f"operation {index}: {str(error).removeprefix(f'{error.code}: ')}"
+    named = RealmlogError(error.code, message, retryable=error.retryable)
+    named.operation_index = index
+    return named
 
 
 class TransportError(RealmlogError):

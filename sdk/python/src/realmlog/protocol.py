@@ -9,6 +9,7 @@ from .borsh import (
     BYTES,
     STRING,
     U8,
+    U16,
     U32,
     U64,
     Codec,
@@ -50,6 +51,8 @@ class Domain(IntEnum):
     ENTRY = 0x27
     ENTRIES = 0x28
     COMMIT = 0x29
+    TRANSACTION = 0x2D
+    IDEMPOTENCY = 0x2F
     STATE_KEY = 0x30
     STATE_VALUE = 0x31
     STATE_DIGEST = 0x32
@@ -113,6 +116,7 @@ RECORD_BODY = define_struct(key=STRING, value=BYTES)
 DISPLAY_NAME = define_struct(realm=HASH, text=STRING)
 PERSON_LABEL = define_struct(person=IDENTITY, text=STRING)
 CIRCLE_DESCRIPTOR = define_struct(secret=HASH, name=STRING)
+RECORD_CHECK = define_struct(key=HASH, expected=EXPECTED)
 EVENT = define_struct(
     realm=HASH,
     circle=HASH,
@@ -120,9 +124,13 @@ EVENT = define_struct(
     basis=BASIS,
     nonce=define_hex(8),
     not_after=define_option(U64),
-    action=define_tagged_enum(ACTION_VARIANTS),
+    action=define_tagged_enum({**ACTION_VARIANTS, "record.check": RECORD_CHECK}),
     body=define_option(BODY_DIGEST),
 )
+# A link precedes the action, which has this offset in an event without `not_after`.
+LINK_OFFSET, LINK_TAG = 145, b"\x80"
+OPTIONAL_IDEMPOTENCY = define_option(define_struct(key=HASH, fingerprint=HASH))
+TRANSACTION_LINK = define_struct(id=HASH, index=U16, count=U16, idempotency=OPTIONAL_IDEMPOTENCY)
 OPTIONAL_BODY = define_option(BODY)
 
 COMMIT_HEADER = define_struct(
@@ -156,10 +164,11 @@ RECORD_STATE_TAG = b"\4"
 HOLD = define_struct(holder=define_struct(identity=IDENTITY, agent=HASH), until=U64)
 RECORD_STATE = define_struct(version=U64, body_digest=BODY_DIGEST, hold=define_option(HOLD))
 
+PERMISSION = define_names(*ACTION_VARIANTS, "read")
 SCOPE = define_struct(
     realms=define_selection(HASH),
     circles=define_selection(define_struct(circle=HASH, include_descendants=BOOL)),
-    actions=define_selection(define_names(*ACTION_VARIANTS, "read")),
+    actions=define_selection(PERMISSION),
 )
 GRANT = define_struct(
     organization=HASH,
@@ -208,6 +217,19 @@ def compute_evidence_id(evidence: Fields) -> str:
 
 def compute_body_digest(body: Fields) -> Fields:
     return {"hash": compute_hash(Domain.BODY, BODY.encode(body)), "length": len(body["content"])}
+
+
+def link_transaction(events: list[bytes], idempotency: Fields | None) -> tuple[str, list[bytes]]:
+    """Return the id of the transaction of the encoded `events`, and the events with their links."""
+    prefix = OPTIONAL_IDEMPOTENCY.encode(idempotency) + U32.encode(len(events))
+    transaction_id = compute_hash(Domain.TRANSACTION, prefix, *events)
+    link = {"id": transaction_id, "count": len(events), "idempotency": idempotency}
+    linked = []
+    for index, event in enumerate(events):
+        encoded_link = LINK_TAG + TRANSACTION_LINK.encode({**link, "index": index})
+        linked.append(event[:LINK_OFFSET] + encoded_link + event[LINK_OFFSET:])
+        link["idempotency"] = None
+    return transaction_id, linked
 
 
 def hash_record_key(secret: str, key: str) -> str:

@@ -5,11 +5,12 @@ import sys
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
-from .errors import InvalidResponseError, convert_parse_errors
+from .errors import InvalidResponseError, RealmlogError, convert_parse_errors
 from .generation import Generation, compute_cursor
 from .pages import MAX_PAGE_ITEMS
 from .proofs import verify_state_value
 from .protocol import (
+    MAX_ENTRIES_PER_COMMIT,
     RECORD_BODY,
     RECORD_STATE,
     RECORD_STATE_TAG,
@@ -20,7 +21,7 @@ from .protocol import (
 )
 from .session import RealmSession
 from .subscription import StaleHandler, follow_events
-from .types import Record, parse_content
+from .types import Event, Record, parse_content, parse_event
 
 
 def parse_record(key: str, view: Fields) -> Record:
@@ -69,10 +70,11 @@ async def fetch_records(
     """Join pages until there are `limit` records or no more.
 
     Return the records by hashed key in key order, the cursor at the end of the commit of the first
-    record's page, and the token that continues the listing.
+    record's page, and the token that continues the listing. In a realm with transactions, a
+    complete listing reflects exactly the commit of that cursor.
     """
     records: dict[str, Record] = {}
-    is_at_start = True
+    is_at_start, has_start = True, after is None
     while True:
         page_limit = min(limit - len(records), MAX_PAGE_ITEMS)
         path = f"/circles/{circle}/records"
@@ -85,9 +87,27 @@ async def fetch_records(
             if view["key"] is not None:
                 records[view["hashed_key"]] = parse_record(view["key"], view)
                 session.seen_versions.observe_read((circle, view["key"]))
-        after = page["next"]
+        after, last_cursor = page["next"], compute_cursor(page["head"])
+        if has_start and after is None and page.get("has_transactions") and last_cursor != cursor:
+            query = {"prefix": prefix, "after": cursor, "through": last_cursor}
+            return await apply_changes(session, circle, records, query), last_cursor, None
         if after is None or len(records) >= limit:
             return records, cursor, after
+
+
+async def apply_changes(
+    session: RealmSession, circle: str, records: dict[str, Record], query: Fields
+) -> dict[str, Record]:
+    """Return `records` in key order after the writes that `query` selects."""
+    while query["after"] is not None:
+        page = await session.fetch_json(f"/circles/{circle}/record-changes", **query)
+        for change in page["changes"]:
+            records.pop(change["hashed_key"], None)
+            if (view := change["record"]) and view["key"] is not None:
+                records[change["hashed_key"]] = parse_record(view["key"], view)
+                session.seen_versions.observe_read((circle, view["key"]))
+        query["after"] = page["next"]
+    return dict(sorted(records.items(), key=lambda item: item[1].key))
 
 
 async def follow_records(
@@ -98,20 +118,52 @@ async def follow_records(
     known = {hashed_key: (record.key, record.version) for hashed_key, record in listed.items()}
     while listed:
         yield listed.popitem()[1]
+    changes: list[Record] = []
     async with aclosing(follow_events(session, circle, cursor, on_stale)) as events:
         async for event in events:
-            action = event.action
-            is_deleted = action["type"] == "record.delete"
-            if action["type"] != "record.put" and not is_deleted:
-                continue
-            key, known_version = known.get(action["key"], (event.key, -1))
-            version = compute_record_version(event.cursor)
-            if key is None or not key.startswith(prefix) or version <= known_version:
-                continue
-            session.seen_versions.observe_read((circle, key))
-            if is_deleted:
-                known.pop(action["key"], None)
-                yield Record(key, None, version, is_deleted=True)
-            else:
-                known[action["key"]] = key, version
-                yield Record(key, event.content, version, action["hold_until"])
+            record = convert_event(event, prefix, known)
+            if record := record or await find_erased_record(session, event, known):
+                session.seen_versions.observe_read((circle, record.key))
+                changes.append(record)
+            if not (event.transaction and event.transaction["has_more"]):
+                for change in changes:
+                    change.has_more = change is not changes[-1]
+                    yield change
+                changes.clear()
+
+
+async def find_erased_record(
+    session: RealmSession, event: Event, known: dict[str, tuple[str, int]]
+) -> Record | None:
+    """Return the record whose current value `event` erases. Only a closed realm allows that."""
+    is_in_log = int(event.cursor.partition(".")[2]) < MAX_ENTRIES_PER_COMMIT
+    if is_in_log or event.action["type"] != "message.redact":
+        return None
+    try:
+        put = parse_event((await session.fetch_json(f"/events/{event.action['post']}"))["event"])
+    except RealmlogError as error:
+        if error.code in ("not_found", "unverified_absence", "not_circle_member"):
+            return None
+        raise
+    if put.action["type"] != "record.put" or put.message_id != event.message_id:
+        return None
+    key, version = known.get(put.action["key"], ("", -1))
+    is_current = version == compute_record_version(put.cursor)
+    return Record(key, None, version, put.action["hold_until"]) if is_current else None
+
+
+def convert_event(event: Event, prefix: str, known: dict[str, tuple[str, int]]) -> Record | None:
+    """Return the new version that `event` writes under `prefix`, and update `known`."""
+    action = event.action
+    is_deleted = action["type"] == "record.delete"
+    if action["type"] != "record.put" and not is_deleted:
+        return None
+    key, known_version = known.get(action["key"], (event.key, -1))
+    version = compute_record_version(event.cursor)
+    if key is None or not key.startswith(prefix) or version <= known_version:
+        return None
+    if is_deleted:
+        known.pop(action["key"], None)
+        return Record(key, None, version, is_deleted=True)
+    known[action["key"]] = key, version
+    return Record(key, event.content, version, action["hold_until"])

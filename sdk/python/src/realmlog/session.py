@@ -8,7 +8,7 @@ from typing import Any
 
 from .clock import OrganizationClock
 from .connection import Connection, Request
-from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
+from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError, name_operation
 from .generation import Generation
 from .pages import fetch_events
 from .proofs import verify_commit_signature, verify_inclusion
@@ -16,7 +16,7 @@ from .protocol import MAX_ENTRIES_PER_COMMIT, ZERO_HASH, Fields
 from .seen_versions import SeenVersions
 from .signer import Signer
 from .submission import Draft, Failure, Submission
-from .types import Committed, Head
+from .types import Committed, CommittedTransaction, Head
 
 MAX_BASIS_AGE_SECONDS = 60
 ZERO_BASIS: Fields = {"commit_number": 0, "state_digest": ZERO_HASH}
@@ -24,6 +24,9 @@ LOST_POSITION_CODES = ("invalid_cursor", "unknown_basis", "wrong_basis_digest")
 
 
 def get_expected_version(draft: Draft) -> int | None:
+    """Return the version that `draft` expects, or the highest that one of its operations does."""
+    if draft.operations:
+        return max(get_expected_version(item) or 0 for item in draft.operations)
     expected = draft.action.get("expected")
     return expected if type(expected) is int else None
 
@@ -52,6 +55,8 @@ class RealmSession:
         self._commit_time = 0
         self._basis = ZERO_BASIS
         self._observed_at = float("-inf")
+        # The evidence id of a credential, and the request for its secret.
+        self.idempotency_secret: tuple[str, asyncio.Task[Any]] | None = None
         self._verified_commit: tuple[Fields, Fields] | None = None
 
     def create_request(self, path: str, **query: Any) -> Request:
@@ -118,6 +123,14 @@ class RealmSession:
 
     def decode_draft(self, draft: Draft) -> Draft:
         """Replace the token that `draft` expects with the version to sign."""
+        if draft.operations:
+            operations = []
+            for index, item in enumerate(draft.operations):
+                try:
+                    operations.append(self.decode_draft(item))
+                except RealmlogError as error:
+                    raise name_operation(error, index) from None
+            return replace(draft, operations=operations)
         token = get_expected_version(draft)
         if token is None:
             return draft
@@ -217,12 +230,31 @@ class RealmSession:
         self, submission: Submission, outcome: Fields | Failure, known_station: str
     ) -> Committed:
         """Verify a receipt, or raise the error that holds for all copies of `submission`."""
-        event_id = submission.event_id
         if isinstance(outcome, Failure):
-            if submission.can_still_commit(outcome):
-                raise UnknownOutcomeError(event_id, outcome.error)
-            await self.observe_failure(outcome.error)
-            raise outcome.error
+            raise await self._convert_failure(submission, outcome)
+        return await self.verify_receipt(submission.event_id, outcome, known_station)
+
+    async def accept_transaction(
+        self, submission: Submission, outcome: Fields | Failure, known_station: str
+    ) -> CommittedTransaction:
+        """Like `accept_outcome`, for the merged outcome of a transaction."""
+        if isinstance(outcome, Failure):
+            raise await self._convert_failure(submission, outcome)
+        pairs = zip(submission.operations, outcome["receipts"], strict=True)
+        operations = [
+            await self.verify_receipt(event_id, receipt, known_station)
+            for (event_id, _), receipt in pairs
+        ]
+        return CommittedTransaction(submission.transaction_id, operations, is_repeated=False)
+
+    async def _convert_failure(self, submission: Submission, failure: Failure) -> RealmlogError:
+        if submission.can_still_commit(failure):
+            return UnknownOutcomeError(submission.event_id, failure.error)
+        await self.observe_failure(failure.error)
+        return failure.error
+
+    async def verify_receipt(self, event_id: str, outcome: Fields, known_station: str) -> Committed:
+        """Raise `UnknownOutcomeError` unless the receipt `outcome` proves `event_id`."""
         header = outcome["header"]
         try:
             verify_inclusion(outcome, event_id)

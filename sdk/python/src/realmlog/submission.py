@@ -6,6 +6,7 @@ import zlib
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
+from itertools import islice
 from typing import Any, Literal, TypeVar
 
 from .borsh import U32
@@ -18,27 +19,51 @@ from .errors import (
     RealmlogError,
     TransportError,
     convert_parse_errors,
+    name_operation,
 )
 from .flow import MAX_BATCH_BYTES, Feedback, SendWindow, count_batch, measure_cost
-from .protocol import EVENT, OPTIONAL_BODY, OUTCOMES, Domain, Fields, compute_body_digest
+from .protocol import (
+    EVENT,
+    OPTIONAL_BODY,
+    OUTCOMES,
+    Domain,
+    Fields,
+    compute_body_digest,
+    link_transaction,
+)
 
 T = TypeVar("T")
 
 MAX_REQUEST_EVENTS = 4096
 FIRST_RETRYABLE_CODE = 200
 # Refusals that also hold for a delayed copy. The codes of rule Vn are 10n to 10n + 9.
-PERMANENT_CODES = {"realm_closed", "body_mismatch"} | {
-    code for number, code in ERROR_CODES.items() if number // 10 in (1, 2, 3, 8)
-}
+PERMANENT_CODES = {
+    "realm_closed",
+    "body_mismatch",
+    "duplicate_transaction",
+    "idempotency_conflict",
+} | {code for number, code in ERROR_CODES.items() if number // 10 in (1, 2, 3, 8)}
+# These only repeat that another operation of the transaction is missing or has failed.
+EFFECT_RANKS = {"invalid_transaction": 1, "transaction_aborted": 2}
 
 
 @dataclass(slots=True)
 class Draft:
-    """An event before it has a basis and a signature."""
+    """An event before it has a basis and a signature, or a transaction of `operations`."""
 
     circle: str
     action: Fields
     content: bytes | None
+    operations: Sequence["Draft"] = ()
+    idempotency: Fields | None = None
+
+    def count_bytes(self) -> int:
+        return len(self.content or b"") + sum(item.count_bytes() for item in self.operations)
+
+    def measure_cost(self) -> int:
+        if self.operations:
+            return sum(item.measure_cost() for item in self.operations)
+        return measure_cost(self.content)
 
 
 @dataclass(slots=True)
@@ -51,13 +76,19 @@ class Failure:
 
 @dataclass(slots=True)
 class Submission:
-    """A signed event. `was_unknown` is true once any copy has had an unknown outcome."""
+    """A signed event or transaction. `was_unknown` says that a copy had an unknown outcome."""
 
     event_id: str
     action: Fields
     encoded: bytes
     cost: int
     was_unknown: bool = False
+    transaction_id: str = ""
+    operations: Sequence[tuple[str, Fields]] = ()
+    """The event id and the action of each operation of a transaction."""
+
+    def count_events(self) -> int:
+        return len(self.operations) or 1
 
     def can_still_commit(self, latest: Failure) -> bool:
         """Return whether any copy may be in the log or reach it, given the latest outcome."""
@@ -84,7 +115,10 @@ def extend_batch(items: Sequence[T], count: int, get_action: Callable[[T], Field
     return count
 
 
-def sign_draft(credential: Credential, realm: str, basis: Fields, draft: Draft) -> Submission:
+def encode_draft(
+    credential: Credential, realm: str, basis: Fields, draft: Draft
+) -> tuple[bytes, bytes]:
+    """Return the encodings of the event and of its body."""
     body = None
     if draft.content is not None:
         body = {"salt": secrets.token_hex(16), "content": draft.content}
@@ -100,13 +134,48 @@ def sign_draft(credential: Credential, realm: str, basis: Fields, draft: Draft) 
             "body": body and compute_body_digest(body),
         }
     )
-    event_id, signature = sign_object(credential.key, Domain.EVENT, encoded)
+    return encoded, OPTIONAL_BODY.encode(body)
+
+
+def sign_draft(credential: Credential, realm: str, basis: Fields, draft: Draft) -> Submission:
+    if not draft.operations:
+        event, body = encode_draft(credential, realm, basis, draft)
+        event_id, signature = sign_object(credential.key, Domain.EVENT, event)
+        return Submission(event_id, draft.action, event + signature + body, draft.measure_cost())
+    encodings = [encode_draft(credential, realm, basis, item) for item in draft.operations]
+    transaction_id, events = link_transaction([event for event, _ in encodings], draft.idempotency)
+    operations: list[tuple[str, Fields]] = []
+    parts: list[bytes] = []
+    for item, event, (_, body) in zip(draft.operations, events, encodings, strict=True):
+        event_id, signature = sign_object(credential.key, Domain.EVENT, event)
+        operations.append((event_id, item.action))
+        parts += event, signature, body
     return Submission(
-        event_id,
+        operations[0][0],
         draft.action,
-        encoded + signature + OPTIONAL_BODY.encode(body),
-        measure_cost(draft.content),
+        b"".join(parts),
+        draft.measure_cost(),
+        transaction_id=transaction_id,
+        operations=operations,
     )
+
+
+def merge_outcomes(submission: Submission, outcomes: list[Fields | Failure]) -> Fields | Failure:
+    """Return the outcome of a transaction. The station refuses one that is repeated in part."""
+    failures = [(index, item) for index, item in enumerate(outcomes) if isinstance(item, Failure)]
+    if not failures:
+        return {"receipts": outcomes}
+    if unknown := [item for _, item in failures if item.status == "unknown"]:
+        return unknown[0]
+    if len(failures) < len(outcomes):
+        message = "another copy committed during the answer to this one"
+        return Failure("unknown", RealmlogError("timeout", message, retryable=True))
+    if transient := [item for _, item in failures if item.error.retryable]:
+        return transient[0]
+    index, cause = min(failures, key=lambda item: EFFECT_RANKS.get(item[1].error.code, 0))
+    # Whether the refusal is permanent depends on the action that has failed.
+    submission.action = submission.operations[index][1]
+    return Failure(cause.status, name_operation(cause.error, index))
 
 
 def parse_outcome(outcome: dict[Any, Fields]) -> Fields | Failure:
@@ -130,9 +199,13 @@ def may_have_been_processed(error: RealmlogError) -> bool:
     return not isinstance(error, TransportError) or error.was_sent
 
 
+def count_events(submissions: list[Submission]) -> int:
+    return sum(item.count_events() for item in submissions)
+
+
 async def send_batch(connection: Connection, submissions: list[Submission]) -> bytes:
     """Compress a large invitation, which cannot be split to fit a proxy's body limit."""
-    body = U32.encode(len(submissions)) + b"".join(item.encoded for item in submissions)
+    body = U32.encode(count_events(submissions)) + b"".join(item.encoded for item in submissions)
     if len(body) > MAX_BATCH_BYTES and submissions[-1].action.get("type") == "member.add":
         request = Request("/v1/batch", {"encoding": "zlib"}, body=zlib.compress(body))
         return await connection.send_once(request)
@@ -146,9 +219,15 @@ async def submit_once(
         response = await send_batch(connection, submissions)
         with convert_parse_errors("the response to /v1/batch"):
             outcomes = OUTCOMES.decode(response)
-        if len(outcomes) != len(submissions):
-            raise InvalidResponseError(f"{len(outcomes)} outcomes for {len(submissions)} events")
-        return [parse_outcome(outcome) for outcome in outcomes]
+        if len(outcomes) != (event_count := count_events(submissions)):
+            raise InvalidResponseError(f"{len(outcomes)} outcomes for {event_count} events")
+        parsed = map(parse_outcome, outcomes)
+        return [
+            merge_outcomes(item, list(islice(parsed, len(item.operations))))
+            if item.operations
+            else next(parsed)
+            for item in submissions
+        ]
     except RealmlogError as error:
         failure = Failure("unknown" if may_have_been_processed(error) else "refused", error)
         return [failure for _ in submissions]

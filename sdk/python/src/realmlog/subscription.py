@@ -17,6 +17,8 @@ from .types import Event, StaleReason, parse_event
 
 IDLE_TIMEOUT_SECONDS = 9
 MAX_MESSAGE_BYTES = 16 * 1024 * 1024
+# A node renders the `has_more` of an event's `transaction` last.
+CONTINUED_TRANSACTION_SUFFIX = b'"has_more":true}}'
 
 StaleHandler = Callable[[StaleReason | None], object]
 
@@ -42,6 +44,8 @@ class StalenessTracker:
 async def parse_messages(response: ClientResponse) -> AsyncGenerator[tuple[bytes, bytes], None]:
     """Yield each server-sent event's name and single data line. It ends only with an error."""
     buffer = name = data = b""
+    # The events of a transaction wait here for its last one.
+    messages = []
     while len(buffer) <= MAX_MESSAGE_BYTES:
         async with asyncio.timeout(IDLE_TIMEOUT_SECONDS):
             chunk = await response.content.readany()
@@ -56,7 +60,11 @@ async def parse_messages(response: ClientResponse) -> AsyncGenerator[tuple[bytes
             elif not line.strip():
                 if name == b"close":
                     raise parse_problem(data)
-                yield name, data
+                messages.append((name, data))
+                if not data.endswith(CONTINUED_TRANSACTION_SUFFIX):
+                    for message in messages:
+                        yield message
+                    messages.clear()
                 name = data = b""
     raise InvalidResponseError(f"a subscription message exceeds {MAX_MESSAGE_BYTES} bytes")
 

@@ -117,6 +117,25 @@ class Committed:
 
 
 @dataclass(slots=True)
+class CommittedTransaction:
+    """One `Committed` per operation. `is_repeated` says that an earlier call has committed them."""
+
+    id: str
+    operations: list[Committed]
+    is_repeated: bool
+
+
+class TransactionView(TypedDict):
+    """`count` includes checks, and the operations in circles that the reader may not see."""
+
+    id: str
+    index: int
+    count: int
+    has_more: bool
+    """Whether the next event of a subscription is another operation of this transaction."""
+
+
+@dataclass(slots=True)
 class Event:
     """A committed event. `content` is a message, a record's value or a new circle's name."""
 
@@ -130,6 +149,7 @@ class Event:
     body_status: BodyStatus
     key: str | None
     content: bytes | None
+    transaction: TransactionView | None = None
 
     @property
     def text(self) -> str | None:
@@ -160,6 +180,8 @@ class Record:
     version: int
     hold_until: int | None = None
     is_deleted: bool = False
+    has_more: bool = field(default=False, compare=False)
+    """Whether the next item of `watch_records` is another change of the same transaction."""
 
     @property
     def text(self) -> str:
@@ -197,7 +219,7 @@ def parse_content(content: Fields | None) -> bytes | None:
 
 
 def parse_event(view: Fields) -> Event:
-    fields = {name: view[name] for name in Event.__dataclass_fields__}
+    fields: Fields = {name: view.get(name) for name in Event.__dataclass_fields__}
     fields["content"] = parse_content(view["content"])
     return Event(**fields)
 

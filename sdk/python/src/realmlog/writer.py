@@ -3,17 +3,18 @@
 import asyncio
 import time
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice
+from typing import Any
 
 from .backlog import Backlog
 from .errors import RealmlogError
-from .flow import SendWindow, count_batch, measure_cost
+from .flow import SendWindow, count_batch
 from .protocol import MAX_BODY_BYTES, Fields
 from .session import RealmSession
 from .signer import GRANT_ERROR_CODES
 from .submission import Draft, Failure, Submission, extend_batch, sign_draft, submit_events
-from .types import Committed
+from .types import Committed, CommittedTransaction
 
 MAX_BATCH_EVENTS = 256
 MAX_CONCURRENT_BATCHES = 8
@@ -25,15 +26,15 @@ class Write:
     """A draft, the future that its caller awaits, and its admission to a backlog."""
 
     draft: Draft
-    future: asyncio.Future[Committed]
+    future: asyncio.Future[Any]
     backlog: Backlog
     position: int
     queue_time: float
 
-    def set_result(self, result: Committed | Exception) -> None:
+    def set_result(self, result: Committed | CommittedTransaction | Exception) -> None:
         if self.future.done():
             return
-        if isinstance(result, Committed):
+        if not isinstance(result, Exception):
             self.backlog.record_commit(self.position, self.queue_time)
             self.future.set_result(result)
         else:
@@ -49,15 +50,21 @@ class Writer:
         self._workers: set[asyncio.Task[None] | None] = set()
 
     def enqueue_draft(self, draft: Draft) -> asyncio.Future[Committed]:
+        check_body_length(draft)
+        return self._enqueue_write(draft)
+
+    def enqueue_transaction(
+        self, operations: list[Draft], idempotency: Fields | None
+    ) -> asyncio.Future[CommittedTransaction]:
+        return self._enqueue_write(
+            replace(operations[0], content=None, operations=operations, idempotency=idempotency)
+        )
+
+    def _enqueue_write(self, draft: Draft) -> asyncio.Future[Any]:
         self._session.connection.sockets.check_usable()
-        length = len(draft.content or b"")
-        if length > MAX_BODY_BYTES:
-            raise RealmlogError(
-                "body_too_large", f"body of {length} bytes exceeds {MAX_BODY_BYTES}"
-            )
         backlog = self._session.connection.flows[self._session.station].backlog
         is_content = str(draft.action.get("type")).startswith(CONTENT_ACTION_PREFIXES)
-        position = backlog.admit_write(length, is_content=is_content)
+        position = backlog.admit_write(draft.count_bytes(), is_content=is_content)
         future = asyncio.get_running_loop().create_future()
         write = Write(draft, future, backlog, position, time.monotonic())
         self._queue.append(write)
@@ -75,14 +82,12 @@ class Writer:
                         write.set_result(error)
                 finally:
                     for write in batch:
-                        write.backlog.release_write(len(write.draft.content or b""))
+                        write.backlog.release_write(write.draft.count_bytes())
         finally:
             self._workers.discard(asyncio.current_task())
 
     def _take_batch(self) -> list[Write]:
-        costs = (
-            measure_cost(write.draft.content) for write in islice(self._queue, MAX_BATCH_EVENTS)
-        )
+        costs = (write.draft.measure_cost() for write in islice(self._queue, MAX_BATCH_EVENTS))
         count = count_batch(costs, self._get_window().get_batch_bytes())
         count = extend_batch(self._queue, count, lambda write: write.draft.action)
         return [self._queue.popleft() for _ in range(min(count, len(self._queue)))]
@@ -137,10 +142,18 @@ class Writer:
                 replaced.append(write)
                 continue
             try:
-                write.set_result(await session.accept_outcome(submission, outcome, station))
+                if submission.operations:
+                    write.set_result(await session.accept_transaction(submission, outcome, station))
+                else:
+                    write.set_result(await session.accept_outcome(submission, outcome, station))
             except RealmlogError as error:
                 write.set_result(error)
         return replaced
+
+
+def check_body_length(draft: Draft) -> None:
+    if (length := len(draft.content or b"")) > MAX_BODY_BYTES:
+        raise RealmlogError("body_too_large", f"body of {length} bytes exceeds {MAX_BODY_BYTES}")
 
 
 def needs_replacement(submission: Submission, outcome: Fields | Failure, was_renewed: bool) -> bool:

@@ -100,7 +100,12 @@ impl RealmSource<'_> {
             build_head(state)
         })?;
         let next = request.after.unwrap_or(EventId(self.realm.0));
-        Ok(Some(RecordPage { head, records: Vec::new(), next: Some(next) }))
+        Ok(Some(RecordPage {
+            head,
+            records: Vec::new(),
+            next: Some(next),
+            has_transactions: false,
+        }))
     }
 
     /// Returns whether `view` lacks its value and is no longer current. Bodies are read after the
@@ -191,7 +196,10 @@ impl RealmSource<'_> {
         }
         let create_token = |(put, has_key)| self.create_token(put, has_key, successor.as_deref());
         let next = last_put.filter(|_| has_more).map(create_token).transpose()?;
-        Ok(is_valid.then_some(RecordPage { head, records: views, next }))
+        let has_transactions = self.read_state(|state| {
+            Ok(state.get_settings().is_some_and(|settings| settings.rules_version > 1))
+        })?;
+        Ok(is_valid.then_some(RecordPage { head, records: views, next, has_transactions }))
     }
 }
 

@@ -16,7 +16,7 @@ use super::{HOUR, Project};
 use crate::support::Cli;
 
 /// Calls a tool on `shared/tasks`, unless `arguments` has another `circle`.
-async fn call_tool(
+pub async fn call_tool(
     service: &RunningService<RoleClient, ()>,
     name: &'static str,
     arguments: Value,
@@ -53,7 +53,10 @@ async fn agent_works_through_every_tool() {
     let mut names: Vec<_> =
         service.list_all_tools().await.unwrap().into_iter().map(|tool| tool.name).collect();
     names.sort();
-    assert_eq!(names, ["claim", "explain", "get", "list", "post", "put", "read", "wait"]);
+    assert_eq!(
+        names,
+        ["claim", "explain", "get", "list", "post", "put", "read", "transact", "wait"]
+    );
 
     assert_eq!(
         call("list", json!({ "circle": null })).await["circles"][1]["circle"],
@@ -95,7 +98,7 @@ async fn agent_works_through_every_tool() {
     service.cancel().await.unwrap();
 }
 
-async fn start_server(project: &Project) -> (RunningService<RoleClient, ()>, Cli) {
+pub async fn start_server(project: &Project) -> (RunningService<RoleClient, ()>, Cli) {
     let (alice, cli) = (&project.alice, project.create_cli());
     let credential = alice.delegate("agent", Scope::default(), HOUR).await.unwrap();
     project.add_context(&cli, "agent", &Client::new(alice.connection().clone(), credential));

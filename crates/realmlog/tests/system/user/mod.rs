@@ -26,6 +26,7 @@ mod sdk;
 mod staleness;
 mod subscriptions;
 mod tampering;
+mod transactions;
 mod workers;
 
 use std::time::Duration;

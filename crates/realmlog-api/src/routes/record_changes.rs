@@ -1,0 +1,87 @@
+//! The writes between two cursors, with which a client brings the pages of a listing to one commit.
+
+use std::time::Instant;
+
+use axum::Json;
+use realmlog_client::{
+    BodyStatus, DEFAULT_PAGE_ITEMS, EventQuery, RecordChange, RecordChangePage, RecordChangeQuery,
+};
+use realmlog_ledger::{SearchRange, StoredEntry};
+use realmlog_protocol::{Action, CircleId, Cursor, Hold, RealmId, Record};
+use utoipa_axum::routes;
+
+use super::Routes;
+use crate::access;
+use crate::error::Result;
+use crate::extract::{MAX_PAGE_BYTES, Path, Query, State};
+use crate::read_pool::INDEXING_TIMEOUT;
+use crate::reader::{Reader, RealmSource};
+use crate::scan::find_start;
+use crate::views::build_head;
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new().routes(routes!(list_record_changes))
+}
+
+/// Returns a page of the puts and deletions of a circle's records, in log order.
+#[utoipa::path(get, path = "/v1/realms/{realm}/circles/{circle}/record-changes",
+    params(("realm" = String, Path), ("circle" = String, Path), RecordChangeQuery),
+    responses((status = OK, body = RecordChangePage)))]
+async fn list_record_changes(
+    state: State,
+    reader: Reader,
+    Path((realm, circle)): Path<(RealmId, CircleId)>,
+    Query(RecordChangeQuery { prefix, after, through, .. }): Query<RecordChangeQuery>,
+) -> Result<Json<RecordChangePage>> {
+    find_start(Some(after)).and(find_start(Some(through)))?;
+    let (bundle, prefix) = (reader.bundle.clone(), prefix.unwrap_or_default());
+    let read = move |source: &RealmSource<'_>, query: EventQuery| {
+        let (circles, head) = source.read_state(|state| {
+            Ok((access::select_readable_circles(state, &bundle, Some(circle))?, build_head(state)?))
+        })?;
+        let last = query.min_commit.map(|commit_number| Cursor { commit_number, ..through });
+        let range = SearchRange {
+            positions: find_start(query.after)?..find_start(last.max(query.after))?,
+            is_descending: false,
+            max_entries: DEFAULT_PAGE_ITEMS,
+            max_bytes: MAX_PAGE_BYTES,
+            deadline: Instant::now() + INDEXING_TIMEOUT,
+        };
+        let page = source.search_range(&range, &circles, &EventQuery::default())?;
+        let mut changes = Vec::new();
+        for entry in &page.entries {
+            let Some(change) = source.build_record_change(entry)? else { continue };
+            match &change.record {
+                Some(record) if record.body_status == BodyStatus::Unavailable => return Ok(None),
+                Some(record)
+                    if record.key.as_ref().is_some_and(|key| !key.starts_with(&prefix)) => {}
+                _ => changes.push(change),
+            }
+        }
+        let next = page.entries.last().map(|entry| entry.position).or(query.after);
+        Ok(Some(RecordChangePage { head, changes, next: next.filter(|_| !page.is_complete) }))
+    };
+    let (after, min_commit) = (Some(after), Some(through.commit_number));
+    reader
+        .read_page(&state, realm, EventQuery { after, min_commit, ..EventQuery::default() }, read)
+        .await
+}
+
+impl RealmSource<'_> {
+    fn build_record_change(&self, entry: &StoredEntry) -> Result<Option<RecordChange>> {
+        let event = &entry.entry.event;
+        Ok(match (&event.action, event.body) {
+            (&Action::RecordPut { key, hold_until, .. }, Some(body)) => {
+                let holder = self.api.resolve_signer(&event.evidence_id)?.get_actor();
+                let hold = hold_until.map(|until| Box::new(Hold { holder, until }));
+                let record = Record { version: entry.position.to_record_version(), body, hold };
+                let record = Some(self.build_record_view(key, record, entry)?);
+                Some(RecordChange { hashed_key: key, record })
+            }
+            (&Action::RecordDelete { key, .. }, _) => {
+                Some(RecordChange { hashed_key: key, record: None })
+            }
+            _ => None,
+        })
+    }
+}

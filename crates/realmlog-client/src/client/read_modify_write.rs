@@ -1,0 +1,180 @@
+//! Runs a function that reads and writes records as one transaction, until no read is outdated.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use realmlog_protocol::{CircleId, ErrorCode, ExpectedVersion, Idempotency, RealmId, reject};
+
+use super::idempotency::Request;
+use crate::{Client, ClientError, CommittedTransaction, Operation, Result};
+
+type RecordName = (CircleId, String);
+
+/// The reads and the buffered writes of one run of a function. See [`Client::run_transaction`].
+pub struct Transaction {
+    client: Client,
+    realm: RealmId,
+    /// The version and value of each record that has been read.
+    reads: BTreeMap<RecordName, (ExpectedVersion, Option<Bytes>)>,
+    /// `None` deletes the record.
+    writes: BTreeMap<RecordName, Option<Bytes>>,
+    posts: Vec<Operation>,
+}
+
+/// Makes [`Client::run_transaction`] commit at most once in 24 hours.
+#[derive(Clone, Copy, Debug)]
+pub struct IdempotentRequest<'a> {
+    /// The idempotency key.
+    pub key: &'a str,
+    /// Describes the function's arguments. Other content under `key` is an `idempotency_conflict`.
+    pub content: &'a [u8],
+}
+
+/// The result of [`Client::run_transaction`].
+#[derive(Clone, Debug)]
+pub struct TransactionResult<T> {
+    /// What the last run returned, or `None` if an earlier call with the same key has committed.
+    pub value: Option<T>,
+    /// `None` if the function wrote nothing.
+    pub committed: Option<CommittedTransaction>,
+}
+
+impl Transaction {
+    /// Returns the value of a record, or `None` if it is absent. It reflects this run's own writes.
+    pub async fn get_record(&mut self, circle: CircleId, key: &str) -> Result<Option<Bytes>> {
+        let name = (circle, key.to_owned());
+        if let Some(value) = self.writes.get(&name).or(self.reads.get(&name).map(|read| &read.1)) {
+            return Ok(value.clone());
+        }
+        let read = match self.client.get_record(self.realm, circle, key).await? {
+            None => (ExpectedVersion::Absent, None),
+            Some(record) => {
+                let status = record.body_status;
+                let value = record.value.ok_or_else(|| {
+                    ClientError::Refused(reject!(
+                        NotFound,
+                        "the value of record {key:?} is {status:?}"
+                    ))
+                })?;
+                (ExpectedVersion::Exact(record.version), Some(value.0))
+            }
+        };
+        Ok(self.reads.entry(name).or_insert(read).1.clone())
+    }
+
+    /// Writes a record at the commit.
+    pub fn put_record(&mut self, circle: CircleId, key: &str, value: impl Into<Bytes>) {
+        self.writes.insert((circle, key.to_owned()), Some(value.into()));
+    }
+
+    /// Deletes a record at the commit. One that has not been read must exist then.
+    pub fn delete_record(&mut self, circle: CircleId, key: &str) {
+        let name = (circle, key.to_owned());
+        match self.reads.get(&name) {
+            Some((ExpectedVersion::Absent, _)) => self.writes.remove(&name),
+            _ => self.writes.insert(name, None),
+        };
+    }
+
+    /// Posts a message at the commit.
+    pub fn post_message(&mut self, circle: CircleId, content: impl Into<Bytes>) {
+        self.posts.push(Operation::post(circle, content));
+    }
+
+    /// Lists the checks, the writes and the posts, or nothing if there are only checks.
+    fn list_operations(&self) -> Vec<Operation> {
+        if self.writes.is_empty() && self.posts.is_empty() {
+            return Vec::new();
+        }
+        let unwritten = self.reads.iter().filter(|(name, _)| !self.writes.contains_key(*name));
+        let checks = unwritten.map(|((circle, key), read)| Operation::check(*circle, key, read.0));
+        let writes = self.writes.iter().map(|(name @ (circle, key), value)| {
+            let expected = self.reads.get(name).map_or(ExpectedVersion::Any, |read| read.0);
+            match value {
+                Some(value) => Operation::put(*circle, key, value.clone(), expected),
+                None => Operation::delete(*circle, key, expected),
+            }
+        });
+        checks.chain(writes).chain(self.posts.iter().cloned()).collect()
+    }
+
+    /// Returns whether every record that has been read still has its version at the station.
+    async fn has_current_reads(&self) -> Result<bool> {
+        if !self.reads.is_empty() {
+            self.client.get_station_head(self.realm).await?;
+        }
+        for ((circle, key), (expected, _)) in &self.reads {
+            let record = self.client.get_record(self.realm, *circle, key).await?;
+            if *expected
+                != record.map_or(ExpectedVersion::Absent, |it| ExpectedVersion::Exact(it.version))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the result of the run that has returned `output`, or fails with `version_conflict`.
+    async fn finish_run<T, E>(
+        &self,
+        output: Result<T, E>,
+        idempotency: Option<Idempotency>,
+    ) -> Result<Result<TransactionResult<T>, E>> {
+        let Self { client, realm, .. } = self;
+        let operations = if output.is_ok() { self.list_operations() } else { Vec::new() };
+        if !operations.is_empty() {
+            let committed = client.commit_operations(*realm, &operations, idempotency).await?;
+            let build_result = |value| TransactionResult {
+                value: (!committed.is_repeated).then_some(value),
+                committed: Some(committed),
+            };
+            return Ok(output.map(build_result));
+        }
+        // The function may have failed on the effects of an earlier call, or on outdated reads.
+        if let Some(idempotency) = idempotency
+            && let committed @ Some(_) = client.fetch_first_transaction(*realm, idempotency).await?
+        {
+            return Ok(Ok(TransactionResult { value: None, committed }));
+        }
+        if !self.has_current_reads().await? {
+            let reason =
+                reject!(VersionConflict, "a record has changed since the function read it");
+            return Err(ClientError::Refused(reason));
+        }
+        Ok(output.map(|value| TransactionResult { value: Some(value), committed: None }))
+    }
+}
+
+impl Client {
+    /// Runs `function`, and commits its writes if the records that it has read are unchanged. Otherwise
+    /// it runs `function` again, until `retry_timeout`. An error of `function` commits nothing.
+    pub async fn run_transaction<T, E: From<ClientError>>(
+        &self,
+        realm: RealmId,
+        request: Option<IdempotentRequest<'_>>,
+        mut function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
+    ) -> Result<TransactionResult<T>, E> {
+        let idempotency = match request {
+            Some(IdempotentRequest { key, content }) => {
+                Some(self.build_idempotency(realm, key, Request::Function(content)).await?)
+            }
+            None => None,
+        };
+        let mut backoff = self.connection.transport().start_backoff();
+        loop {
+            let (reads, writes, posts) = Default::default();
+            let mut transaction = Transaction { client: self.clone(), realm, reads, writes, posts };
+            let output = function(&mut transaction).await;
+            match transaction.finish_run(output, idempotency).await {
+                Ok(result) => return result,
+                Err(error)
+                    if error.code() == ErrorCode::VersionConflict && backoff.wait().await =>
+                {
+                    // This client's node may lack the commit that has caused the conflict.
+                    self.get_station_head(realm).await?;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! Transactions: several operations that commit together or not at all.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use realmlog_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS};
+use realmlog_protocol::{
+    Action, CircleId, ErrorCode, EventId, ExpectedVersion, Idempotency, OrganizationId, Outcome,
+    RealmId, Receipt, RecordBody, Rejection, Submission, TransactionId, encode, reject,
+};
+use tokio::time::Instant;
+
+use super::RealmPosition;
+use super::idempotency::build_upgrade_error;
+use crate::connection::{conclude_transaction, may_precede_key_check};
+use crate::{Client, ClientError, Committed, Draft, RecordWrite, Result};
+
+/// How long a station may take to learn that a new member supports transactions.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// One step of a transaction. Each sees the effects of those before it.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "the fields are the parameters of the methods that they name")]
+pub enum Operation {
+    /// See [`Client::put_record`].
+    Put { circle: CircleId, key: String, value: Bytes, write: RecordWrite },
+    /// See [`Client::delete_record`].
+    Delete { circle: CircleId, key: String, write: RecordWrite },
+    /// Requires a record's version. It needs only `read`.
+    Check { circle: CircleId, key: String, expected: ExpectedVersion },
+    /// See [`Client::post_message`].
+    Post { circle: CircleId, content: Bytes },
+}
+
+impl Operation {
+    /// Creates a `record.put`.
+    pub fn put(
+        circle: CircleId,
+        key: impl Into<String>,
+        value: impl Into<Bytes>,
+        write: impl Into<RecordWrite>,
+    ) -> Self {
+        Self::Put { circle, key: key.into(), value: value.into(), write: write.into() }
+    }
+
+    /// Creates a `record.delete`.
+    pub fn delete(circle: CircleId, key: impl Into<String>, write: impl Into<RecordWrite>) -> Self {
+        Self::Delete { circle, key: key.into(), write: write.into() }
+    }
+
+    /// Creates a `record.check`.
+    pub fn check(circle: CircleId, key: impl Into<String>, expected: ExpectedVersion) -> Self {
+        Self::Check { circle, key: key.into(), expected }
+    }
+
+    /// Creates a `message.post`.
+    pub fn post(circle: CircleId, content: impl Into<Bytes>) -> Self {
+        Self::Post { circle, content: content.into() }
+    }
+}
+
+/// A committed transaction with its verified receipts.
+#[derive(Clone, Debug)]
+pub struct CommittedTransaction {
+    /// The id that its events show.
+    pub id: TransactionId,
+    /// One item per operation.
+    pub operations: Vec<Committed>,
+    /// Whether an earlier call with the same idempotency key has committed it.
+    pub is_repeated: bool,
+}
+
+impl Client {
+    /// Commits all `operations` in order, or none. A refusal is [`ClientError::RefusedOperation`].
+    ///
+    /// For 24 hours, the same operations of this actor under `idempotency_key` return the first
+    /// receipts, and others fail with `idempotency_conflict`.
+    pub async fn commit_transaction(
+        &self,
+        realm: RealmId,
+        operations: &[Operation],
+        idempotency_key: Option<&str>,
+    ) -> Result<CommittedTransaction> {
+        let idempotency = match idempotency_key {
+            Some(key) => Some(self.compute_idempotency(realm, key, operations).await?),
+            None => None,
+        };
+        self.commit_operations(realm, operations, idempotency).await
+    }
+
+    /// Like [`Self::post_message`]. A repetition under `idempotency_key` returns the first receipt.
+    pub async fn post_message_once(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        content: impl Into<Bytes>,
+        idempotency_key: &str,
+    ) -> Result<Committed> {
+        let operations = [Operation::post(circle, content)];
+        let transaction =
+            self.commit_transaction(realm, &operations, Some(idempotency_key)).await?;
+        Ok(transaction.operations.into_iter().next().expect("it has one receipt per operation"))
+    }
+
+    /// Like [`Self::commit_transaction`], for a caller that derives `operations` from the ones for
+    /// which it has computed `idempotency`.
+    pub async fn commit_operations(
+        &self,
+        realm: RealmId,
+        operations: &[Operation],
+        idempotency: Option<Idempotency>,
+    ) -> Result<CommittedTransaction> {
+        let result = self.submit_operations(realm, operations, idempotency).await;
+        let (Err(error), Some(idempotency)) = (&result, idempotency) else { return result };
+        // A refusal after an unanswered attempt is an unknown outcome.
+        let (ClientError::RefusedOperation { reason, .. }
+        | ClientError::UnknownTransaction { reason, .. }) = error
+        else {
+            return result;
+        };
+        if !may_precede_key_check(reason.code) {
+            return result;
+        }
+        match self.fetch_first_transaction(realm, idempotency).await {
+            Ok(Some(first)) => Ok(first),
+            // A failed lookup must not hide that the transaction has or may have committed.
+            Err(failure)
+                if !matches!(
+                    error.code(),
+                    ErrorCode::DuplicateTransaction | ErrorCode::UnknownOutcome
+                ) && (failure.is_retryable()
+                    || failure.code() == ErrorCode::IdempotencyConflict) =>
+            {
+                Err(failure)
+            }
+            _ => result,
+        }
+    }
+
+    async fn submit_operations(
+        &self,
+        realm: RealmId,
+        operations: &[Operation],
+        idempotency: Option<Idempotency>,
+    ) -> Result<CommittedTransaction> {
+        let mut drafts = self.create_drafts(realm, operations).await?;
+        let byte_count = drafts.iter().map(|draft| draft.content.len()).sum();
+        if byte_count > MAX_TRANSACTION_BYTES {
+            return Err(ClientError::Refused(reject!(
+                RequestTooLarge,
+                "the operations have {byte_count} bytes; the limit is {MAX_TRANSACTION_BYTES}"
+            )));
+        }
+        let position = self.get_recent_position(realm).await?;
+        let flow = self.connection.get_flow(Some(position.station));
+        let admission = flow.backlog.admit_writes(drafts.len(), byte_count, true);
+        let admission = admission.map_err(ClientError::Refused)?;
+        let mut position = self.decode_operations(realm, position, &mut drafts).await?;
+        let (mut backoff, start_time) =
+            (self.connection.transport().start_backoff(), Instant::now());
+        loop {
+            let credential = self.credential();
+            let submissions =
+                credential.sign_transaction(realm, position.basis, drafts.clone(), idempotency);
+            let error = match self.submit_transaction(position, submissions).await {
+                Ok(transaction) => {
+                    admission.record_commit();
+                    return Ok(transaction);
+                }
+                Err(error) => error,
+            };
+            let code = error.code();
+            if code == ErrorCode::Malformed {
+                return Err(build_upgrade_error());
+            }
+            let needs_newer_basis = code.is_expiry() || code == ErrorCode::RoleNewerThanBasis;
+            let may_sign_again = needs_newer_basis
+                || (code == ErrorCode::UpgradeRequired
+                    && start_time.elapsed() < ANNOUNCEMENT_TIMEOUT)
+                || self.wait_for_renewal(&credential, code).await;
+            if !may_sign_again || !backoff.wait().await {
+                return Err(error);
+            }
+            let min_commit = position.basis.commit_number + u64::from(needs_newer_basis);
+            let head = self.wait_for_commit(realm, position.generation.encode_commit(min_commit));
+            position = self.observe_head(realm, &head.await.map_err(|_| error)?);
+        }
+    }
+
+    async fn create_drafts(&self, realm: RealmId, operations: &[Operation]) -> Result<Vec<Draft>> {
+        if !(1..=MAX_TRANSACTION_OPERATIONS).contains(&operations.len()) {
+            return Err(ClientError::InvalidInput(format!(
+                "the transaction has {} operations, expected 1 to {MAX_TRANSACTION_OPERATIONS}",
+                operations.len()
+            )));
+        }
+        let mut drafts = Vec::with_capacity(operations.len());
+        for (index, operation) in operations.iter().enumerate() {
+            let draft = self.create_draft(realm, operation).await;
+            drafts.push(draft.map_err(|error| name_operation(index, error))?);
+        }
+        Ok(drafts)
+    }
+
+    async fn create_draft(&self, realm: RealmId, operation: &Operation) -> Result<Draft> {
+        Ok(match operation {
+            Operation::Put { circle, key, value, write } => {
+                self.create_record_draft(realm, *circle, key, value.clone(), *write).await?
+            }
+            Operation::Delete { circle, key, write } => {
+                let content = encode(&RecordBody { key: key.clone(), value: Bytes::new() });
+                let RecordWrite { expected, override_hold, .. } = *write;
+                let key = self.hash_record_key(realm, *circle, key).await?;
+                Draft::new(*circle, Action::RecordDelete { key, expected, override_hold }, content)
+            }
+            Operation::Check { circle, key, expected } => {
+                let key = self.hash_record_key(realm, *circle, key).await?;
+                Draft::new(*circle, Action::RecordCheck { key, expected: *expected }, Bytes::new())
+            }
+            Operation::Post { circle, content } => {
+                Draft::new(*circle, Action::MessagePost, content.clone())
+            }
+        })
+    }
+
+    /// Like [`Self::decode_versions`], and names the operation whose version cannot match.
+    async fn decode_operations(
+        &self,
+        realm: RealmId,
+        mut position: RealmPosition,
+        drafts: &mut [Draft],
+    ) -> Result<RealmPosition> {
+        for (index, draft) in drafts.iter_mut().enumerate() {
+            let result = self.decode_versions(realm, position, std::slice::from_mut(draft)).await;
+            position = result.map_err(|error| name_operation(index, error))?;
+        }
+        Ok(position)
+    }
+
+    async fn submit_transaction(
+        &self,
+        RealmPosition { station, .. }: RealmPosition,
+        submissions: Vec<Submission>,
+    ) -> Result<CommittedTransaction> {
+        let first = &submissions[0].event;
+        let (realm, id) = (first.realm, first.transaction.as_ref().expect("it is linked").id);
+        let outcomes = self.connection.submit_batched_transaction(station, &submissions).await;
+        let reason: Rejection = match conclude_transaction(outcomes) {
+            Ok(receipts) => {
+                let event_ids = submissions.iter().map(|item| item.event.compute_id());
+                let receipts = event_ids.zip(receipts.into_iter().map(Box::new)).collect();
+                match self.verify_receipts(realm, station, receipts).await {
+                    Ok(operations) => {
+                        return Ok(CommittedTransaction { id, operations, is_repeated: false });
+                    }
+                    Err(error) => error.to_rejection(),
+                }
+            }
+            Err((_, Outcome::Expired(reason))) => return Err(ClientError::Expired(reason)),
+            Err((operation_index, Outcome::Refused(reason))) => {
+                self.observe_failure(realm, reason.code).await;
+                return Err(ClientError::RefusedOperation { operation_index, reason });
+            }
+            Err((_, Outcome::Unknown(reason))) => reason,
+            Err((_, Outcome::Committed(_))) => unreachable!("a receipt is no failure"),
+        };
+        self.observe_failure(realm, reason.code).await;
+        Err(ClientError::UnknownTransaction { reason, submissions })
+    }
+
+    pub(super) async fn verify_receipts(
+        &self,
+        realm: RealmId,
+        station: OrganizationId,
+        receipts: Vec<(EventId, Box<Receipt>)>,
+    ) -> Result<Vec<Committed>> {
+        let mut operations = Vec::with_capacity(receipts.len());
+        for (event_id, receipt) in receipts {
+            operations.push(self.verify_receipt(realm, event_id, receipt, station).await?);
+        }
+        Ok(operations)
+    }
+}
+
+fn name_operation(operation_index: usize, error: ClientError) -> ClientError {
+    match error {
+        ClientError::Refused(reason) => ClientError::RefusedOperation { operation_index, reason },
+        error => error,
+    }
+}

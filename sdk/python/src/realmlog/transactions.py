@@ -1,0 +1,268 @@
+"""Commits several operations together, and repeats a function until its reads are current."""
+
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Generic, TypeVar
+
+from .errors import RealmlogError, name_operation
+from .idempotency import (
+    build_idempotency,
+    build_upgrade_error,
+    fetch_first_transaction,
+    resolve_refusal,
+)
+from .names import check_record_key, encode_text
+from .operations import Check, Delete, Operation, Post, Put
+from .protocol import RECORD_BODY, Fields
+from .session import RealmSession
+from .submission import Draft
+from .types import CommittedTransaction, Content, ExpectedVersion, Record, encode_content
+from .writer import Writer, check_body_length
+
+if TYPE_CHECKING:
+    from .circle import Circle
+
+T = TypeVar("T")
+
+MAX_OPERATIONS = 1000
+MAX_TRANSACTION_BYTES = 4 * 1024 * 1024
+# How long a station may take to learn that a new member supports transactions.
+ANNOUNCEMENT_TIMEOUT_SECONDS = 3
+
+
+@dataclass(slots=True)
+class TransactionResult(Generic[T]):
+    """`value` is `None` if an earlier call has committed, and `committed` without a write."""
+
+    value: T | None
+    committed: CommittedTransaction | None
+
+
+def describe_operation(operation: Operation, circle: str) -> Fields:
+    """Return what a fingerprint covers of `operation`."""
+    fields: Fields = {"circle": circle, "key": "", "content": b"", "expected": "any"}
+    fields |= {"permission": "read", "hold_ms": None, "override_hold": False}
+    if isinstance(operation, Post):
+        return fields | {"permission": "message.post", "content": encode_content(operation.content)}
+    encode_text("the key", operation.key)
+    fields["key"] = operation.key
+    if operation.expected is not None:
+        fields["expected"] = operation.expected
+    if not isinstance(operation, Check):
+        fields |= {"permission": "record.delete", "override_hold": operation.override_hold}
+    if isinstance(operation, Put):
+        check_record_key(operation.key)
+        fields |= {"permission": "record.put", "content": encode_content(operation.value)}
+        fields["hold_ms"] = None if operation.hold is None else round(operation.hold * 1000)
+    return fields
+
+
+class Committer:
+    """Commits transactions whose operations default to `circle`."""
+
+    def __init__(self, session: RealmSession, writer: Writer, circle: "Circle") -> None:
+        self.session, self.circle, self._writer = session, circle, writer
+
+    def select_circle(self, circle: "Circle | None") -> "Circle":
+        if circle is not None and circle.realm_id != self.circle.realm_id:
+            message = f"circle {circle.id} is not in realm {self.circle.realm_id}"
+            raise RealmlogError("invalid_request", message)
+        return circle or self.circle
+
+    async def commit_transaction(
+        self, operations: Sequence[Operation], idempotency_key: str | None
+    ) -> CommittedTransaction:
+        descriptions, drafts = await self.create_drafts(operations)
+        idempotency = None
+        if idempotency_key is not None:
+            try:
+                idempotency = await build_idempotency(self.session, idempotency_key, descriptions)
+            except (ValueError, TypeError, OverflowError) as error:
+                message = f"cannot encode the operations: {error!r}"
+                raise RealmlogError("invalid_request", message) from error
+        committed = await self.commit_drafts(drafts, idempotency)
+        for fields in descriptions:
+            if fields["permission"].startswith("record."):
+                record, is_held = (fields["circle"], fields["key"]), fields["hold_ms"] is not None
+                self.session.seen_versions.observe_write(record, is_held=is_held)
+        return committed
+
+    async def create_drafts(
+        self, operations: Sequence[Operation]
+    ) -> tuple[list[Fields], list[Draft]]:
+        if not 1 <= len(operations) <= MAX_OPERATIONS:
+            message = (
+                f"the transaction has {len(operations)} operations, expected 1 to {MAX_OPERATIONS}"
+            )
+            raise RealmlogError("invalid_request", message)
+        descriptions, drafts = [], []
+        for index, operation in enumerate(operations):
+            try:
+                circle = self.select_circle(operation.circle)
+                descriptions.append(describe_operation(operation, circle.id))
+                drafts.append(await self._create_draft(operation, circle, descriptions[-1]))
+                check_body_length(drafts[-1])
+            except RealmlogError as error:
+                raise name_operation(error, index) from error
+        if (byte_count := sum(draft.count_bytes() for draft in drafts)) > MAX_TRANSACTION_BYTES:
+            message = (
+                f"the operations have {byte_count} bytes; the limit is {MAX_TRANSACTION_BYTES}"
+            )
+            raise RealmlogError("request_too_large", message)
+        return descriptions, drafts
+
+    async def _create_draft(self, operation: Operation, circle: "Circle", fields: Fields) -> Draft:
+        if isinstance(operation, Post):
+            return Draft(circle.id, {"type": "message.post"}, fields["content"])
+        key, expected = operation.key, operation.expected
+        if expected is None:
+            expected = self.session.seen_versions.select_default_version((circle.id, key))
+        action: Fields = {"key": await circle.hash_record_key(key), "expected": expected}
+        if isinstance(operation, Check):
+            return Draft(circle.id, action | {"type": "record.check"}, None)
+        action |= {"type": fields["permission"], "override_hold": operation.override_hold}
+        action["hold_until"] = None
+        if fields["hold_ms"] is not None:
+            action["hold_until"] = await self.session.get_realm_time() + fields["hold_ms"]
+        return Draft(
+            circle.id, action, RECORD_BODY.encode({"key": key, "value": fields["content"]})
+        )
+
+    async def commit_drafts(
+        self, drafts: list[Draft], idempotency: Fields | None
+    ) -> CommittedTransaction:
+        backoff = self.session.connection.start_backoff()
+        deadline = time.monotonic() + ANNOUNCEMENT_TIMEOUT_SECONDS
+        while True:
+            try:
+                return await self._writer.enqueue_transaction(drafts, idempotency)
+            except RealmlogError as error:
+                if error.code == "malformed":
+                    raise build_upgrade_error() from error
+                if idempotency and (
+                    first := await resolve_refusal(self.session, idempotency, error)
+                ):
+                    return first
+                is_early = error.code == "upgrade_required" and time.monotonic() < deadline
+                if not (is_early and await backoff.wait()):
+                    raise
+
+    async def run_transaction(
+        self,
+        function: Callable[["Transaction"], Awaitable[T]],
+        idempotency_key: str | None,
+        request: Content,
+    ) -> TransactionResult[T]:
+        session, idempotency = self.session, None
+        if idempotency_key is not None:
+            idempotency = await build_idempotency(session, idempotency_key, encode_content(request))
+        backoff = session.connection.start_backoff()
+        while True:
+            result = await self._run_function(function, idempotency)
+            if isinstance(result, TransactionResult):
+                return result
+            if not await backoff.wait():
+                raise result
+            # This client's node may lack the commit that has caused the conflict.
+            await session.get_station_head()
+
+    async def _run_function(
+        self, function: Callable[["Transaction"], Awaitable[T]], idempotency: Fields | None
+    ) -> TransactionResult[T] | RealmlogError:
+        """Return the `version_conflict` if a read of `function` is outdated."""
+        transaction, value, failure = Transaction(self), None, None
+        try:
+            value = await function(transaction)
+        except Exception as error:
+            failure = error
+        if failure is None and (operations := transaction.list_operations()):
+            try:
+                _, drafts = await self.create_drafts(operations)
+                committed = await self.commit_drafts(drafts, idempotency)
+            except RealmlogError as error:
+                if error.code == "version_conflict":
+                    return error
+                raise
+            return TransactionResult(None if committed.is_repeated else value, committed)
+        # The function may have failed on the effects of an earlier call, or on outdated reads.
+        if idempotency and (first := await fetch_first_transaction(self.session, idempotency)):
+            return TransactionResult(None, first)
+        if not await transaction.has_current_reads():
+            return RealmlogError(
+                "version_conflict", "a record has changed since the function read it"
+            )
+        if failure is not None:
+            raise failure
+        return TransactionResult(value, None)
+
+
+def get_version(record: Record | None) -> ExpectedVersion:
+    return "absent" if record is None else record.version
+
+
+class Transaction:
+    """The reads and the buffered writes of one run of a function. See `Circle.run_transaction`."""
+
+    def __init__(self, committer: Committer) -> None:
+        self._committer = committer
+        self._circles: dict[str, Circle] = {}
+        self._reads: dict[tuple[str, str], Record | None] = {}
+        self._writes: dict[tuple[str, str], Record | None] = {}
+        self._posts: list[Post] = []
+
+    async def get_record(self, key: str, *, circle: "Circle | None" = None) -> Record | None:
+        """Read a record. One that this run has written has version 0."""
+        name = self._name_record(key, circle)
+        if name not in self._writes and name not in self._reads:
+            self._reads.setdefault(name, await self._circles[name[0]].get_record(key))
+        return self._writes[name] if name in self._writes else self._reads[name]
+
+    def put_record(self, key: str, value: Content, *, circle: "Circle | None" = None) -> None:
+        """Write a record at the commit."""
+        self._writes[self._name_record(key, circle)] = Record(key, encode_content(value), 0)
+
+    def delete_record(self, key: str, *, circle: "Circle | None" = None) -> None:
+        """Delete a record at the commit. One that has not been read must exist then."""
+        name = self._name_record(key, circle)
+        self._writes[name] = None
+        if name in self._reads and self._reads[name] is None:
+            del self._writes[name]
+
+    def post_message(self, content: Content, *, circle: "Circle | None" = None) -> None:
+        """Post a message at the commit."""
+        self._posts.append(Post(content, circle=circle))
+
+    def list_operations(self) -> list[Operation]:
+        """List the checks, the writes and the posts, or nothing if there are only checks."""
+        if not (self._writes or self._posts):
+            return []
+        operations: list[Operation] = [
+            Check(key, get_version(record), circle=self._circles[circle_id])
+            for (circle_id, key), record in self._reads.items()
+            if (circle_id, key) not in self._writes
+        ]
+        for name, record in self._writes.items():
+            circle, key = self._circles[name[0]], name[1]
+            expected: ExpectedVersion = (
+                get_version(self._reads[name]) if name in self._reads else "any"
+            )
+            if record is None:
+                operations.append(Delete(key, expected=expected, circle=circle))
+            else:
+                operations.append(Put(key, record.get_bytes(), expected=expected, circle=circle))
+        return [*operations, *self._posts]
+
+    async def has_current_reads(self) -> bool:
+        """Return whether every record that has been read still has its version at the station."""
+        if self._reads:
+            await self._committer.session.get_station_head()
+        for (circle_id, key), record in list(self._reads.items()):
+            if get_version(await self._circles[circle_id].get_record(key)) != get_version(record):
+                return False
+        return True
+
+    def _name_record(self, key: str, circle: "Circle | None") -> tuple[str, str]:
+        selected = self._committer.select_circle(circle)
+        self._circles.setdefault(selected.id, selected)
+        return selected.id, key

@@ -1,0 +1,328 @@
+/** Commits several operations together, and repeats a function until its reads are current. */
+
+import { encode } from "./borsh.js";
+import type { Circle, DeleteOptions } from "./circle.js";
+import { hasCode, nameOperation, RealmlogError } from "./errors.js";
+import {
+  buildIdempotency,
+  buildUpgradeError,
+  fetchFirstTransaction,
+  resolveRefusal,
+} from "./idempotency.js";
+import { checkRecordKey, encodeText } from "./names.js";
+import {
+  type ExpectedVersion,
+  type Idempotency,
+  type OperationDescription,
+  RECORD_BODY,
+} from "./protocol.js";
+import { countDraftBytes, type Draft } from "./submission.js";
+import {
+  type CommittedTransaction,
+  type Content,
+  createRecord,
+  encodeContent,
+  type RealmRecord,
+} from "./types.js";
+import { checkBodyLength, type Writer } from "./writer.js";
+
+const MAX_OPERATIONS = 1000;
+const MAX_TRANSACTION_BYTES = 4 * 1024 * 1024;
+/** How long a station may take to learn that a new member supports transactions. */
+const ANNOUNCEMENT_TIMEOUT_MS = 3000;
+
+/** One step of a transaction. `circle` defaults to the circle that commits it. */
+export type Operation = { circle?: Circle } & (
+  | ({ action: "record.put"; key: string; value: Content; holdMs?: number } & DeleteOptions)
+  | ({ action: "record.delete"; key: string } & DeleteOptions)
+  | { action: "record.check"; key: string; expected: ExpectedVersion }
+  | { action: "message.post"; content: Content }
+);
+
+export interface IdempotencyOptions {
+  /**
+   * For 24 hours, the same request of this actor under this key returns the first receipts, and
+   * another fails with `idempotency_conflict`.
+   */
+  idempotencyKey?: string;
+}
+
+export interface RunOptions extends IdempotencyOptions {
+  /** Describes the function's arguments, so that `idempotencyKey` detects other ones. */
+  request?: Content;
+}
+
+export interface TransactionResult<T> {
+  /** What the last run returned. Undefined if an earlier call with the same key has committed. */
+  value?: T;
+  /** Null if the function wrote nothing. */
+  committed: CommittedTransaction | null;
+}
+
+/** Returns what a fingerprint covers of `operation`. */
+function describeOperation(operation: Operation, circle: string): OperationDescription {
+  const defaults = {
+    circle,
+    key: "",
+    content: Buffer.alloc(0),
+    hold_ms: null,
+    override_hold: false,
+  };
+  if (operation.action === "message.post") {
+    const content = encodeContent(operation.content);
+    return { ...defaults, permission: operation.action, content, expected: "any" };
+  }
+  encodeText("the key", operation.key);
+  const fields = { ...defaults, key: operation.key, expected: operation.expected ?? "any" };
+  switch (operation.action) {
+    case "record.check":
+      if (operation.expected === undefined) {
+        throw new RealmlogError("invalid_request", "record.check needs `expected`");
+      }
+      return { ...fields, permission: "read" };
+    case "record.delete":
+      return { ...fields, permission: operation.action, override_hold: !!operation.overrideHold };
+    case "record.put":
+      checkRecordKey(operation.key);
+      return {
+        ...fields,
+        permission: operation.action,
+        content: encodeContent(operation.value),
+        hold_ms: operation.holdMs === undefined ? null : Math.round(operation.holdMs),
+        override_hold: !!operation.overrideHold,
+      };
+    default:
+      throw new RealmlogError("invalid_request", "`action` is not one that a transaction can have");
+  }
+}
+
+/** Commits transactions whose operations default to `circle`. */
+export class Committer {
+  constructor(
+    readonly writer: Writer,
+    readonly circle: Circle,
+  ) {}
+
+  selectCircle(circle = this.circle): Circle {
+    if (circle.realmId === this.circle.realmId) return circle;
+    const message = `circle ${circle.id} is not in realm ${this.circle.realmId}`;
+    throw new RealmlogError("invalid_request", message);
+  }
+
+  async commitTransaction(
+    operations: Operation[],
+    { idempotencyKey }: IdempotencyOptions,
+  ): Promise<CommittedTransaction> {
+    const { session } = this.writer;
+    const { descriptions, drafts } = await this.#createDrafts(operations);
+    const idempotency =
+      idempotencyKey === undefined
+        ? undefined
+        : await buildIdempotency(session, idempotencyKey, descriptions);
+    const committed = await this.#commitDrafts(drafts, idempotency);
+    for (const { permission, circle, key, hold_ms } of descriptions) {
+      if (permission.startsWith("record.")) {
+        session.seenVersions.observeWrite(circle + key, hold_ms !== null);
+      }
+    }
+    return committed;
+  }
+
+  async runTransaction<T>(
+    run: (transaction: Transaction) => Promise<T> | T,
+    { idempotencyKey, request = "" }: RunOptions,
+  ): Promise<TransactionResult<T>> {
+    const { session } = this.writer;
+    const idempotency =
+      idempotencyKey === undefined
+        ? undefined
+        : await buildIdempotency(session, idempotencyKey, encodeContent(request));
+    const backoff = session.connection.startBackoff();
+    for (;;) {
+      const result = await this.#runFunction(run, idempotency);
+      if (!(result instanceof RealmlogError)) return result;
+      if (!(await backoff.wait())) throw result;
+      // This client's node may lack the commit that has caused the conflict.
+      await session.getStationHead();
+    }
+  }
+
+  /** Returns the `version_conflict` if a read of `run` is outdated. */
+  async #runFunction<T>(
+    run: (transaction: Transaction) => Promise<T> | T,
+    idempotency?: Idempotency,
+  ): Promise<TransactionResult<T> | RealmlogError> {
+    const transaction = new Transaction(this);
+    const [output] = await Promise.allSettled([(async () => run(transaction))()]);
+    const operations = transaction.listOperations();
+    if (output.status === "fulfilled" && operations.length > 0) {
+      try {
+        const { drafts } = await this.#createDrafts(operations);
+        const committed = await this.#commitDrafts(drafts, idempotency);
+        return { value: committed.is_repeated ? undefined : output.value, committed };
+      } catch (error) {
+        if (hasCode(error, "version_conflict")) return error;
+        throw error;
+      }
+    }
+    // The function may have failed on the effects of an earlier call, or on outdated reads.
+    const committed =
+      idempotency && (await fetchFirstTransaction(this.writer.session, idempotency));
+    if (committed) return { committed };
+    if (!(await transaction.hasCurrentReads())) {
+      return new RealmlogError(
+        "version_conflict",
+        "a record has changed since the function read it",
+      );
+    }
+    if (output.status === "rejected") throw output.reason;
+    return { value: output.value, committed: null };
+  }
+
+  async #createDrafts(operations: Operation[]) {
+    if (operations.length < 1 || operations.length > MAX_OPERATIONS) {
+      const message = `the transaction has ${operations.length} operations, expected 1 to ${MAX_OPERATIONS}`;
+      throw new RealmlogError("invalid_request", message);
+    }
+    const descriptions: OperationDescription[] = [];
+    const drafts: Draft[] = [];
+    for (const [index, operation] of operations.entries()) {
+      try {
+        const circle = this.selectCircle(operation.circle);
+        descriptions.push(describeOperation(operation, circle.id));
+        drafts.push(await this.#createDraft(operation, circle, descriptions[index]));
+        checkBodyLength(drafts[index]);
+      } catch (error) {
+        throw error instanceof RealmlogError ? nameOperation(error, index) : error;
+      }
+    }
+    const byteCount = drafts.reduce((total, draft) => total + countDraftBytes(draft), 0);
+    if (byteCount > MAX_TRANSACTION_BYTES) {
+      const message = `the operations have ${byteCount} bytes; the limit is ${MAX_TRANSACTION_BYTES}`;
+      throw new RealmlogError("request_too_large", message);
+    }
+    return { descriptions, drafts };
+  }
+
+  async #createDraft(
+    operation: Operation,
+    selected: Circle,
+    { circle, key, content, hold_ms, override_hold }: OperationDescription,
+  ): Promise<Draft> {
+    const { session } = this.writer;
+    const type = operation.action;
+    if (operation.action === "message.post" || type === "message.post") {
+      return { circle, action: { type: "message.post" }, content };
+    }
+    const expected =
+      operation.expected ?? session.seenVersions.selectDefaultVersion(circle + key, key);
+    const fields = { key: await selected.hashRecordKey(key), expected };
+    if (type === "record.check") return { circle, action: { type, ...fields }, content: null };
+    const hold_until = hold_ms === null ? null : (await session.getRealmTime()) + hold_ms;
+    const action = { type, ...fields, hold_until, override_hold };
+    return { circle, action, content: encode(RECORD_BODY, { key, value: content }) };
+  }
+
+  async #commitDrafts(drafts: Draft[], idempotency?: Idempotency): Promise<CommittedTransaction> {
+    const { session } = this.writer;
+    const backoff = session.connection.startBackoff();
+    const deadline = performance.now() + ANNOUNCEMENT_TIMEOUT_MS;
+    for (;;) {
+      try {
+        return await this.writer.commitTransaction(drafts, idempotency);
+      } catch (error) {
+        if (hasCode(error, "malformed")) throw buildUpgradeError();
+        const first = idempotency && (await resolveRefusal(session, idempotency, error));
+        if (first) return first;
+        const isEarly = hasCode(error, "upgrade_required") && performance.now() < deadline;
+        if (!(isEarly && (await backoff.wait()))) throw error;
+      }
+    }
+  }
+}
+
+interface RecordAccess {
+  circle: Circle;
+  key: string;
+  /** Null for an absent or deleted record. */
+  record: RealmRecord | null;
+}
+
+function getVersion(record: RealmRecord | null): ExpectedVersion {
+  return record?.version ?? "absent";
+}
+
+/** The reads and the buffered writes of one run of a function. See `Circle.runTransaction`. */
+export class Transaction {
+  readonly #committer: Committer;
+  readonly #reads = new Map<string, RecordAccess>();
+  readonly #writes = new Map<string, RecordAccess>();
+  readonly #posts: Operation[] = [];
+
+  constructor(committer: Committer) {
+    this.#committer = committer;
+  }
+
+  /** Reads a record. One that this run has written has version 0. */
+  async getRecord(key: string, options: { circle?: Circle } = {}): Promise<RealmRecord | null> {
+    const circle = this.#committer.selectCircle(options.circle);
+    const name = circle.id + key;
+    if (!this.#writes.has(name) && !this.#reads.has(name)) {
+      const record = await circle.getRecord(key);
+      if (!this.#reads.has(name)) this.#reads.set(name, { circle, key, record });
+    }
+    return (this.#writes.get(name) ?? this.#reads.get(name))?.record ?? null;
+  }
+
+  /** Writes a record at the commit. */
+  putRecord(key: string, value: Content, options: { circle?: Circle } = {}): void {
+    const circle = this.#committer.selectCircle(options.circle);
+    this.#writes.set(circle.id + key, {
+      circle,
+      key,
+      record: createRecord(key, encodeContent(value), 0),
+    });
+  }
+
+  /** Deletes a record at the commit. One that has not been read must exist then. */
+  deleteRecord(key: string, options: { circle?: Circle } = {}): void {
+    const circle = this.#committer.selectCircle(options.circle);
+    const name = circle.id + key;
+    if (this.#reads.get(name)?.record === null) this.#writes.delete(name);
+    else this.#writes.set(name, { circle, key, record: null });
+  }
+
+  /** Posts a message at the commit. */
+  postMessage(content: Content, { circle }: { circle?: Circle } = {}): void {
+    this.#posts.push({ action: "message.post", content, circle });
+  }
+
+  /** Lists the checks, the writes and the posts, or nothing if there are only checks. */
+  listOperations(): Operation[] {
+    if (this.#writes.size + this.#posts.length === 0) return [];
+    const operations: Operation[] = [];
+    for (const [name, { circle, key, record }] of this.#reads) {
+      if (this.#writes.has(name)) continue;
+      operations.push({ action: "record.check", circle, key, expected: getVersion(record) });
+    }
+    for (const [name, { circle, key, record }] of this.#writes) {
+      const read = this.#reads.get(name);
+      const fields = { circle, key, expected: read ? getVersion(read.record) : ("any" as const) };
+      operations.push(
+        record?.value
+          ? { action: "record.put", ...fields, value: record.value }
+          : { action: "record.delete", ...fields },
+      );
+    }
+    return [...operations, ...this.#posts];
+  }
+
+  /** Returns whether every record that has been read still has its version at the station. */
+  async hasCurrentReads(): Promise<boolean> {
+    if (this.#reads.size > 0) await this.#committer.writer.session.getStationHead();
+    for (const { circle, key, record } of this.#reads.values()) {
+      if (getVersion(await circle.getRecord(key)) !== getVersion(record)) return false;
+    }
+    return true;
+  }
+}
