@@ -326,9 +326,10 @@ impl Context {
     ) {
         let caller = session.peer().organization;
         // Only other members have other sources. Of those, a relay's own targets have no better
-        // one, and a whole group waits for a relay.
+        // one, and a whole group waits for a relay. A recovering station needs each node's copy.
         let is_exempt = !self.is_current_receiver(&page.realm, &caller)
-            || self.is_next_hop(&page.realm, &caller);
+            || self.is_next_hop(&page.realm, &caller)
+            || Some(page.first_number) <= self.find_last_certified_number(&page.realm, &caller);
         let slot_count = match is_exempt {
             true => None,
             // This link carries the relays' runs, and the followers and members can serve instead.

@@ -96,22 +96,25 @@ impl Context {
     /// Returns the last commit that `station` certified in each realm, also in those that it has
     /// transferred: a restored station that forgot a transfer would continue the realm.
     pub fn serve_mirrored_heads(&self, station: &OrganizationId) -> Vec<(RealmId, u64)> {
-        let find_last_commit = |realm: RealmId| {
-            let head = self.ledgers.get_head(&realm)?;
-            if head.station == *station {
-                return Some((realm, head.number));
-            }
-            self.ledgers.select_ledger(&realm)?.read_state(&realm, |state| {
-                let tenures = state.list_tenures();
-                let index = tenures.iter().rposition(|(_, holder)| holder == station)?;
-                Some((realm, tenures.get(index + 1)?.0 - 1))
-            })?
-        };
-        self.ledgers
-            .list_realms_of_organization(station)
-            .into_iter()
-            .filter_map(find_last_commit)
-            .collect()
+        let realms = self.ledgers.list_realms_of_organization(station).into_iter();
+        realms.filter_map(|id| Some((id, self.find_last_certified_number(&id, station)?))).collect()
+    }
+
+    /// Returns the number of the last commit of `realm` in a tenure of `station`.
+    pub fn find_last_certified_number(
+        &self,
+        realm: &RealmId,
+        station: &OrganizationId,
+    ) -> Option<u64> {
+        let head = self.ledgers.get_head(realm)?;
+        if head.station == *station {
+            return Some(head.number);
+        }
+        self.ledgers.select_ledger(realm)?.read_membership(realm, |state| {
+            let tenures = state.list_tenures();
+            let index = tenures.iter().rposition(|(_, holder)| holder == station)?;
+            Some(tenures.get(index + 1)?.0 - 1)
+        })?
     }
 
     /// Returns the answer of [`Self::serve_mirrored_heads`] at `link`.

@@ -228,6 +228,34 @@ async fn a_member_that_a_busy_station_refuses_catches_up_from_other_members() {
     assert!(consortium.get_gateway(0).get_counters().history_requests_refused > 0);
 }
 
+/// A recovery needs the report of each node, so no other source can replace one that refuses.
+#[tokio::test]
+async fn a_busy_node_serves_a_station_the_commits_that_it_has_certified() {
+    let mut consortium = Consortium::start(&[1; 6]);
+    let mut realm = consortium.create_realm(0, &[1, 2, 3, 4, 5]);
+    consortium.connect_all(&[0, 1, 2, 3, 4, 5]).await;
+    consortium.commit_posts(&mut realm, 0, 1);
+    consortium.wait_for_head(&realm, &[1, 2, 3, 4, 5]).await;
+    let is_served = async |caller, number| {
+        let request = Request::History(PageRequest::for_commit(realm.id, number, MAX_PAGE_BYTES));
+        matches!(consortium.send_request(caller, 1, &request).await, Response::History(_))
+    };
+
+    // A slot lasts for 1 s, so a round counts only if the last member is still refused.
+    let request_while_busy = async {
+        for number in [0, 1].into_iter().cycle() {
+            for member in [2, 3, 4] {
+                is_served(member, number).await;
+            }
+            assert!(is_served(0, number).await, "the station was refused commit {number}");
+            if !is_served(5, number).await {
+                return;
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, request_while_busy).await.expect("the slots are occupied");
+}
+
 #[tokio::test]
 async fn a_realm_above_its_byte_limit_reaches_every_member_through_three_levels() {
     let (consortium, mut realm, _) = start_realm_with_byte_limit(1).await;
