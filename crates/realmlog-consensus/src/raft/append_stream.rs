@@ -127,7 +127,7 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
         if !self.may_send(has_entries, request.committed) {
             return Some(self.fail_stream());
         }
-        // A stream's first request is a heartbeat or a probe, and always needs a prompt response.
+        // A stream's first request may be a probe, and always needs a prompt response.
         let is_accepted = if is_first {
             replica.send_message(
                 target,
@@ -144,7 +144,7 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendStream<'a,
         (!is_accepted).then(|| self.fail_stream())
     }
 
-    /// A silent follower gets no heartbeats, so that a leader that can send but not receive is
+    /// A silent follower gets no requests, so that a leader that can send but not receive is
     /// replaced. A follower with a full disk gets entries only if no quorum exists without it, or
     /// for a short time under a budget: it releases history only once it has applied the archive's updates.
     fn may_send(&self, has_entries: bool, committed: Option<LogId>) -> bool {

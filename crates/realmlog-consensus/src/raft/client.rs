@@ -19,6 +19,7 @@ use openraft::type_config::alias::{SnapshotOf, VoteOf};
 
 use super::append_stream::{AppendStream, StreamItem};
 use super::election_backoff::{ElectionBackoff, MAX_BACKOFF};
+use super::heartbeat::send_heartbeat;
 use super::{Adapter, Types, get_committed_term};
 use crate::machine_host::AppliedState;
 use crate::message::{Body, NO_RESPONSE, RaftRequest, Response};
@@ -30,6 +31,7 @@ pub(crate) struct Client {
     replica: Arc<Replica>,
     election_backoff: Arc<ElectionBackoff>,
     target: RaftId,
+    sends_heartbeats: bool,
 }
 
 pub(super) fn create_unreachable_error(target: RaftId) -> RPCError<Types> {
@@ -44,7 +46,12 @@ impl RaftNetworkFactory<Types> for Adapter {
     type Network = Client;
 
     async fn new_client(&mut self, target: RaftId, _node: &openraft::EmptyNode) -> Client {
-        Client { replica: Arc::clone(&self.0), election_backoff: Arc::clone(&self.1), target }
+        let (replica, election_backoff) = (Arc::clone(&self.0), Arc::clone(&self.1));
+        Client { replica, election_backoff, target, sends_heartbeats: false }
+    }
+
+    async fn new_heartbeat_client(&mut self, target: RaftId, node: &openraft::EmptyNode) -> Client {
+        Client { sends_heartbeats: true, ..self.new_client(target, node).await }
     }
 }
 
@@ -104,12 +111,22 @@ impl NetStreamAppend<Types> for Client {
     fn stream_append<'s, S>(
         &'s mut self,
         requests: S,
-        _option: RPCOption,
+        option: RPCOption,
     ) -> BoxFuture<'s, Result<BoxStream<'s, StreamItem>, RPCError<Types>>>
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        Box::pin(async { Ok(AppendStream::new(&self.replica, self.target, requests).boxed()) })
+        let (replica, target, retry_interval) = (&*self.replica, self.target, option.soft_ttl());
+        let responses = if self.sends_heartbeats {
+            requests
+                .then(move |request| {
+                    send_heartbeat(replica, target, request.into(), retry_interval)
+                })
+                .boxed()
+        } else {
+            AppendStream::new(replica, target, requests).boxed()
+        };
+        Box::pin(async { Ok(responses) })
     }
 }
 

@@ -5,6 +5,7 @@ mod client;
 mod conversions;
 mod deferred_appends;
 mod election_backoff;
+mod heartbeat;
 mod log_pins;
 mod log_storage;
 mod machine;

@@ -168,6 +168,37 @@ async fn leader_that_cannot_receive_is_replaced() {
 }
 
 #[tokio::test]
+async fn heartbeats_continue_after_a_lost_one() {
+    let station =
+        Station::start_with(3, |config| config.leader_timeout = Duration::from_secs(600)).await;
+    let [leader, follower, _] = station.wait_for_roles().await;
+    station.wait_until_converged().await;
+
+    station.links.lock().single_losses.insert((leader, follower));
+    station.wait_until("the loss", || station.links.lock().single_losses.is_empty()).await;
+    // A follower forgets its leader after 1.75 s without a heartbeat.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    let knows_leader = || station.get_status(follower).health.leader == Some(leader);
+    station.wait_until("a heartbeat", knows_leader).await;
+}
+
+#[tokio::test]
+async fn heartbeat_responses_that_take_several_intervals_keep_the_leader_writable() {
+    let station =
+        Station::start_with(3, |config| config.leader_timeout = Duration::from_secs(8)).await;
+    let leader = station.wait_for_leader().await;
+    let term = station.get_status(leader).health.term;
+
+    station.links.lock().latency = Some(Duration::from_millis(200));
+    // openraft refuses proposals after half of `leader_timeout` without a response.
+    tokio::time::sleep(Duration::from_millis(4500)).await;
+
+    station.commit_payload("write").await;
+    assert_eq!(station.get_status(leader).health.term, term);
+}
+
+#[tokio::test]
 async fn one_wrong_clock_neither_advances_nor_freezes_station_time() {
     let station = start_stable_station().await;
     let [leader, follower, _] = station.wait_for_roles().await;

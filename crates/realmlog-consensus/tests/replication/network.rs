@@ -22,6 +22,10 @@ pub struct Links {
     pub is_blocking_visible: bool,
     /// Whether messages with entries are lost.
     pub drops_entries: bool,
+    /// Pairs of sender and receiver whose next message is lost.
+    pub single_losses: BTreeSet<(NodeIndex, NodeIndex)>,
+    /// While set, the delay of every message.
+    pub latency: Option<Duration>,
     /// While set, how many more messages of snapshot transfers are delivered.
     pub snapshot_message_limit: Option<usize>,
     /// While set, one message in 50 is lost and one in 10 is delayed.
@@ -46,6 +50,7 @@ impl Network for Endpoint {
         if !links.inboxes.contains_key(&self.node_index)
             || (links.drops_entries && class == MessageClass::Log)
             || links.blocked.contains(&(self.node_index, target))
+            || links.single_losses.remove(&(self.node_index, target))
         {
             return true;
         }
@@ -68,15 +73,19 @@ impl Network for Endpoint {
             });
             return true;
         }
-        match links.fault_generator.as_mut().map(|generator| generator.random_range(0..500u64)) {
-            Some(delay_ms @ 0..50) => {
-                tokio::spawn(async move {
-                    tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-                    inbox.send(delivery)
-                });
-            }
-            Some(50..60) => {}
-            _ => _ = inbox.send(delivery),
+        let fault =
+            links.fault_generator.as_mut().map(|generator| generator.random_range(0..500u64));
+        let delay = match fault {
+            Some(delay_ms @ 0..50) => Some(Duration::from_millis(delay_ms)),
+            Some(50..60) => return true,
+            _ => links.latency,
+        };
+        match delay {
+            Some(delay) => drop(tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                inbox.send(delivery)
+            })),
+            None => _ = inbox.send(delivery),
         }
         true
     }
