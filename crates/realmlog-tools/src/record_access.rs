@@ -21,7 +21,7 @@ use super::version_files::{ReadState, load_entries, truncate_hash};
 const MAX_PREFIX_BYTES: usize = 256;
 /// No value has this fingerprint, so a claim fails if the record was last seen absent.
 const ABSENT_FINGERPRINT: u64 = 0;
-const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
+pub(crate) const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
 
 /// The records of one circle.
 pub struct RecordAccess<'a> {
@@ -214,19 +214,22 @@ impl RecordAccess<'_> {
             None => self.client.delete_record(self.realm, self.circle, key, write).await,
         };
         match &result {
-            Ok(committed) => self.observe_write(key, value, write, committed),
+            Ok(committed) => {
+                self.store_outcome(key, self.observe_write(key, value, write, committed).1)
+            }
             Err(error) => self.observe_failure(key, write.expected, error.code())?,
         }
         Ok(result?)
     }
 
+    /// Returns what to store of a committed write. A hold also becomes the worker's latest claim.
     pub(crate) fn observe_write(
         &self,
         key: &str,
         value: Option<Bytes>,
         write: RecordWrite,
         committed: &Committed,
-    ) {
+    ) -> (Hash, Observation) {
         let version = ExpectedVersion::Exact(committed.get_record_version());
         let observation = Observation::Write {
             version: value.as_ref().map_or(ExpectedVersion::Absent, |_| version),
@@ -237,10 +240,10 @@ impl RecordAccess<'_> {
             is_claim: write.hold.is_some(),
             is_conditional: write.expected != ExpectedVersion::Any,
         };
-        self.store_outcome(key, observation);
         if write.hold.is_some() && self.seen_versions.get_worker_name().is_some() {
             self.store_latest_claim(version);
         }
+        (self.compute_id(key), observation)
     }
 
     /// Fails with a more exact message if `code` says that the version last seen is outdated.

@@ -12,7 +12,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
-use crate::record_access::RecordAccess;
+use crate::record_access::{RecordAccess, STORAGE_ERROR};
 use crate::results::{describe_commit, describe_put, find_rejection};
 use crate::seen_versions::SeenVersions;
 
@@ -221,19 +221,32 @@ impl TransactionAccess<'_> {
         operations: Vec<Operation>,
         committed: &CommittedTransaction,
     ) -> Value {
+        let mut writes = Vec::new();
         let describe = |(operation, committed)| match operation {
             Operation::Put { circle, key, value, write } => {
-                self.access_records(circle).observe_write(&key, Some(value), write, committed);
+                writes.push(self.access_records(circle).observe_write(
+                    &key,
+                    Some(value),
+                    write,
+                    committed,
+                ));
                 describe_put(committed)
             }
             Operation::Delete { circle, key, write } => {
-                self.access_records(circle).observe_write(&key, None, write, committed);
+                writes
+                    .push(self.access_records(circle).observe_write(&key, None, write, committed));
                 describe_commit(committed)
             }
             Operation::Check { .. } | Operation::Post { .. } => describe_commit(committed),
         };
         let results =
             Vec::from_iter(operations.into_iter().zip(&committed.operations).map(describe));
+        // The caller must learn the outcome, so this failure is only a warning.
+        if !writes.is_empty()
+            && let Err(error) = self.seen_versions.store_observations(&writes)
+        {
+            eprintln!("warning: {STORAGE_ERROR} ({error}); give `expect` for the written records");
+        }
         json!({
             "transaction_id": committed.id,
             "commit_number": committed.operations[0].commit_number,

@@ -3,16 +3,22 @@
 use std::time::Duration;
 
 use realmlog_client::{
-    Content, ControlSubmission, Credential, DisplayName, EnrolmentCode, EnrolmentOffer,
+    Content, ControlSubmission, Credential, DisplayName, Draft, EnrolmentCode, EnrolmentOffer,
     MAX_REQUEST_BYTES, PersonLabel, RealmAcceptance, SubmitRequest, SubmittedBody, get_time_after,
 };
 use realmlog_protocol::{
-    Action, ControlAction, ControlEvent, ExpectedVersion, Permission, Signable,
+    Action, ControlAction, ControlEvent, ExpectedVersion, Hash, Idempotency, Permission, Signable,
+    Submission,
 };
 use reqwest::RequestBuilder;
 use serde_json::{Value, json};
 
 use super::{HOUR, Project, create_http_client};
+
+pub fn build_submit_request(Submission { event, body }: Submission) -> SubmitRequest {
+    let body = body.map(|body| SubmittedBody { salt: body.salt, content: Content(body.content) });
+    SubmitRequest { event, body }
+}
 
 /// Returns the values of the path parameters, and the body of each JSON `POST` route.
 async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Value) {
@@ -24,16 +30,12 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         .add_member(*realm, *tasks, credential.identity(), realmlog_protocol::Role::Reader)
         .await
         .unwrap_err();
-    let submission = credential.sign_event(
-        *realm,
-        *tasks,
-        committed.receipt.header.get_basis(),
-        Action::MessagePost,
-        "text".into(),
-    );
-    let body = submission
-        .body
-        .map(|body| SubmittedBody { salt: body.salt, content: Content(body.content) });
+    let basis = committed.receipt.header.get_basis();
+    let submission =
+        credential.sign_event(*realm, *tasks, basis, Action::MessagePost, "text".into());
+    let idempotency = Idempotency { key: Hash::ZERO, fingerprint: Hash::ZERO };
+    let draft = Draft::new(*tasks, Action::MessagePost, "text");
+    let operations = credential.sign_transaction(*realm, basis, [draft], Some(idempotency));
     let agent = project.create_agent(alice, "agent", &[Permission::Read]).await;
     let revocation = ControlEvent::from_root(
         organization.id(),
@@ -50,13 +52,16 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         ("{realm}", realm.to_string()),
         ("{circle}", tasks.to_string()),
         ("{event}", committed.event_id.to_string()),
+        ("{key}", Hash::ZERO.to_string()),
+        ("record-changes", format!("record-changes?after=0.0&through={}", committed.get_cursor())),
         ("{count}", "0".to_owned()),
         ("{person}", credential.identity().person.to_string()),
         ("enrolments/{id}", format!("enrolments/{}", code.derive_id())),
         ("{id}", committed.receipt.certificate.station_certificate.to_string()),
     ];
     let bodies = json!({
-        "/v1/events": SubmitRequest { event: submission.event, body },
+        "/v1/events": build_submit_request(submission),
+        "/v1/transactions": { "operations": Vec::from_iter(operations.into_iter().map(build_submit_request)) },
         "/v1/control/events": [ControlSubmission::from(revocation.sign(organization.root_key()))],
         "/v1/acceptances": RealmAcceptance::new(*realm, credential.key()),
         "/v1/subscription": { "realms": { realm.to_string(): { "after": "0.0" } } },

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use realmlog_client::{
     Client, ClientError, Content, Draft, EventOrder, EventQuery, EventView, Operation,
-    RecordListQuery, SubmitRequest, SubmittedBody, Transaction, TransactionRequest,
+    RecordListQuery, Transaction, TransactionRequest,
 };
 use realmlog_protocol::ExpectedVersion::{Absent, Any, Exact};
 use realmlog_protocol::limits::MAX_TRANSACTION_OPERATIONS;
@@ -11,6 +11,7 @@ use realmlog_protocol::{Action, ErrorCode, Hash, Idempotency, Scope, Submission}
 use serde_json::{Value, json};
 
 use super::commands::assert_exit_status;
+use super::http::build_submit_request;
 use super::mcp::{call_tool, start_server};
 use super::{HOUR, Project, get_error_code, get_text};
 use crate::partners::Partners;
@@ -199,13 +200,9 @@ async fn http_route_commits_only_a_whole_transaction_and_only_once() {
         bob.credential().sign_transaction(realm, basis, drafts, Some(idempotency))
     };
     let submit = async |submissions: &[Submission]| -> Value {
-        let convert = |Submission { event, body }: Submission| SubmitRequest {
-            event,
-            body: body
-                .map(|body| SubmittedBody { salt: body.salt, content: Content(body.content) }),
+        let body = TransactionRequest {
+            operations: submissions.iter().cloned().map(build_submit_request).collect(),
         };
-        let body =
-            TransactionRequest { operations: submissions.iter().cloned().map(convert).collect() };
         let request = project.build_request(bob, "POST", "/v1/transactions").json(&body);
         request.send().await.unwrap().json().await.unwrap()
     };
