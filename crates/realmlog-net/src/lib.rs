@@ -1,7 +1,10 @@
-//! Opens TCP connections to host names, although a name server is slow or an address is silent.
+//! Opens TCP connections to host names, directly or through an HTTP proxy, although a name server is
+//! slow or an address is silent.
 
+mod proxy;
 mod racing;
 mod resolver;
+mod route;
 
-pub use self::racing::connect_to_any;
-pub use self::resolver::HostResolver;
+pub use self::proxy::{Proxy, find_proxy};
+pub use self::route::Route;

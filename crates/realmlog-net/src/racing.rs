@@ -13,7 +13,7 @@ use tokio::time::sleep;
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Returns the first connection to any of `addresses`, or the last error. The caller sets the timeout.
-pub async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+pub(crate) async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     race_attempts(alternate_families(addresses), TcpStream::connect).await
 }
 

@@ -17,7 +17,7 @@ type Addresses = Arc<[SocketAddr]>;
 type Lookup = Shared<BoxFuture<'static, Result<Addresses, String>>>;
 
 /// Resolves one `HOST:PORT`. At most one lookup runs, and its result is kept although its caller gives up.
-pub struct HostResolver {
+pub(crate) struct HostResolver {
     host_and_port: String,
     state: Arc<Mutex<State>>,
 }
@@ -41,11 +41,6 @@ impl HostResolver {
     /// An IPv6 address in `host_and_port` has brackets.
     pub fn new(host_and_port: String) -> Self {
         Self { host_and_port, state: Arc::default() }
-    }
-
-    /// Returns the argument of [`Self::new`].
-    pub fn get_host_and_port(&self) -> &str {
-        &self.host_and_port
     }
 
     /// Returns the host's addresses. The first lookup takes as long as the system's resolver allows.

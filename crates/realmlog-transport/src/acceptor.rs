@@ -128,6 +128,9 @@ async fn admit_session(
     purpose: Purpose,
 ) -> Result<RegisteredSession, Verdict> {
     shared.faults.delay_handshake(info.peer).await;
+    if info.peer.organization != shared.local_node.organization {
+        shared.reachability.record_inbound_connection();
+    }
     if let Purpose::Gateway { unreachable } = purpose {
         let gateway = wait_for_gateway(shared, unreachable).await;
         if gateway != Some(shared.local_node.index) {

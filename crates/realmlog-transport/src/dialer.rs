@@ -8,7 +8,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use realmlog_net::connect_to_any;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,6 +18,7 @@ use crate::handshake::{
     write_message,
 };
 use crate::link::{Link, NodeId, NodeIndex};
+use crate::reachability::BOTH_UNREACHABLE_MESSAGE;
 use crate::session::Session;
 use crate::session_table::RegisteredSession;
 use crate::tls::TlsStream;
@@ -78,7 +78,7 @@ pub(crate) async fn connect_tls(
     target: NodeId,
 ) -> io::Result<TlsStream> {
     shared.faults.delay_handshake(target).await;
-    let socket = timeout(TCP_CONNECT_TIMEOUT, connect_to_any(&address.socket_addresses)).await??;
+    let socket = address.route.connect(&address.socket_addresses, TCP_CONNECT_TIMEOUT).await?;
     let stream = shared.tls.connect(socket).await?;
     if target.organization == shared.local_node.organization {
         shared.sibling_addresses.record_connection(target.index, address.published, &stream);
@@ -224,7 +224,12 @@ impl LinkDialer {
             }
             Err(error) => {
                 tracing::debug!(link = ?self.link, %error, "cannot connect");
-                self.shared.sessions.record_error(self.link, error.to_string());
+                let is_partner = self.shared.sessions.is_maintained(self.link);
+                let message = match is_partner && self.shared.reachability.is_outbound_only() {
+                    true => format!("{error}; {BOTH_UNREACHABLE_MESSAGE}"),
+                    false => error.to_string(),
+                };
+                self.shared.sessions.record_error(self.link, message);
             }
         }
         Some(index)

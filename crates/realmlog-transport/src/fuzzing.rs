@@ -3,7 +3,7 @@
 use realmlog_protocol::decode;
 
 use crate::framing::{Decoder, Received};
-use crate::{DirectoryEntry, gossip, handshake, root_gossip};
+use crate::{DirectoryEntry, gossip, handshake, reachability, root_gossip};
 
 /// Decodes `bytes` as a stream of chunks, and as each kind of message.
 pub fn decode_messages(bytes: &[u8]) {
@@ -12,6 +12,7 @@ pub fn decode_messages(bytes: &[u8]) {
     let _ = decode::<gossip::Request>(bytes);
     let _ = decode::<Option<gossip::Versions>>(bytes);
     let _ = decode::<root_gossip::Statements>(bytes);
+    let _ = decode::<reachability::Message>(bytes);
     let _ = decode::<DirectoryEntry>(bytes).map(|entry| entry.verify(None));
     let mut decoder = Decoder::default();
     let _ = bytes.chunks(7).try_for_each(|chunk| {

@@ -200,7 +200,7 @@ pub(crate) async fn run_gossip(transport: Transport) {
 }
 
 /// Selects a link to each of `count` random other organizations, an open one if there is one.
-fn select_random_links(transport: &Transport, count: usize) -> Vec<Link> {
+pub(crate) fn select_random_links(transport: &Transport, count: usize) -> Vec<Link> {
     let mut records = transport.directory().list_organizations();
     records.retain(|record| record.id != transport.local_node().organization);
     records.shuffle(&mut rand::rng());

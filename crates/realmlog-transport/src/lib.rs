@@ -26,6 +26,7 @@ mod link;
 mod liveness;
 mod pacer;
 mod peer_limits;
+mod reachability;
 mod records;
 mod release_probe;
 mod root_gossip;
@@ -48,6 +49,7 @@ pub use handler::{Frame, Handler, create_call_handler, create_frame_handler};
 pub use io_threads::IoThreads;
 pub use link::{Link, NodeId, NodeIndex};
 pub use pacer::Pacer;
+pub use reachability::BOTH_UNREACHABLE_MESSAGE;
 pub use records::{
     AddressRecord, ConsortiumMembership, ConsortiumRoot, DirectoryEntry, MemberList, NodeAddress,
     OrganizationRecord, check_organization_name,

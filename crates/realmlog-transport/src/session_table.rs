@@ -76,7 +76,7 @@ impl LinkState {
         match link {
             Link::Sibling(_) => shared.list_sibling_links().contains(&link),
             Link::Organization(id) => {
-                self.is_maintained
+                (self.is_maintained || shared.reachability.is_outbound_only())
                     && shared.is_gateway()
                     && !shared.directory.is_peer_withdrawn(&id)
             }
@@ -117,9 +117,13 @@ impl SessionTable {
         required.map(describe).collect()
     }
 
+    pub fn is_maintained(&self, link: Link) -> bool {
+        self.read_link(link, |state| state.is_maintained)
+    }
+
     /// Returns whether `link` was not maintained before.
     pub fn mark_maintained(&self, link: Link) -> bool {
-        !self.read_link(link, |state| state.is_maintained)
+        !self.is_maintained(link)
             && !self.update_link(link, |state| std::mem::replace(&mut state.is_maintained, true))
     }
 

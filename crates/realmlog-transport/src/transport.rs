@@ -4,6 +4,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::select_ok;
 use parking_lot::RwLock;
 use realmlog_crypto::{SigningKey, VerifyingKey};
 use realmlog_protocol::{
@@ -30,6 +32,9 @@ use crate::handshake::{Purpose, SessionInfo};
 use crate::io_threads::IoThreads;
 use crate::link::{Link, NodeId, NodeIndex};
 use crate::liveness::TICK_INTERVAL;
+use crate::reachability::{
+    REACHABILITY_CHANNEL, Reachability, ReachabilityHandler, monitor_reachability, open_by_callback,
+};
 use crate::records::{AddressRecord, DirectoryEntry, NodeAddress, NodeKey};
 use crate::release_probe::ProbedProcesses;
 use crate::root_gossip::{ROOT_GOSSIP_CHANNEL, RootGossipHandler};
@@ -69,6 +74,7 @@ pub(crate) struct Shared {
     pub sessions: SessionTable,
     pub sibling_addresses: SiblingAddresses,
     pub resolvers: PeerResolvers,
+    pub reachability: Reachability,
     pub duplicate_notices: Arc<DuplicateNotices>,
     pub probed_processes: ProbedProcesses,
     pub handlers: HandlerTable,
@@ -132,6 +138,7 @@ impl Transport {
             sessions: SessionTable::default(),
             sibling_addresses: SiblingAddresses::default(),
             resolvers: PeerResolvers::default(),
+            reachability: Reachability::default(),
             duplicate_notices: Arc::default(),
             probed_processes: ProbedProcesses::default(),
             handlers: HandlerTable::new(),
@@ -146,6 +153,8 @@ impl Transport {
         transport.register(GOSSIP_CHANNEL, Arc::new(GossipHandler(directory.clone())));
         transport.register(ROOT_GOSSIP_CHANNEL, Arc::new(RootGossipHandler(directory)));
         transport.register(PROBE_CHANNEL, Arc::new(answer_probes));
+        let reachability_handler = ReachabilityHandler(Arc::downgrade(&transport.0));
+        transport.register(REACHABILITY_CHANNEL, Arc::new(reachability_handler));
         let notices = transport.0.duplicate_notices.clone();
         let handle_notices = move |_: &Session, _| notices.record_notice();
         transport.register_internal(DUPLICATE_CHANNEL, Arc::new(handle_notices));
@@ -156,10 +165,11 @@ impl Transport {
     pub fn start(&self, listener: TcpListener) {
         self.start_without_gossip(listener);
         self.0.spawn(run_gossip(self.clone()));
+        self.0.spawn(monitor_reachability(self.clone()));
     }
 
-    /// Like [`Self::start`], but never dials a peer only to exchange directory entries. Mock peers
-    /// need this: in one process, their sessions with each other exhaust the file descriptors.
+    /// Like [`Self::start`], but never dials a peer to exchange directory entries or to check its own
+    /// reachability. Mock peers need this: in one process, their sessions exhaust the file descriptors.
     pub fn start_without_gossip(&self, listener: TcpListener) {
         let shared = &self.0;
         shared.runtime.set(Handle::current()).expect("the transport is started once");
@@ -359,6 +369,19 @@ impl Transport {
     }
 
     async fn open_bulk_session(&self, target: NodeId) -> Result<Session, TransportError> {
+        let direct = self.dial_bulk_session(target);
+        if !self.0.reachability.is_peer_outbound_only(&target.organization) {
+            return direct.await;
+        }
+        // Only its gateway is known to be unreachable, so either attempt may succeed.
+        let attempts = [open_by_callback(self, target).boxed(), direct.boxed()];
+        Ok(select_ok(attempts).await?.0)
+    }
+
+    pub(crate) async fn dial_bulk_session(
+        &self,
+        target: NodeId,
+    ) -> Result<Session, TransportError> {
         let _guard = self.0.sessions.get_bulk_dial_lock(Link::Bulk(target)).lock_owned().await;
         if let Some(session) = self.get_session(Link::Bulk(target)) {
             return Ok(session);
@@ -425,7 +448,7 @@ impl Shared {
     }
 
     /// Closes the sessions that are no longer allowed and dials the links that lack one.
-    fn reconcile_sessions(self: &Arc<Self>) {
+    pub fn reconcile_sessions(self: &Arc<Self>) {
         for session in self.sessions.list() {
             if let Some(reason) = self.find_reason_to_close(session.info()) {
                 session.close_with_reason(reason);
@@ -435,6 +458,11 @@ impl Shared {
             self.sessions.list_required_links(self).into_iter().map(|status| status.link);
         for link in required.chain(self.list_sibling_links()) {
             ensure_link(self, link);
+        }
+        if self.reachability.is_outbound_only() {
+            let mut records = self.directory.list_organizations();
+            records.retain(|record| record.id != self.local_node.organization);
+            records.iter().for_each(|record| ensure_link(self, Link::Organization(record.id)));
         }
     }
 

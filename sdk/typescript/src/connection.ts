@@ -15,6 +15,7 @@ import { StationFlow } from "./flow.js";
 import { NodeHealth } from "./health.js";
 import { type Station, verifyStationIdentity } from "./proofs.js";
 import type { StationIdentity } from "./protocol.js";
+import { createConnector } from "./proxy.js";
 import { describeFileError } from "./redaction.js";
 import { createLookup } from "./resolver.js";
 import { parseJson } from "./types.js";
@@ -110,7 +111,7 @@ export class Connection {
     );
     this.#health = probes.map((probe, index) => new NodeHealth(probe, probes.toSpliced(index, 1)));
     const ca = caCertificate ? readCertificates(caCertificate) : undefined;
-    const connect = { ca, timeout, lookup: createLookup() };
+    const connect = createConnector(this.endpoints, { ca, timeout, lookup: createLookup() });
     this.#agent = new Agent({ connect, bodyTimeout: timeout });
   }
 

@@ -6,7 +6,7 @@ import { redactSetting } from "./redaction.js";
 
 const URL_PATTERN = /^((https?):\/\/([a-z0-9._-]+|\[[0-9a-f:.]+\])(?::([0-9]+))?)\/?$/;
 
-function isLoopback(host: string): boolean {
+export function isLoopback(host: string): boolean {
   return host === "localhost" || host === "[::1]" || (isIPv4(host) && host.startsWith("127."));
 }
 

@@ -42,9 +42,13 @@ export class TransportError extends RealmlogError {
     override readonly cause: unknown,
   ) {
     super("unreachable", `${url}: ${cause}`, true);
-    this.wasSent = (cause as NodeJS.ErrnoException).code !== "ECONNREFUSED";
+    this.wasSent =
+      !(cause instanceof ProxyError) && (cause as NodeJS.ErrnoException).code !== "ECONNREFUSED";
   }
 }
+
+/** The cause of a `TransportError` if a proxy has opened no tunnel. */
+export class ProxyError extends Error {}
 
 /** A node answered with a problem document. */
 export class ApiError extends RealmlogError {

@@ -3,10 +3,11 @@
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::Uri;
 use http::uri::{Authority, PathAndQuery, Scheme};
-use realmlog_net::{HostResolver, connect_to_any};
+use realmlog_net::Route;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
@@ -33,7 +34,7 @@ pub(super) struct Address {
     /// `scheme://authority` in lowercase.
     pub url: String,
     pub authority: Authority,
-    resolver: Arc<HostResolver>,
+    route: Arc<Route>,
     tls: Option<(TlsConnector, ServerName<'static>)>,
     scheme: Scheme,
 }
@@ -65,10 +66,10 @@ impl Address {
         Ok(Self {
             url: url.to_owned(),
             authority: authority.parse()?,
-            resolver: Arc::new(HostResolver::new(match port {
+            route: Arc::new(Route::new(match port {
                 Some(_) => authority.to_owned(),
                 None => format!("{authority}:{default_port}"),
-            })),
+            })?),
             tls,
             scheme: scheme.parse()?,
         })
@@ -82,7 +83,9 @@ impl Address {
     /// Connects, and offers `protocols` if the endpoint has TLS. The flag is false if the server
     /// has ruled out HTTP/2.
     pub async fn open_socket(&self, protocols: &[&[u8]]) -> io::Result<(Socket, bool)> {
-        let socket = connect_to_any(&self.resolver.resolve_addresses().await?).await?;
+        let addresses = self.route.resolve_addresses().await?;
+        // The request's timeout applies.
+        let socket = self.route.connect(&addresses, Duration::MAX).await?;
         socket.set_nodelay(true)?;
         let Some((connector, name)) = &self.tls else { return Ok((Box::new(socket), true)) };
         let protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
@@ -138,7 +141,7 @@ mod tests {
     fn plaintext_is_accepted_only_for_loopback() {
         for url in ["http://127.0.0.1:7000", "http://localhost:7000/", "http://[::1]:7000"] {
             let address = Address::parse(url, None).unwrap();
-            assert!(address.resolver.get_host_and_port().ends_with(":7000"), "{url}");
+            assert!(address.route.get_destination().ends_with(":7000"), "{url}");
         }
         for url in ["http://node.example:7000", "127.0.0.1:7000", "http://127.0.0.1/v1", ""] {
             assert!(Address::parse(url, None).is_err(), "{url}");

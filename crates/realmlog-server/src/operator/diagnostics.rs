@@ -11,9 +11,10 @@ use realmlog_federation::{FederationStatus, RealmCondition, RefusedHistory};
 use realmlog_protocol::{GrantKind, KeyStanding, decode, encode, judge_key};
 use realmlog_store::disk::{BudgetLevel, WriteClass};
 use realmlog_transport::{
-    Channel, Frame, Link, NodeAddress, NodeId, Priority, Session, UPGRADE_MESSAGE,
-    WITHDRAWAL_REASON, create_call_handler,
+    BOTH_UNREACHABLE_MESSAGE, Channel, Frame, Link, NodeAddress, NodeId, Priority, Session,
+    UPGRADE_MESSAGE, WITHDRAWAL_REASON, create_call_handler,
 };
+use tokio::time::timeout;
 
 use super::Severity::{Failure, Warning};
 use super::routes::NodeState;
@@ -25,6 +26,8 @@ pub(crate) const CLOCK_CHANNEL: Channel = Channel::new(56, Priority::High);
 /// An empty request to a sibling, which answers with its `message_retention`.
 const RETENTION_CHANNEL: Channel = Channel::new(55, Priority::Normal);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Lets another member's attempt to dial this node time out.
+const PORT_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_PROBES: usize = 128;
 /// Few, since one answer suffices and each probe leaves a session open.
 const MAX_ISOLATION_PROBES: usize = 4;
@@ -70,9 +73,10 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     findings.extend(check_preserved_files(&node));
     findings.extend(super::archive::check_archive(&node));
     findings.extend(check_realms(&node));
-    let (retention_findings, peer_findings) =
-        tokio::join!(check_retention(&node, &status), check_peers(&node));
-    findings.extend(retention_findings.into_iter().chain(peer_findings));
+    let (retention_findings, port_finding, peer_findings) =
+        tokio::join!(check_retention(&node, &status), check_peer_port(&node), check_peers(&node));
+    findings.extend(retention_findings.into_iter().chain(port_finding).chain(peer_findings));
+    findings.extend(check_unlinked_members(&node));
     // The probes have opened a session with every reachable node.
     findings.extend(super::successions::check_successions(&node));
     Json(findings)
@@ -359,7 +363,7 @@ pub(super) async fn probe_isolation(State(node): NodeState) -> Json<bool> {
     let connect = |&peer| node.transport.connect(Link::Bulk(peer), PROBE_TIMEOUT);
     let probes = stream::iter(Vec::from_iter(peers.iter().map(connect)));
     let search = probes.buffer_unordered(MAX_ISOLATION_PROBES).any(|result| ready(result.is_ok()));
-    Json(!peers.is_empty() && tokio::time::timeout(2 * PROBE_TIMEOUT, search).await != Ok(true))
+    Json(!peers.is_empty() && timeout(2 * PROBE_TIMEOUT, search).await != Ok(true))
 }
 
 fn list_peers(node: &Node) -> Vec<NodeId> {
@@ -367,6 +371,28 @@ fn list_peers(node: &Node) -> Vec<NodeId> {
     let records = directory.list_organizations();
     let nodes = records.iter().flat_map(|record| directory.list_nodes(&record.id));
     nodes.filter(|&peer| peer != node.transport.local_node()).collect()
+}
+
+/// Reports that other members cannot connect to this node's published address.
+async fn check_peer_port(node: &Node) -> Option<Finding> {
+    let transport = &node.transport;
+    let reason = timeout(PORT_CHECK_TIMEOUT, transport.check_reachability()).await.ok()??.err()?;
+    let address = transport.directory().get_address(transport.local_node())?.peer_address;
+    let message = format!(
+        "other members cannot connect to this node at {address} ({reason}), so it works only with \
+         members that it can dial; open the port in the firewall, or run `realmlog node set-address`"
+    );
+    Some(Finding::new("peers", Warning, message))
+}
+
+/// Reports each member that shares a realm with an outbound-only gateway, which cannot dial it.
+fn check_unlinked_members(node: &Node) -> impl Iterator<Item = Finding> {
+    node.transport.list_links().into_iter().filter_map(|status| {
+        let Link::Organization(organization) = status.link else { return None };
+        let error = status.last_error.filter(|error| error.ends_with(BOTH_UNREACHABLE_MESSAGE))?;
+        let name = node.get_organization_name(&organization);
+        Some(Finding::new("peers", Failure, format!("{name} accepts no connection: {error}")))
+    })
 }
 
 /// Connects to every node of the directory and compares its clock with this node's.
@@ -378,6 +404,15 @@ async fn check_peers(node: &Node) -> Vec<Finding> {
     let is_foreign = |(peer, _): &(&NodeId, _)| peer.organization != local_node.organization;
     let foreign_offsets = peers.iter().zip(&offsets).filter(is_foreign).map(|(_, offset)| offset);
     let mut findings = Vec::from_iter(check_withdrawal_refusals(foreign_offsets));
+    let has_foreign_session =
+        node.transport.list_sessions().iter().any(|session| !session.is_own_organization());
+    let is_isolated = peers.iter().any(|peer| peer.organization != local_node.organization)
+        && !has_foreign_session;
+    if is_isolated && findings.is_empty() {
+        let message = "this node cannot connect to any other member, and none is connected to it; \
+            of two members, at least one must accept connections on its peer port";
+        findings.push(Finding::new("peers", Warning, message));
+    }
     for (peer, offset) in peers.iter().zip(&offsets) {
         let name =
             format!("node {} of {}", peer.index, node.get_organization_name(&peer.organization));

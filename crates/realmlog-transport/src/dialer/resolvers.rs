@@ -1,4 +1,4 @@
-//! Keeps one resolver for each node that this one has dialed.
+//! Keeps one route, with its resolver, for each node that this one has dialed.
 
 use std::io;
 use std::net::SocketAddr;
@@ -6,16 +6,18 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_net::HostResolver;
+use realmlog_net::Route;
 
 use crate::link::NodeId;
 
 #[derive(Default)]
-pub(crate) struct PeerResolvers(Mutex<HashMap<NodeId, Arc<HostResolver>>>);
+pub(crate) struct PeerResolvers(Mutex<HashMap<NodeId, Arc<Route>>>);
 
 pub(crate) struct ResolvedAddress<'a> {
     /// `HOST:PORT`, as in the directory.
     pub published: &'a str,
+    pub route: Arc<Route>,
+    /// Those of the proxy, if the route has one.
     pub socket_addresses: Arc<[SocketAddr]>,
 }
 
@@ -26,15 +28,13 @@ impl PeerResolvers {
         node: NodeId,
         published: &'a str,
     ) -> io::Result<ResolvedAddress<'a>> {
-        let resolver = {
-            let create_resolver = || Arc::new(HostResolver::new(published.to_owned()));
-            let mut resolvers = self.0.lock();
-            let resolver = resolvers.entry(node).or_insert_with(create_resolver);
-            if resolver.get_host_and_port() != published {
-                *resolver = create_resolver();
+        let route = {
+            let mut routes = self.0.lock();
+            if routes.get(&node).is_none_or(|route| route.get_destination() != published) {
+                routes.insert(node, Arc::new(Route::new(published.to_owned())?));
             }
-            resolver.clone()
+            routes[&node].clone()
         };
-        Ok(ResolvedAddress { published, socket_addresses: resolver.resolve_addresses().await? })
+        Ok(ResolvedAddress { published, socket_addresses: route.resolve_addresses().await?, route })
     }
 }

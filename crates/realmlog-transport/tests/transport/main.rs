@@ -4,6 +4,7 @@ mod authentication;
 mod faults;
 mod gateway;
 mod lineages;
+mod reachability;
 mod releases;
 mod sessions;
 mod support;

@@ -28,6 +28,7 @@ from .flow import StationFlow
 from .health import NodeHealth
 from .proofs import Station, verify_station_identity
 from .protocol import Fields
+from .proxy import find_proxy
 from .redaction import describe_file_error
 from .sockets import SocketPool
 from .upload import UploadRate
@@ -100,6 +101,7 @@ class Connection:
         if not endpoints:
             raise RealmlogError("invalid_request", "endpoints is empty")
         self.endpoints = [parse_endpoint(url) for url in endpoints]
+        self._proxy_options = {url: find_proxy(url) for url in self.endpoints}
         self.request_timeout = request_timeout
         self.retry_timeout = retry_timeout
         self.preferred_index = 0
@@ -159,6 +161,11 @@ class Connection:
         except (aiohttp.ClientError, OSError) as error:
             self._avoided_until[url] = time.monotonic() + FAILED_NODE_AVOIDANCE_SECONDS
             self.prefer_next_node(index)
+            if isinstance(error, aiohttp.ClientHttpProxyError):
+                # `error` holds the request's headers, and so the proxy's password.
+                proxy = self._proxy_options[url]["proxy"].removeprefix("http://")
+                message = f"proxy {proxy}: CONNECT was answered with status {error.status}"
+                raise TransportError(url, ConnectionError(message), was_sent=False) from None
             was_sent = not isinstance(error, aiohttp.ClientConnectorError)
             raise TransportError(url, error, was_sent=was_sent) from error
 
@@ -214,6 +221,7 @@ class Connection:
                         headers=headers,
                         data=body and io.BytesIO(body),
                         allow_redirects=False,
+                        **self._proxy_options[url],
                     )
         finally:
             self._upload_rate.record_request(byte_count, time.monotonic() - start_time)
@@ -235,7 +243,8 @@ class Connection:
     async def _send_probe(self, url: str) -> bool:
         try:
             session = self.sockets.get_session()
-            async with session.get(f"{url}/v1/node", allow_redirects=False) as response:
+            options = self._proxy_options[url]
+            async with session.get(f"{url}/v1/node", allow_redirects=False, **options) as response:
                 return response.status == 200
         except (aiohttp.ClientError, OSError, RealmlogError):
             return False
