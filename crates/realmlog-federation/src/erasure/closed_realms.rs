@@ -47,19 +47,34 @@ impl Context {
         caller: &OrganizationId,
         RedactionRequest { realm, first_index }: RedactionRequest,
     ) -> Result<RedactionPage> {
+        let entries = match self.find_last_salvaged_commit(&realm, caller) {
+            // A rebuilt mirror imports the list only after the realm's last commit.
+            Some(number) if self.is_salvaged_commit(&realm, number, caller) => self
+                .ledgers
+                .mirror
+                .read_salvaged_redactions(&realm, first_index, MAX_REQUEST_ITEMS)?,
+            _ => self.select_redaction_ledger(caller, realm)?.read_closed_redactions(
+                &realm,
+                first_index,
+                MAX_REQUEST_ITEMS,
+            )?,
+        };
+        let evidence = self.collect_proof_evidence(entries.iter().flat_map(list_evidence_ids), &[]);
+        Ok(RedactionPage { entries, evidence })
+    }
+
+    /// Returns the ledger whose list of `realm` `caller` may read.
+    fn select_redaction_ledger(&self, caller: &OrganizationId, realm: RealmId) -> Result<&Ledger> {
         // A station asks for its own list after it has lost data.
         let is_mirrored =
             *caller == self.organization || self.get_mirrored_station(&realm) == Some(*caller);
-        let ledger = match is_mirrored {
+        Ok(match is_mirrored {
             true => &self.ledgers.mirror,
             false => [&self.ledgers.governed, &self.ledgers.mirror]
                 .into_iter()
                 .find(|ledger| ledger.list_current_organizations(&realm).contains(caller))
                 .ok_or(FederationError::NotFound)?,
-        };
-        let entries = ledger.read_closed_redactions(&realm, first_index, MAX_REQUEST_ITEMS)?;
-        let evidence = self.collect_proof_evidence(entries.iter().flat_map(list_evidence_ids), &[]);
-        Ok(RedactionPage { entries, evidence })
+        })
     }
 
     /// Makes one attempt for each list in `summary` that differs from the mirror's.

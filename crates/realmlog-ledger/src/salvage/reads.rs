@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use realmlog_protocol::{Body, CommitCertificate, CommitRun, Cursor, EvidenceId, RealmId};
+use foldhash::{HashMap, HashSet};
+use realmlog_protocol::{Body, CommitCertificate, CommitRun, Cursor, Entry, EvidenceId, RealmId};
 use realmlog_store::{BodyLocation, Store};
 
 use super::scan::{LogItem, LogScan, filter_readable};
@@ -42,6 +42,7 @@ struct RealmIndex {
     commits: BTreeMap<u64, u64>,
     late_bodies: HashMap<Cursor, BodyLocation>,
     late_certificates: HashMap<u64, CommitCertificate>,
+    closed_redactions: Vec<Entry>,
 }
 
 impl SalvagedLog {
@@ -63,6 +64,9 @@ impl SalvagedLog {
                     location,
                     SideRecord::LateBody { realm, .. } | SideRecord::LateCertificate { realm, .. },
                 ) => (Some(*realm), *location),
+                LogItem::Side(location, SideRecord::ClosedRedaction { entry, .. }) => {
+                    (Some(entry.event.realm), *location)
+                }
                 LogItem::Damage(location) => {
                     damage_locations.insert(*location);
                     continue;
@@ -83,6 +87,9 @@ impl SalvagedLog {
                 }
                 LogItem::Side(_, SideRecord::LateCertificate { number, certificate, .. }) => {
                     index.late_certificates.insert(number, certificate);
+                }
+                LogItem::Side(_, SideRecord::ClosedRedaction { entry, .. }) => {
+                    index.closed_redactions.push(*entry);
                 }
                 _ => {}
             }
@@ -223,6 +230,20 @@ impl Ledger {
             ids.extend(commits.flat_map(|commit| commit.entries).map(|it| it.event.evidence_id));
         }
         Ok(ids)
+    }
+
+    /// Like [`Self::read_closed_redactions`], for the readable redactions in the damaged mirrors.
+    pub fn read_salvaged_redactions(
+        &self,
+        realm: &RealmId,
+        first_index: u64,
+        max_count: usize,
+    ) -> Result<Vec<Entry>> {
+        let (logs, mut event_ids) = (self.open_salvaged_logs(realm)?, HashSet::default());
+        let entries = logs.iter().flat_map(|log| &log.realms[realm].closed_redactions);
+        let entries =
+            entries.filter(|entry| logs.len() == 1 || event_ids.insert(entry.event.compute_id()));
+        Ok(entries.skip(first_index as usize).take(max_count).cloned().collect())
     }
 
     fn open_salvaged_logs(&self, realm: &RealmId) -> Result<Vec<Arc<SalvagedLog>>> {
