@@ -22,6 +22,8 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
+use crate::dev_access_server;
+
 const STATE_FILE_NAME: &str = "dev.json";
 const DEFAULT_COUNT: u16 = 3;
 const PERSON_NAMES: [&str; 6] = ["alice", "bob", "carol", "dave", "erin", "frank"];
@@ -40,6 +42,12 @@ pub enum Command {
         /// The number of nodes per organization [default: 3]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=5))]
         nodes: Option<u16>,
+        /// Also run an access server for the first organization, with the tables of this TOML file
+        #[arg(long, value_name = "FILE")]
+        access_server: Option<PathBuf>,
+        /// The access server's loopback port
+        #[arg(long, value_name = "PORT", default_value_t = 7480, requires = "access_server")]
+        access_port: u16,
         #[command(flatten)]
         location: Location,
     },
@@ -101,7 +109,7 @@ struct DevNode {
 
 pub async fn run(command: Command, json: bool) -> Result<()> {
     match command {
-        Command::Up { organizations, nodes, location } => {
+        Command::Up { organizations, nodes, access_server, access_port, location } => {
             let directory = location.resolve_directory()?;
             if directory.join(STATE_FILE_NAME).exists() {
                 resume_federation(&DevState::load(&directory)?, organizations, nodes).await?;
@@ -114,13 +122,34 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
                     "cannot start the federation; `realmlog dev down` removes what was started",
                 )?;
             }
+            let DevOrganization { key_directory, nodes, .. } =
+                DevState::load(&directory)?.organizations.swap_remove(0);
+            if let Some(settings) = access_server {
+                stop_processes(&[dev_access_server::get_directory(&key_directory)]).await?;
+                let endpoints = Vec::from_iter(nodes.iter().map(|node| node.client_url.as_str()));
+                dev_access_server::configure_server(
+                    &key_directory,
+                    &endpoints,
+                    access_port,
+                    &settings,
+                )
+                .await?;
+            }
+            dev_access_server::resume_server(&key_directory).await?;
             print_status(&directory, json).await
         }
         Command::Status(location) => print_status(&location.resolve_directory()?, json).await,
         Command::Down { keep_data, location } => {
             let directory = location.resolve_directory()?;
             let state = DevState::load(&directory)?;
-            let stopped_node_count = stop_nodes(&state).await?;
+            stop_processes(&[dev_access_server::get_directory(
+                &state.organizations[0].key_directory,
+            )])
+            .await?;
+            let configs = state.load_configs()?.into_iter();
+            let stopped_node_count =
+                stop_processes(&Vec::from_iter(configs.map(|config| config.data_directory)))
+                    .await?;
             if !keep_data {
                 remove_files(&directory, &state)?;
             }
@@ -291,6 +320,9 @@ async fn print_status(directory: &Path, json: bool) -> Result<()> {
             println!("  node {index}  {}  {}", node.client_url, node.role);
         }
     }
+    if let Some(url) = dev_access_server::find_server_url(&state.organizations[0].key_directory)? {
+        println!("Access server of {}: {url}", state.organizations[0].name);
+    }
     println!("Files and logs: {}", directory.display());
     Ok(())
 }
@@ -301,25 +333,23 @@ async fn fetch_role(config: &NodeConfig) -> Result<String> {
     Ok(format!("{:?}", status.consensus.health.role).to_lowercase())
 }
 
-/// Kills the processes that hold the nodes' data locks, and returns their number.
-async fn stop_nodes(state: &DevState) -> Result<usize> {
-    let configs = state.load_configs()?;
-    let mut stopped_node_count = 0;
-    for config in &configs {
-        if let Some(process_id) = DataLock::find_owner(&config.data_directory)? {
+/// Kills the processes that hold the locks of `directories`, and returns their number.
+async fn stop_processes(directories: &[PathBuf]) -> Result<usize> {
+    let mut stopped_count = 0;
+    for directory in directories {
+        if let Some(process_id) = DataLock::find_owner(directory)? {
             let process_id =
                 Pid::from_raw(process_id.try_into()?).context("the process id is 0")?;
             match kill_process(process_id, Signal::KILL) {
                 Err(Errno::SRCH) => {}
-                result => result.map(|()| stopped_node_count += 1)?,
+                result => result.map(|()| stopped_count += 1)?,
             }
         }
     }
-    for config in &configs {
-        retry_until_ok(PROCESS_TIMEOUT, || async { DataLock::acquire(&config.data_directory) })
-            .await?;
+    for directory in directories.iter().filter(|directory| directory.exists()) {
+        retry_until_ok(PROCESS_TIMEOUT, || async { DataLock::acquire(directory) }).await?;
     }
-    Ok(stopped_node_count)
+    Ok(stopped_count)
 }
 
 fn remove_files(directory: &Path, state: &DevState) -> Result<()> {

@@ -1,5 +1,6 @@
 //! The `realmlog` command: parses arguments and dispatches to one module per command.
 
+mod access_server;
 mod archive;
 mod argument_secrets;
 mod audit;
@@ -8,6 +9,7 @@ mod audit_head;
 mod check;
 mod demo;
 mod dev;
+mod dev_access_server;
 mod disk;
 mod exit_status;
 mod offline_key;
@@ -63,6 +65,8 @@ enum Command {
     Check(check::Command),
     /// Run a node
     Server(server::Arguments),
+    /// Serve single sign-on, SCIM, remote MCP and workload identity
+    AccessServer(access_server::Arguments),
     /// Create an organization and its first node, offline
     Init(setup::init::Arguments),
     /// Create or join a consortium, and admit organizations to it
@@ -150,6 +154,7 @@ fn run_command(Cli { json, command }: Cli) -> Result<()> {
         Command::Check(command) => run_until_interrupted(check::run(command, json)),
         Command::Demo(arguments) => run_until_interrupted(demo::run(arguments, json)),
         Command::Server(arguments) => server::run(arguments),
+        Command::AccessServer(arguments) => access_server::run(arguments, json),
         Command::Init(arguments) => setup::init::run(arguments, json),
         Command::Consortium(command) => {
             run_until_interrupted(setup::consortium::run(command, json))

@@ -145,7 +145,7 @@ impl Write for RedactingWriter {
     }
 }
 
-fn install_logger(LogConfig { level, format }: LogConfig) {
+pub fn install_logger(LogConfig { level, format }: LogConfig) {
     let level = match level {
         LogLevel::Error => LevelFilter::ERROR,
         LogLevel::Warn => LevelFilter::WARN,

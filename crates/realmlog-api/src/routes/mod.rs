@@ -1,7 +1,6 @@
 //! The routes, and the OpenAPI document that is generated from the same declarations.
 
 mod audit;
-mod console;
 mod console_tokens;
 mod control;
 mod enrolment;
@@ -87,7 +86,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
         )
         .layer(axum::middleware::from_fn_with_state(state.clone(), record_denied_read))
         .with_state(state)
-        .merge(console::build_router())
+        .merge(realmlog_console::build_router(false).route_layer(Extension(StaticBody)))
         .merge(extra_routes)
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)

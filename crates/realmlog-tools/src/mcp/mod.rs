@@ -6,6 +6,7 @@ mod input;
 mod lenient;
 mod listings;
 mod parameters;
+mod progress;
 mod waiting;
 
 use std::time::Duration;
@@ -62,7 +63,11 @@ impl ServerHandler for AgentTools {
         request: CallToolRequestParams,
         context: RequestContext<RoleServer>,
     ) -> Result<CallToolResponse, ErrorData> {
-        self.run_cancellable_call(request, context).await
+        let progress = progress::report_progress(context.clone());
+        tokio::select! {
+            result = self.run_cancellable_call(request, context) => result,
+            never = progress => match never {},
+        }
     }
 
     async fn on_cancelled(

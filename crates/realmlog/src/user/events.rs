@@ -1,11 +1,10 @@
 //! `realmlog events` and `realmlog tail`.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use realmlog_client::files::{read_json_file, write_json_file};
 use realmlog_client::{
     AllRealmsItem, Client, DEFAULT_PAGE_ITEMS, EventOrder, EventQuery, EventView, InRealm,
     StaleReason, SubscriptionItem,
@@ -15,6 +14,7 @@ use realmlog_tools::queries::{parse_time, resolve_author, resolve_query};
 use serde_json::json;
 
 use super::Session;
+use super::cursor_file::CursorFile;
 use super::grant::format_grants;
 use crate::output::{
     escape_text, format_author, format_content, format_fields, format_name, format_table,
@@ -162,13 +162,8 @@ async fn follow_all_realms(
     session: &Session,
 ) -> Result<()> {
     let path = arguments.cursor_file.as_deref();
-    let cursors = match path {
-        Some(path) if path.try_exists()? && path.metadata()?.len() > 0 => load_cursors(path)?,
-        _ if arguments.from_start => BTreeMap::new(),
-        _ => client.get_current_cursors().await?,
-    };
-    let mut subscription = client.subscribe_to_all_realms(cursors.clone());
-    let mut cursor_file = CursorFile { path, cursors, has_changed: true };
+    let mut cursor_file = CursorFile::open(path, arguments.from_start, client).await?;
+    let mut subscription = client.subscribe_to_all_realms(cursor_file.get_cursors());
     let (mut remaining_count, mut reasons) =
         (arguments.count.unwrap_or(u64::MAX), StaleReasons::default());
     while remaining_count > 0 {
@@ -196,50 +191,12 @@ async fn follow_all_realms(
     cursor_file.save_cursors()
 }
 
-fn load_cursors(path: &Path) -> Result<BTreeMap<RealmId, Cursor>> {
-    let texts: BTreeMap<RealmId, String> = read_json_file(path)?;
-    texts.into_iter().map(|(realm, text)| Ok((realm, text.parse()?))).collect()
-}
-
-/// The cursors through which all events have been printed. It also saves them when an error or a
-/// signal drops it.
-struct CursorFile<'a> {
-    path: Option<&'a Path>,
-    cursors: BTreeMap<RealmId, Cursor>,
-    /// Whether `cursors` differs from the last attempt to save it.
-    has_changed: bool,
-}
-
-impl CursorFile<'_> {
-    fn set_cursor(&mut self, realm: RealmId, cursor: Option<Cursor>) {
-        self.cursors.extend(cursor.map(|cursor| (realm, cursor)));
-        self.has_changed = true;
-    }
-
-    fn save_cursors(&mut self) -> Result<()> {
-        self.has_changed = false;
-        let Some(path) = self.path else { return Ok(()) };
-        let texts = self.cursors.iter().map(|(realm, cursor)| (realm, cursor.to_string()));
-        Ok(write_json_file(path, &BTreeMap::from_iter(texts))?)
-    }
-}
-
-impl Drop for CursorFile<'_> {
-    fn drop(&mut self) {
-        if self.has_changed
-            && let Err(error) = self.save_cursors()
-        {
-            eprintln!("warning: cannot save --cursor-file: {}", escape_text(&error.to_string()));
-        }
-    }
-}
-
 /// The last stale reason of each realm, and under `None` that of the whole stream.
 #[derive(Default)]
-struct StaleReasons(BTreeMap<Option<RealmId>, Option<StaleReason>>);
+pub struct StaleReasons(BTreeMap<Option<RealmId>, Option<StaleReason>>);
 
 impl StaleReasons {
-    fn report_change(
+    pub fn report_change(
         &mut self,
         realm: Option<RealmId>,
         reason: Option<StaleReason>,

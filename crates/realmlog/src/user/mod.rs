@@ -4,14 +4,17 @@ mod circle;
 pub mod completions;
 mod console;
 mod context;
+mod cursor_file;
 mod decoding;
 mod enrolment;
 mod events;
 mod explain;
+mod forward;
 mod grant;
 mod identity;
 mod input;
 mod key;
+mod login;
 mod mcp;
 mod member;
 mod message;
@@ -33,6 +36,8 @@ pub use self::session::{Session, SessionArguments};
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Sign in at an access server, as a person or a workload
+    Login(login::Arguments),
     /// Show the credential's identity and delegation chain
     Whoami(SessionArguments),
     /// Show the node's station health and peer lag
@@ -57,6 +62,8 @@ pub enum Command {
     Events(Single<events::ListArguments>),
     /// Print events as they commit
     Tail(Single<events::TailArguments>),
+    /// Deliver the events of all your realms to a webhook
+    Forward(Single<forward::Arguments>),
     /// Say whether an action is allowed, and why not
     Explain(Single<explain::Arguments>),
     /// Issue, list, renew or revoke grants
@@ -96,6 +103,12 @@ pub struct Group<T: Subcommand> {
 pub async fn run(command: Command, json: bool) -> Result<()> {
     let open = |arguments| Session::new(arguments, json);
     match command {
+        Command::Login(arguments) => {
+            login::sign_in(arguments, crate::output::Output { json }).await
+        }
+        Command::Forward(single) => {
+            forward::forward_events(single.arguments, &open(single.session)).await
+        }
         Command::Whoami(session) => identity::print_identity(&open(session)).await,
         Command::Status(session) => status::print_status(&open(session)).await,
         Command::Realm(group) => realm::run(group.command, &open(group.session)).await,

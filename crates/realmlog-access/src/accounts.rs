@@ -1,0 +1,159 @@
+//! Accounts, and the unique indexes by which they are found.
+//!
+//! An index record names an account, and counts only while that account has its key. So a write
+//! that ends between two records leaves nothing to repair.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use realmlog_protocol::{ExpectedVersion, Hash, PersonId, PublicKey};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::error::{AccessError, Result};
+use crate::keys::hash_text;
+use crate::store::{Entry, Store};
+
+pub const ACCOUNT_PREFIX: &str = "account/";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AccountState {
+    Active,
+    /// Active, but the person's revocation may not have been lifted yet.
+    Restoring,
+    Inactive,
+    Deleted,
+}
+
+/// A person of the organization, as the identity provider or a workload rule knows them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    pub id: String,
+    pub name: String,
+    pub state: AccountState,
+    pub is_workload: bool,
+    /// The issuer and the subject that have signed in.
+    pub subject: Option<(String, String)>,
+    pub external_id: Option<String>,
+    /// The other SCIM attributes. No decision depends on them.
+    pub profile: Map<String, Value>,
+    pub person: PersonId,
+    /// With `identity_nonce`, the preimage of `person`.
+    pub enrolling_key: Option<PublicKey>,
+    #[serde(with = "hex")]
+    pub identity_nonce: [u8; 16],
+}
+
+/// A value that at most one account has.
+#[derive(Clone, Copy)]
+pub enum AccountKey<'a> {
+    Name(&'a str),
+    Subject(&'a (String, String)),
+    ExternalId(&'a str),
+    Person(PersonId),
+}
+
+impl AccountKey<'_> {
+    fn build_record_key(self) -> String {
+        match self {
+            Self::Name(name) => format!("name/{}", hash_text(&name.to_ascii_lowercase())),
+            Self::Subject(subject) => {
+                format!("subject/{}", hash_text(&serde_json::json!(subject).to_string()))
+            }
+            Self::ExternalId(id) => format!("external-id/{}", hash_text(id)),
+            Self::Person(person) => format!("person/{person}"),
+        }
+    }
+}
+
+impl Account {
+    pub fn is_active(&self) -> bool {
+        matches!(self.state, AccountState::Active | AccountState::Restoring)
+    }
+
+    pub fn is_scim_user(&self) -> bool {
+        !self.is_workload && self.state != AccountState::Deleted
+    }
+
+    pub fn list_index_keys(&self) -> Vec<String> {
+        let keys = [
+            Some(AccountKey::Name(&self.name)),
+            self.subject.as_ref().map(AccountKey::Subject),
+            self.external_id.as_deref().map(AccountKey::ExternalId),
+            Some(AccountKey::Person(self.person)),
+        ];
+        let keys = keys.into_iter().flatten().filter(|_| self.state != AccountState::Deleted);
+        keys.map(AccountKey::build_record_key).collect()
+    }
+}
+
+/// All SCIM users, and the hash of the state realm's commit at which they were listed.
+pub type UserListing = tokio::sync::Mutex<Option<(Hash, Arc<Vec<Account>>)>>;
+
+impl Store {
+    pub async fn read_account(&self, id: &str) -> Result<Entry<Account>> {
+        Ok(self.read_entry(format!("{ACCOUNT_PREFIX}{id}")).await?)
+    }
+
+    /// Returns the account that has `key`, and its version.
+    pub async fn find_account(
+        &self,
+        key: AccountKey<'_>,
+    ) -> Result<Option<(Account, ExpectedVersion)>> {
+        let index = self.read_entry::<String>(key.build_record_key()).await?;
+        let Some(id) = &index.value else { return Ok(None) };
+        let Entry { value, version, .. } = self.read_account(id).await?;
+        let account = value.filter(|account| account.list_index_keys().contains(&index.key));
+        Ok(account.map(|account| (account, version)))
+    }
+
+    /// Replaces `previous`, which was read at `version`. Returns false after a concurrent change.
+    pub async fn save_account(
+        &self,
+        account: &Account,
+        previous: Option<&Account>,
+        version: ExpectedVersion,
+    ) -> Result<bool> {
+        let previous_keys = previous.map(Account::list_index_keys).unwrap_or_default();
+        let new_keys = account.list_index_keys().into_iter();
+        let new_keys = new_keys.filter(|key| !previous_keys.contains(key));
+        let claims = Vec::from_iter(new_keys.map(|key| self.claim_index(key, &account.id)));
+        let key = format!("{ACCOUNT_PREFIX}{}", account.id);
+        Ok(!futures::future::try_join_all(claims).await?.contains(&false)
+            && self.write_value(&key, version, account).await?)
+    }
+
+    /// Points the index record `key` to account `id`. Returns false after a concurrent change.
+    async fn claim_index(&self, key: String, id: &str) -> Result<bool> {
+        if self.write_value(&key, ExpectedVersion::Absent, &id).await? {
+            return Ok(true);
+        }
+        let index = self.read_entry::<String>(key).await?;
+        if let Some(other_id) = index.value.filter(|other_id| other_id != id) {
+            let other = self.read_account(&other_id).await?;
+            if other.value.as_ref().is_some_and(|it| it.list_index_keys().contains(&index.key)) {
+                let attribute = index.key.split('/').next().unwrap_or_default();
+                let message = format!("account {other_id} already has this {attribute}");
+                return Err(AccessError::new(StatusCode::CONFLICT, "uniqueness", message));
+            }
+            // The new version fails a write of that account that has claimed the key and is still running.
+            if !self.write_value(&other.key, other.version, &other.value).await? {
+                return Ok(false);
+            }
+        }
+        Ok(self.write_value(&index.key, index.version, &id).await?)
+    }
+
+    /// Returns all SCIM users in order of id. The pages of one listing share a `cache`.
+    pub async fn list_users(&self, cache: &UserListing) -> Result<Arc<Vec<Account>>> {
+        let commit_hash = self.client.get_station_head(self.realm).await?.commit_hash;
+        let mut cache = cache.lock().await;
+        if let Some((_, users)) = cache.as_ref().filter(|(hash, _)| *hash == commit_hash) {
+            return Ok(users.clone());
+        }
+        let entries = self.list_entries::<Account>(ACCOUNT_PREFIX).await?.into_iter();
+        let users = entries.filter_map(|entry| entry.value).filter(Account::is_scim_user);
+        Ok(cache.insert((commit_hash, Arc::new(users.collect()))).1.clone())
+    }
+}

@@ -1,0 +1,28 @@
+//! The access server, which `docs/access.md` describes. It uses only the public API, through the SDK.
+
+mod accounts;
+pub mod administration;
+mod config;
+mod console;
+mod directory;
+mod error;
+mod http_client;
+mod issuer;
+mod keys;
+mod listener;
+pub mod login;
+mod mcp;
+mod oauth;
+mod offboarding;
+mod pages;
+mod rate_limit;
+mod scim;
+mod server;
+mod sessions;
+mod sign_in;
+mod store;
+mod workload;
+
+pub use self::config::{CONFIG_FILE_NAME, Config};
+pub use self::http_client::{create_http_client, parse_secure_url};
+pub use self::server::run_server;

@@ -1,0 +1,299 @@
+//! The token and revocation endpoints.
+
+use std::time::Duration;
+
+use axum::{Form, Json};
+use realmlog_client::{Client, Credential, GrantRequest, get_current_time, get_time_after};
+use realmlog_protocol::{EvidenceBundle, ExpectedVersion, PublicKey, Timestamp};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::{AuthorizationCode, Consent};
+use crate::directory::{MAX_WRITE_ATTEMPTS, is_grant_live, issue_grant, report_contention};
+use crate::error::{AccessError, Result};
+use crate::keys::{Claims, decode_bundle, encode_bundle, hash_text, is_same_secret};
+use crate::server::{Server, State};
+use crate::sessions::get_last_grant;
+use crate::store::{Entry, build_temporary_key};
+
+pub const TOKEN_EXCHANGE_GRANT: &str = "urn:ietf:params:oauth:grant-type:token-exchange";
+pub const JWT_TOKEN_TYPE: &str = "urn:ietf:params:oauth:token-type:jwt";
+const ID_TOKEN_TYPE: &str = "urn:ietf:params:oauth:token-type:id_token";
+const ACCESS_TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
+/// For this long a client may repeat a refresh whose response it has lost.
+const REFRESH_GRACE_MS: u64 = 60_000;
+
+#[derive(Deserialize)]
+pub struct TokenRequest {
+    grant_type: String,
+    client_id: Option<String>,
+    code: Option<String>,
+    code_verifier: Option<String>,
+    redirect_uri: Option<String>,
+    resource: Option<String>,
+    refresh_token: Option<String>,
+    subject_token: Option<String>,
+    subject_token_type: Option<String>,
+    public_key: Option<PublicKey>,
+}
+
+/// The answer to a caller that has its own key: with that key, a credential and a context.
+#[derive(Serialize, Deserialize)]
+pub struct GrantResponse {
+    /// The base64 of the grant's bundle.
+    pub access_token: String,
+    pub token_type: String,
+    pub issued_token_type: String,
+    pub expires_in: u64,
+    pub name: String,
+    pub endpoints: Vec<String>,
+    pub ca_certificate: Option<String>,
+}
+
+/// The stored state of a hosted agent. Its key derives from the record's key.
+#[derive(Serialize, Deserialize)]
+struct Connection {
+    client_id: String,
+    bundle: String,
+    /// Of the only refresh token that is current.
+    generation: u64,
+    refreshed_at: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AccessToken {
+    pub connection_key: String,
+    expires_at: Timestamp,
+}
+
+impl Claims for AccessToken {
+    const PURPOSE: &str = "MCP access token";
+
+    fn get_expiry(&self) -> Timestamp {
+        self.expires_at
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct RefreshToken {
+    connection_key: String,
+    generation: u64,
+    expires_at: Timestamp,
+}
+
+impl Claims for RefreshToken {
+    const PURPOSE: &str = "MCP refresh token";
+
+    fn get_expiry(&self) -> Timestamp {
+        self.expires_at
+    }
+}
+
+fn refuse_grant(message: impl ToString) -> AccessError {
+    AccessError::invalid("invalid_grant", message)
+}
+
+fn require_parameter<'a, T>(name: &str, value: &'a Option<T>) -> Result<&'a T> {
+    value
+        .as_ref()
+        .ok_or_else(|| AccessError::invalid("invalid_request", format!("{name} is missing")))
+}
+
+fn count_remaining_seconds(expires_at: Timestamp) -> u64 {
+    expires_at.saturating_sub(get_current_time()) / 1000
+}
+
+pub async fn issue_token(server: State, Form(request): Form<TokenRequest>) -> Result<Json<Value>> {
+    let result = match request.grant_type.as_str() {
+        "authorization_code" => server.redeem_code(&request).await,
+        "refresh_token" => server.refresh_tokens(&request).await,
+        TOKEN_EXCHANGE_GRANT => server.exchange_token(&request).await,
+        _ => Err(AccessError::invalid("unsupported_grant_type", "grant_type is not supported")),
+    };
+    result
+        .map(Json)
+        .map_err(|error| if error.code == "access_denied" { refuse_grant(error) } else { error })
+}
+
+#[derive(Deserialize)]
+pub struct RevocationRequest {
+    token: String,
+}
+
+/// Revokes the agent of either of its tokens. An invalid token is no error (RFC 7009).
+pub async fn revoke_token(
+    server: State,
+    Form(RevocationRequest { token }): Form<RevocationRequest>,
+) -> Result<()> {
+    let secret = &server.directory.secret;
+    let access_key = secret.verify_token(&token).map(|token: AccessToken| token.connection_key);
+    let refresh_key = secret.verify_token(&token).map(|token: RefreshToken| token.connection_key);
+    if let Some(key) = access_key.or(refresh_key)
+        && let Some(agent) = server.load_agent(&key).await?
+    {
+        server.revoke_grant(agent.credential().grant_id()).await?;
+    }
+    Ok(())
+}
+
+impl Server {
+    async fn redeem_code(&self, request: &TokenRequest) -> Result<Value> {
+        self.check_resource(request.resource.as_deref())?;
+        let (directory, store) = (&self.directory, &self.directory.store);
+        let code = directory
+            .secret
+            .verify_token::<AuthorizationCode>(require_parameter("code", &request.code)?);
+        let code = code.ok_or_else(|| refuse_grant("the code is invalid or has expired"))?;
+        let challenge = hash_text(require_parameter("code_verifier", &request.code_verifier)?);
+        let Entry { key, value, version } =
+            store.read_entry::<Consent>(build_temporary_key(code.expires_at, &code.id)).await?;
+        let consent = value.filter(|consent| {
+            request.client_id.as_ref() == Some(&consent.client_id)
+                && request.redirect_uri.as_ref().is_none_or(|uri| *uri == consent.redirect_uri)
+                && is_same_secret(&challenge, &consent.code_challenge)
+        });
+        let mut consent = consent.ok_or_else(|| {
+            refuse_grant("client_id, redirect_uri or code_verifier does not match the code")
+        })?;
+        if let Some(grant_id) = consent.grant {
+            self.revoke_grant(grant_id).await?;
+        }
+        let (account, host) =
+            self.load_unrevoked_host(&consent.account_id, consent.revocation_count).await?;
+        let (issuer, grant, connection_key) = match consent.agent.clone() {
+            Some(terms) => {
+                let mut grant =
+                    terms.apply_to(GrantRequest::agent(&consent.client_name, PublicKey::ZERO));
+                let connection_key =
+                    build_temporary_key(grant.terms.expires_at.unwrap_or_default(), &code.id);
+                grant.terms.subject_key =
+                    directory.secret.derive_agent_key(&connection_key).public_key();
+                grant.terms.delegation_depth = Some(0);
+                (host, grant, Some(connection_key))
+            }
+            None => {
+                let public_key = *require_parameter("public_key", &request.public_key)?;
+                let expires_at = get_time_after(self.get_provider()?.0.session_lifetime);
+                let (issuer, grant) = directory.request_device_grant(
+                    &account,
+                    &host,
+                    "command line",
+                    public_key,
+                    expires_at,
+                );
+                (issuer, grant, None)
+            }
+        };
+        if std::mem::replace(&mut consent.is_redeemed, true)
+            || !store.write_value(&key, version, &consent).await?
+        {
+            return Err(refuse_grant("the code has been used"));
+        }
+        let bundle = issue_grant(&issuer, grant).await?;
+        consent.grant = Some(get_last_grant(&bundle)?.compute_id());
+        store.write_value(&key, ExpectedVersion::Any, &consent).await?;
+        let Some(connection_key) = connection_key else {
+            return Ok(self.describe_grant(account.name, &bundle));
+        };
+        let connection = Connection {
+            client_id: consent.client_id,
+            bundle: encode_bundle(&bundle),
+            generation: 0,
+            refreshed_at: 0,
+        };
+        store.write_value(&connection_key, ExpectedVersion::Absent, &connection).await?;
+        let expires_at = bundle.find_expiry().unwrap_or(Timestamp::MAX);
+        Ok(self.describe_tokens(RefreshToken { connection_key, generation: 0, expires_at }))
+    }
+
+    /// Replaces a refresh token. The use of a replaced one shows that it was copied, and revokes the agent.
+    async fn refresh_tokens(&self, request: &TokenRequest) -> Result<Value> {
+        self.check_resource(request.resource.as_deref())?;
+        let (secret, store) = (&self.directory.secret, &self.directory.store);
+        let token = secret.verify_token::<RefreshToken>(require_parameter(
+            "refresh_token",
+            &request.refresh_token,
+        )?);
+        let token =
+            token.ok_or_else(|| refuse_grant("the refresh token is invalid or has expired"))?;
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let Entry { key, value, version } =
+                store.read_entry::<Connection>(token.connection_key.clone()).await?;
+            let connection = value
+                .filter(|connection| request.client_id.as_ref() == Some(&connection.client_id));
+            let mut connection = connection
+                .ok_or_else(|| refuse_grant("the refresh token is of another client_id"))?;
+            let agent = self.create_agent(&key, &connection)?;
+            if !is_grant_live(&agent).await? {
+                return Err(refuse_grant("the agent has been revoked"));
+            }
+            let (generation, now) = (token.generation + 1, get_current_time());
+            if connection.generation == token.generation {
+                (connection.generation, connection.refreshed_at) = (generation, now);
+                if !store.write_value(&key, version, &connection).await? {
+                    continue;
+                }
+            } else if connection.generation != generation
+                || now > connection.refreshed_at + REFRESH_GRACE_MS
+            {
+                self.revoke_grant(agent.credential().grant_id()).await?;
+                return Err(refuse_grant(
+                    "the refresh token had been replaced, so the agent is now revoked",
+                ));
+            }
+            return Ok(self.describe_tokens(RefreshToken { generation, ..token }));
+        }
+        Err(report_contention())
+    }
+
+    async fn exchange_token(&self, request: &TokenRequest) -> Result<Value> {
+        if ![JWT_TOKEN_TYPE, ID_TOKEN_TYPE].contains(
+            &require_parameter("subject_token_type", &request.subject_token_type)?.as_str(),
+        ) {
+            return Err(AccessError::invalid(
+                "invalid_request",
+                format!("subject_token_type must be {JWT_TOKEN_TYPE}"),
+            ));
+        }
+        let token = require_parameter("subject_token", &request.subject_token)?;
+        let (name, bundle) = self
+            .grant_workload(token, *require_parameter("public_key", &request.public_key)?)
+            .await?;
+        Ok(self.describe_grant(name, &bundle))
+    }
+
+    /// Returns the hosted agent whose state is the record `connection_key`. Its grant may have ended.
+    pub async fn load_agent(&self, connection_key: &str) -> Result<Option<Client>> {
+        let connection = self.directory.store.read_entry(connection_key.to_owned()).await?.value;
+        connection.map(|connection| self.create_agent(connection_key, &connection)).transpose()
+    }
+
+    fn create_agent(&self, connection_key: &str, connection: &Connection) -> Result<Client> {
+        let key = self.directory.secret.derive_agent_key(connection_key);
+        Ok(self.directory.create_client(Credential::new(key, decode_bundle(&connection.bundle)?)?))
+    }
+
+    fn describe_tokens(&self, refresh_token: RefreshToken) -> Value {
+        let expires_at = get_time_after(ACCESS_TOKEN_LIFETIME).min(refresh_token.expires_at);
+        let access_token =
+            AccessToken { connection_key: refresh_token.connection_key.clone(), expires_at };
+        json!({
+            "access_token": self.directory.secret.sign_token(&access_token),
+            "refresh_token": self.directory.secret.sign_token(&refresh_token),
+            "token_type": "Bearer",
+            "expires_in": count_remaining_seconds(expires_at),
+        })
+    }
+
+    fn describe_grant(&self, name: String, bundle: &EvidenceBundle) -> Value {
+        json!(GrantResponse {
+            access_token: encode_bundle(bundle),
+            token_type: "N_A".to_owned(),
+            issued_token_type: "urn:realmlog:token-type:bundle".to_owned(),
+            expires_in: count_remaining_seconds(bundle.find_expiry().unwrap_or(Timestamp::MAX)),
+            name,
+            endpoints: self.config.endpoints.clone(),
+            ca_certificate: self.node_ca_certificate.clone(),
+        })
+    }
+}

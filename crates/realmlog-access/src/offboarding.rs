@@ -1,0 +1,149 @@
+//! Revokes the person of a deactivated account, and ends their memberships in the background.
+
+use futures::{StreamExt, stream};
+use realmlog_client::get_current_time;
+use realmlog_protocol::{
+    ControlAction, ErrorCode, ExpectedVersion, PersonId, SigningKey, Timestamp,
+};
+use realmlog_tools::offboarding::{RealmPlan, offboard_realms, restrict_request};
+use serde::{Deserialize, Serialize};
+
+use crate::accounts::Account;
+use crate::directory::{Directory, MAX_WRITE_ATTEMPTS, report_contention};
+use crate::error::Result;
+use crate::store::Entry;
+
+const TASK_PREFIX: &str = "offboarding/";
+/// Lets the request that created a task revoke the person first.
+const FIRST_ATTEMPT_DELAY_MS: u64 = 1_000;
+const MIN_RETRY_DELAY_MS: u64 = 4_000;
+const MAX_RETRY_DELAY_MS: u64 = 6 * 60 * 60 * 1000;
+/// A task precedes the deactivation of its account, by less than this.
+const MAX_DEACTIVATION_DELAY_MS: u64 = 10 * 60 * 1000;
+const MAX_CONCURRENT_TASKS: usize = 16;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Task {
+    account_id: String,
+    person: PersonId,
+    created_at: Timestamp,
+    attempt_count: u32,
+    next_attempt_at: Timestamp,
+}
+
+impl Directory {
+    /// Call it before saving the deactivation, so that any instance can complete that.
+    pub async fn schedule_offboarding(&self, account: &Account) -> Result<()> {
+        let created_at = get_current_time();
+        let task = Task {
+            account_id: account.id.clone(),
+            person: account.person,
+            created_at,
+            attempt_count: 0,
+            next_attempt_at: created_at + FIRST_ATTEMPT_DELAY_MS,
+        };
+        let key = format!("{TASK_PREFIX}{}", account.id);
+        Ok(self.store.write_value(&key, ExpectedVersion::Any, &task).await.map(drop)?)
+    }
+
+    /// Revokes `person` unless their account is active, and returns that inactive account.
+    ///
+    /// `is_fence` also repeats a revocation that is in force, which fails a restoration in progress.
+    pub async fn revoke_inactive_person(
+        &self,
+        account_id: &str,
+        person: PersonId,
+        is_fence: bool,
+    ) -> Result<Option<Account>> {
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            // A reactivation after the read of the account follows a revocation with this count,
+            // which makes the one below a repetition without effect.
+            let status = self.enroller.get_person_status(person).await?;
+            let account = self.store.read_account(account_id).await?.value;
+            let account = account.filter(|account| !account.is_active());
+            if account.is_none() || (status.is_revoked && !is_fence) {
+                return Ok(account);
+            }
+            let action =
+                ControlAction::RevokePerson { person, revocation_count: status.revocation_count };
+            match self.enroller.commit_control_action(action).await {
+                Err(error) if error.code() == ErrorCode::VersionConflict => {}
+                result => return Ok(result.map(|_| account)?),
+            }
+        }
+        Err(report_contention())
+    }
+
+    /// Makes one attempt at each offboarding that is due.
+    pub async fn continue_offboardings(&self, keep_memberships: bool) -> Result<()> {
+        let entries = self.store.list_entries::<Task>(TASK_PREFIX).await?;
+        let run_task = |entry: Entry<Task>| async move {
+            let key = entry.key.clone();
+            if let Err(error) = self.attempt_task(entry, keep_memberships).await {
+                tracing::warn!("{key} is unfinished and will be repeated: {error}");
+            }
+        };
+        stream::iter(entries).for_each_concurrent(MAX_CONCURRENT_TASKS, run_task).await;
+        Ok(())
+    }
+
+    async fn attempt_task(&self, entry: Entry<Task>, keep_memberships: bool) -> Result<()> {
+        let now = get_current_time();
+        let Some(mut task) = entry.value.filter(|task| task.next_attempt_at <= now) else {
+            return Ok(());
+        };
+        // Until the revocation is in force, every pass repeats it without a delay.
+        let Some(account) =
+            self.revoke_inactive_person(&task.account_id, task.person, false).await?
+        else {
+            if now > task.created_at + MAX_DEACTIVATION_DELAY_MS {
+                self.store.delete_value(&entry.key, entry.version).await?;
+            }
+            return Ok(());
+        };
+        task.next_attempt_at =
+            now + (MIN_RETRY_DELAY_MS << task.attempt_count.min(16)).min(MAX_RETRY_DELAY_MS);
+        task.attempt_count += 1;
+        if self.store.write_value(&entry.key, entry.version, &task).await?
+            && self.end_memberships(&account, keep_memberships).await?
+        {
+            let current = self.store.read_entry::<Task>(entry.key).await?;
+            if current.value.is_some_and(|current| current.created_at == task.created_at) {
+                self.store.delete_value(&current.key, current.version).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether nothing remains that a later attempt could do.
+    async fn end_memberships(&self, account: &Account, keep_memberships: bool) -> Result<bool> {
+        let Account { name, person, .. } = account;
+        if !self.is_enroller_of(account) {
+            tracing::warn!(
+                "{name:?} is revoked; to end their memberships, run `realmlog person offboard {person} --root-key FILE`"
+            );
+            return Ok(true);
+        }
+        let key = SigningKey::generate();
+        let mut request = restrict_request(account.request_grant(key.public_key()));
+        // The name may belong to another account by now.
+        request.name = None;
+        let client = self.create_client(self.enroller.issue_credential(key, request).await?);
+        // A restoration after this read revokes the temporary key.
+        if self.store.read_account(&account.id).await?.value.is_some_and(|it| it.is_active()) {
+            client.revoke_grant(client.credential().grant_id()).await?;
+            return Ok(true);
+        }
+        let plan = RealmPlan { new_owner: None, keep_memberships };
+        let departure = offboard_realms(&client, plan, |_| ()).await?;
+        for outcome in &departure.outcomes {
+            if let Some(error) = &outcome.error {
+                tracing::warn!(
+                    "{name:?} is revoked but remains in realm {}: {error}; see `realmlog person offboard {person} --root-key FILE`",
+                    outcome.realm
+                );
+            }
+        }
+        Ok(departure.is_complete())
+    }
+}

@@ -1,0 +1,164 @@
+//! Assembles one instance: its state, routes and background work.
+
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Request};
+use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderMap, HeaderValue};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+
+use crate::accounts::UserListing;
+use crate::config::Config;
+use crate::directory::Directory;
+use crate::error::AccessError;
+use crate::http_client::{PublicClient, create_http_client, create_node_client};
+use crate::issuer::Issuer;
+use crate::keys::KEYS_FILE_NAME;
+use crate::mcp::HostedAgents;
+use crate::rate_limit::{RateLimiter, limit_requests};
+use crate::sign_in::{self, Provider};
+use crate::{console, listener, mcp, oauth, scim, workload};
+
+const MAX_BODY_BYTES: usize = 64 << 10;
+/// It bounds a slow upload too. MCP calls are exempt.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+const OFFBOARDING_INTERVAL: Duration = Duration::from_secs(1);
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(10 * 60);
+
+pub type State = axum::extract::State<&'static Server>;
+
+pub struct Server {
+    pub config: Config,
+    pub directory: Directory,
+    pub provider: Option<Provider>,
+    /// One for each of `config.workloads`.
+    pub workload_issuers: Vec<Issuer>,
+    pub scim_token: Option<String>,
+    pub node_ca_certificate: Option<String>,
+    /// For URLs of the configuration and of the issuers that it names.
+    pub http_client: reqwest::Client,
+    pub public_client: PublicClient,
+    pub node_client: reqwest::Client,
+    /// Of the endpoint that gets the console's next request.
+    pub node_index: AtomicUsize,
+    pub rate_limiter: RateLimiter,
+    pub user_listing: UserListing,
+    pub hosted_agents: HostedAgents,
+}
+
+impl Server {
+    fn new(config: Config) -> Result<Self> {
+        let http_client = create_http_client(
+            config.read_optional_file(&config.issuer_ca_certificate)?.as_deref(),
+        )?;
+        let create_issuer = |url: &str, jwks_file| {
+            Issuer::new(url, config.read_optional_file(jwks_file)?, http_client.clone())
+                .with_context(|| format!("issuer {url:?}"))
+        };
+        let provider = config.oidc.as_ref().map(|oidc| {
+            let client_secret = config.read_optional_file(&oidc.client_secret_file)?;
+            anyhow::Ok(Provider { issuer: create_issuer(&oidc.issuer, &None)?, client_secret })
+        });
+        let workload_issuers =
+            config.workloads.iter().map(|rule| create_issuer(&rule.issuer, &rule.jwks_file));
+        let node_ca_certificate = config.read_optional_file(&config.ca_certificate)?;
+        Ok(Self {
+            directory: Directory::load(
+                &config.create_connection()?,
+                &config.directory.join(KEYS_FILE_NAME),
+            )?,
+            provider: provider.transpose()?,
+            workload_issuers: workload_issuers.collect::<Result<_>>()?,
+            scim_token: config.read_scim_token()?,
+            public_client: PublicClient::new()?,
+            node_client: create_node_client(node_ca_certificate.as_deref())?,
+            node_index: AtomicUsize::new(0),
+            rate_limiter: RateLimiter::new(),
+            user_listing: UserListing::default(),
+            hosted_agents: HostedAgents::default(),
+            node_ca_certificate,
+            http_client,
+            config,
+        })
+    }
+}
+
+/// Serves until it is dropped or fails.
+pub async fn run_server(config: Config) -> Result<()> {
+    let server: &'static Server = Box::leak(Box::new(Server::new(config)?));
+    server.directory.enroller.get_own_chain().await.context("cannot use the enrolling key")?;
+    workload::enrol_workloads(server).await?;
+    let keep_memberships = server.config.scim.as_ref().is_some_and(|scim| scim.keep_memberships);
+    let continue_offboardings = repeat_task("offboarding", OFFBOARDING_INTERVAL, async || {
+        server.directory.continue_offboardings(keep_memberships).await
+    });
+    let delete_expired_state = repeat_task("cleanup", CLEANUP_INTERVAL, async || {
+        server.hosted_agents.remove_idle_agents();
+        Ok(server.directory.store.delete_expired_records().await?)
+    });
+    tokio::select! {
+        result = listener::serve_connections(&server.config, build_router(server)) => result,
+        _ = futures::future::join(continue_offboardings, delete_expired_state) => Ok(()),
+    }
+}
+
+async fn repeat_task(
+    name: &str,
+    interval: Duration,
+    task: impl AsyncFn() -> crate::error::Result<()>,
+) {
+    loop {
+        if let Err(error) = task().await {
+            tracing::warn!("the {name} task will be repeated: {error}");
+        }
+        tokio::time::sleep(interval).await;
+    }
+}
+
+fn build_router(server: &'static Server) -> Router {
+    let unauthenticated = Router::new()
+        .route("/sign-in", get(sign_in::start_console_sign_in))
+        .route(sign_in::CALLBACK_PATH, get(sign_in::finish_sign_in))
+        .route("/ready", get(check_readiness))
+        .merge(oauth::build_router())
+        .route_layer(middleware::from_fn_with_state(server, limit_requests));
+    let mut router = unauthenticated
+        .merge(console::build_router(server))
+        .merge(scim::build_router(server))
+        .layer(middleware::from_fn(limit_duration));
+    if server.config.mcp.is_some() {
+        router = router.merge(mcp::build_router());
+    }
+    router
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .with_state(server)
+        .merge(realmlog_console::build_router(true))
+        .layer(middleware::map_response(add_headers))
+}
+
+async fn check_readiness(server: State) -> crate::error::Result<&'static str> {
+    let result = server.directory.enroller.get_own_chain().await;
+    result.map(|_| "ready\n").map_err(AccessError::unavailable)
+}
+
+async fn limit_duration(request: Request, next: Next) -> Response {
+    let response = tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await;
+    response
+        .unwrap_or_else(|_| AccessError::unavailable("the request has timed out").into_response())
+}
+
+async fn add_headers(mut response: Response) -> Response {
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
+
+pub fn find_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+}

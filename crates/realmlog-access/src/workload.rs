@@ -1,0 +1,126 @@
+//! Gives a CI job or a pod a short agent grant for the token of its platform.
+
+use anyhow::{Context, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use realmlog_client::GrantRequest;
+use realmlog_protocol::{EvidenceBundle, PublicKey, Selection};
+use serde_json::Value;
+
+use crate::accounts::{Account, AccountKey};
+use crate::config::WorkloadRule;
+use crate::directory::{MAX_WRITE_ATTEMPTS, check_name, issue_grant, report_contention};
+use crate::error::{AccessError, Result};
+use crate::oauth::build_scope;
+use crate::server::Server;
+
+const MAX_NAME_BYTES: usize = 256;
+
+/// `pattern` is an exact value, or a prefix that is followed by `*`.
+fn matches_pattern(pattern: &str, value: &Value) -> bool {
+    value.as_str().is_some_and(|value| {
+        pattern.strip_suffix('*').map_or(value == pattern, |prefix| value.starts_with(prefix))
+    })
+}
+
+/// Does not check the audience, which the verification does.
+fn matches_rule(rule: &WorkloadRule, claims: &Value) -> bool {
+    let get_claim =
+        |name: &str| if name.starts_with('/') { claims.pointer(name) } else { claims.get(name) };
+    claims["iss"] == *rule.issuer
+        && matches_pattern(&rule.subject, &claims["sub"])
+        && rule.claims.iter().all(|(name, pattern)| {
+            get_claim(name).is_some_and(|value| matches_pattern(pattern, value))
+        })
+}
+
+fn decode_unverified_claims(token: &str) -> Option<Value> {
+    serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?).ok()
+}
+
+/// Enrols each rule's service person, so that others can invite them.
+pub async fn enrol_workloads(server: &Server) -> anyhow::Result<()> {
+    for WorkloadRule { name, .. } in &server.config.workloads {
+        let account = server
+            .load_workload_account(name)
+            .await
+            .with_context(|| format!("workload {name:?}"))?;
+        ensure!(account.is_workload, "workload {name:?} has the name of a user");
+        match server.directory.load_host(&account).await {
+            Ok(_) => tracing::info!("workload {name:?} is person {}", account.person),
+            Err(error) => tracing::warn!("workload {name:?} gets no grants: {error}"),
+        }
+    }
+    Ok(())
+}
+
+impl Server {
+    async fn load_workload_account(&self, name: &str) -> Result<Account> {
+        check_name(name)?;
+        let (directory, store) = (&self.directory, &self.directory.store);
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            if let Some((account, _)) = store.find_account(AccountKey::Name(name)).await? {
+                return Ok(account);
+            }
+            // Instances that start together derive the same account.
+            let id = hex::encode(&directory.secret.derive_bytes("workload id", name)[..16]);
+            let entry = store.read_account(&id).await?;
+            let account = Account { is_workload: true, ..directory.build_account(id, name) };
+            store.save_account(&account, None, entry.version).await?;
+        }
+        Err(report_contention())
+    }
+
+    /// Grants `key` under the first rule that `token` satisfies, and returns the rule's name.
+    pub async fn grant_workload(
+        &self,
+        token: &str,
+        key: PublicKey,
+    ) -> Result<(String, EvidenceBundle)> {
+        let unverified_claims = decode_unverified_claims(token).unwrap_or_default();
+        for (rule, issuer) in self.config.workloads.iter().zip(&self.workload_issuers) {
+            if !matches_rule(rule, &unverified_claims) {
+                continue;
+            }
+            match issuer.verify_token(token, &rule.audience, None).await {
+                Ok(claims) if matches_rule(rule, &claims) => {
+                    let subject = claims["sub"].as_str().unwrap_or_default();
+                    return Ok((
+                        rule.name.clone(),
+                        self.issue_workload_agent(rule, subject, key).await?,
+                    ));
+                }
+                Err(error) if error.status.is_server_error() => return Err(error),
+                result => tracing::info!(
+                    "workload {:?} refuses a token: {:?}",
+                    rule.name,
+                    result.err().map(|error| error.message)
+                ),
+            }
+        }
+        // The cause stays in the log, because it would tell anyone which subjects have a rule.
+        Err(AccessError::denied("no workload rule accepts the token"))
+    }
+
+    async fn issue_workload_agent(
+        &self,
+        rule: &WorkloadRule,
+        subject: &str,
+        key: PublicKey,
+    ) -> Result<EvidenceBundle> {
+        let host = self.directory.load_host(&self.load_workload_account(&rule.name).await?).await?;
+        for realm in rule.list_realms().map_err(AccessError::unavailable)? {
+            if host.get_realm(realm).await?.is_pending {
+                host.accept_realm(&realm.to_string()).await?;
+            }
+        }
+        let mut scope = build_scope(&host.resolve_circles(&rule.circles).await?)?;
+        scope.actions = Selection::Only(rule.actions.clone());
+        let name = subject.replace(char::is_control, " ");
+        let name = &name[..name.floor_char_boundary(MAX_NAME_BYTES)];
+        let mut request =
+            GrantRequest::agent(name, key).with_scope(scope).with_lifetime(rule.lifetime);
+        request.terms.delegation_depth = Some(0);
+        issue_grant(&host, request).await
+    }
+}

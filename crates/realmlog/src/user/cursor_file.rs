@@ -1,0 +1,63 @@
+//! The file of `--cursor-file`.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::Result;
+use realmlog_client::Client;
+use realmlog_client::files::{read_json_file, write_json_file};
+use realmlog_protocol::{Cursor, RealmId};
+
+use crate::output::escape_text;
+
+fn load_cursors(path: &Path) -> Result<BTreeMap<RealmId, Cursor>> {
+    let texts: BTreeMap<RealmId, String> = read_json_file(path)?;
+    texts.into_iter().map(|(realm, text)| Ok((realm, text.parse()?))).collect()
+}
+
+/// The cursors through which all events have been delivered. It also saves them when an error or a
+/// signal drops it.
+pub struct CursorFile<'a> {
+    path: Option<&'a Path>,
+    cursors: BTreeMap<RealmId, Cursor>,
+    /// Whether `cursors` differs from the last attempt to save it.
+    has_changed: bool,
+}
+
+impl<'a> CursorFile<'a> {
+    /// Without cursors in the file, starts at each realm's first event or else at its head.
+    pub async fn open(path: Option<&'a Path>, from_start: bool, client: &Client) -> Result<Self> {
+        let cursors = match path {
+            Some(path) if path.try_exists()? && path.metadata()?.len() > 0 => load_cursors(path)?,
+            _ if from_start => BTreeMap::new(),
+            _ => client.get_current_cursors().await?,
+        };
+        Ok(Self { path, cursors, has_changed: true })
+    }
+
+    pub fn get_cursors(&self) -> BTreeMap<RealmId, Cursor> {
+        self.cursors.clone()
+    }
+
+    pub fn set_cursor(&mut self, realm: RealmId, cursor: Option<Cursor>) {
+        self.cursors.extend(cursor.map(|cursor| (realm, cursor)));
+        self.has_changed = true;
+    }
+
+    pub fn save_cursors(&mut self) -> Result<()> {
+        self.has_changed = false;
+        let Some(path) = self.path else { return Ok(()) };
+        let texts = self.cursors.iter().map(|(realm, cursor)| (realm, cursor.to_string()));
+        Ok(write_json_file(path, &BTreeMap::from_iter(texts))?)
+    }
+}
+
+impl Drop for CursorFile<'_> {
+    fn drop(&mut self) {
+        if self.has_changed
+            && let Err(error) = self.save_cursors()
+        {
+            eprintln!("warning: cannot save --cursor-file: {}", escape_text(&error.to_string()));
+        }
+    }
+}

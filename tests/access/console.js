@@ -1,0 +1,231 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { chromium } from "playwright-core";
+import {
+  buildAuthorization,
+  callTool,
+  createMember,
+  devUrl,
+  directory,
+  findProgram,
+  inviteToRealm,
+  postForm,
+  provisionUser,
+  registerClient,
+  runAs,
+  scimUrl,
+  setActive,
+  startHttpServer,
+  TIMEOUT_MS,
+  waitUntil,
+  writeFile,
+} from "./support.js";
+
+const executablePath = findProgram("chromium", "the console's writes");
+const FLAGS = [
+  ..."gpu quic background-networking component-update sync"
+    .split(" ")
+    .map((name) => `--disable-${name}`),
+  "--no-first-run",
+  "--no-proxy-server",
+  "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+];
+
+describe("console", { skip: !executablePath }, () => {
+  let browser;
+  const pageErrors = [];
+  before(async () => (browser = await chromium.launch({ executablePath, args: FLAGS })));
+  after(async () => {
+    await browser.close();
+    assert.deepEqual(pageErrors, []);
+  });
+
+  async function signIn(url, subject, viewport = { width: 1400, height: 900 }) {
+    const page = await (await browser.newContext({ viewport })).newPage();
+    page.setDefaultTimeout(TIMEOUT_MS);
+    page.on("pageerror", (error) => pageErrors.push(error.stack));
+    page.on("dialog", (dialog) => dialog.accept());
+    await page.goto(url);
+    await page.getByText("Sign in with your organization").click();
+    await page.fill("[name=subject]", subject);
+    await page.getByText("Continue").click();
+    await waitForText(page, "#identity", `${subject}@example.org`);
+    return page;
+  }
+
+  const waitForText = (page, selector, text) =>
+    page.locator(selector, { hasText: text }).first().waitFor();
+  const pressButton = (page, name) => page.getByRole("button", { name, exact: true }).click();
+
+  test("a person signs in, posts, connects a hosted agent and is deactivated, without a terminal", async () => {
+    const user = await provisionUser("kim");
+    const { persons } = await runAs("admin@alpha", "person", "list");
+    await inviteToRealm(
+      "launch",
+      persons.find(({ name }) => name === user.userName).identity.split("@")[0],
+    );
+    const page = await signIn(scimUrl, "kim");
+    const isKeyExtractable = async () =>
+      (await import("./session.js")).getSigner().privateKey.extractable;
+    assert.equal(await page.evaluate(isKeyExtractable), false);
+    await pressButton(page, "Accept");
+    await waitForText(page, "#result", "Accepted launch");
+    await pressButton(page, "tasks");
+    await page.fill("#message", "héllo\nworld");
+    await pressButton(page, "Post to launch/tasks");
+    await waitForText(page, "#result", "Posted");
+    const [post] = (await runAs("bob@beta", "events", "launch/tasks", "--action", "message.post"))
+      .events;
+    assert.deepEqual([post.content.text, post.author.agent], ["héllo\nworld", null]);
+
+    const { url: hostUrl } = await startHttpServer((_, response) => response.end("connected"));
+    const redirect = { redirect_uri: `${hostUrl}/callback` };
+    const authorization = buildAuthorization(scimUrl, await registerClient(scimUrl), redirect);
+    const consent = await page.context().newPage();
+    await consent.goto(authorization.page);
+    await waitForText(consent, "h2", "Test <host>");
+    await consent.getByLabel("launch/tasks").check();
+    await pressButton(consent, "Allow");
+    await consent.waitForURL(`${hostUrl}/**`);
+    const code = new URL(consent.url()).searchParams.get("code");
+    const { access_token: token } = await postForm(`${scimUrl}/token`, {
+      ...authorization.fields,
+      ...redirect,
+      code,
+    });
+    await callTool(scimUrl, token, "post", { circle: "launch/tasks", text: "from the agent" });
+    await consent.close();
+    await waitForText(page, "#timeline li", "from the agent");
+
+    assert.equal((await setActive(user, false)).status, 200);
+    assert.equal((await callTool(scimUrl, token, "list")).status, 401);
+    await waitForText(page, "#error", "Your session has ended");
+    await page.close();
+  });
+
+  test("a record edit needs the version that was read, and an agent outlives the session", async () => {
+    const member = await createMember(devUrl, "lena");
+    const page = await signIn(devUrl, "lena");
+    await pressButton(page, "tasks");
+    await page.check("#show-records");
+    await page.fill("#record-key", "order");
+    await page.fill("#record-value", "first");
+    await pressButton(page, "Create in lena/tasks");
+    await page.locator("#timeline button", { hasText: "first" }).click();
+    await waitForText(page, "#chain", "By lena@example.org@alpha");
+    await pressButton(page, "Edit");
+    await runAs("bob@beta", "record", "put", "lena/tasks", "order", "second");
+    await page.fill("#record-value", "third");
+    await pressButton(page, "Save in lena/tasks");
+    await waitForText(page, "#result", "someone has changed this record");
+    await waitForText(page, "#content", "second");
+    await pressButton(page, "Edit");
+    await page.fill("#record-value", "third");
+    await pressButton(page, "Save in lena/tasks");
+    await waitForText(page, "#content", "third");
+
+    const issueAgent = async (name) => {
+      await pressButton(page, "New agent");
+      await page.fill("#agent-form [name=name]", name);
+      const [download] = await Promise.all([
+        page.waitForEvent("download"),
+        pressButton(page, "Issue and download"),
+      ]);
+      await download.saveAs(join(directory, `${name}.json`));
+      await runAs(`${name}.json`, "post", "lena/tasks", name);
+    };
+    await issueAgent("kept");
+    await issueAgent("revoked");
+    await assert.rejects(
+      runAs("kept.json", "post", `${member.realm}/other`, "text"),
+      /out_of_scope|not_found/,
+    );
+    await page
+      .locator("#grants tr", { hasText: "revoked" })
+      .getByText("Revoke", { exact: true })
+      .click();
+    await waitForText(page, "#result", "Revoked revoked");
+    await assert.rejects(runAs("revoked.json", "whoami"), /grant_revoked/);
+    const ownToken = await page.evaluate(async () => (await import("./session.js")).getReadToken());
+    await pressButton(page, "Sign out");
+    await page.getByText("Sign in with your organization").waitFor();
+    const response = await member.browser.sendRequest(`${devUrl}/v1/chain`, {
+      headers: { authorization: `Bearer ${ownToken}` },
+    });
+    assert.match(response.text, /grant_revoked/);
+    await runAs("kept.json", "post", "lena/tasks", "after the sign-out");
+    await page.close();
+  });
+
+  test("a page keeps its selection, position and focus, and says what it no longer shows", async () => {
+    const member = await createMember(devUrl, "mona");
+    const postLines = (prefix, count) => {
+      const lines = Array.from({ length: count }, (_, index) => `${prefix} ${index}\n`).join("");
+      return runAs(
+        "bob@beta",
+        "post",
+        "mona/tasks",
+        "--lines",
+        "--file",
+        writeFile("lines", lines),
+      );
+    };
+    await postLines("old", 250);
+    const page = await signIn(devUrl, "mona", { width: 390, height: 700 });
+    await waitForText(page, "#circles", "other");
+    await runAs("bob@beta", "member", "remove", "mona/other", `${member.person}@alpha`);
+    await waitForText(page, "#lost-circles", "no longer a member of the circle mona/other");
+    await page.reload();
+    await waitForText(page, "#lost-circles", "no longer a member of the circle mona/other");
+    await pressButton(page, "tasks");
+    await page.check("#show-records");
+    await page.reload();
+    await waitForText(page, "#timeline", "No matching records in the circle mona/tasks");
+    await page.check("#show-events");
+
+    const row = page.locator("#timeline button", { hasText: "old 220" });
+    await row.evaluate((element) => element.scrollIntoView());
+    const measureOffset = async () =>
+      (await row.boundingBox()).y - (await page.locator("#timeline").boundingBox()).y;
+    const offset = await measureOffset();
+    await postLines("new", 5);
+    await waitForText(page, "#timeline", "new 4");
+    await waitUntil(async () => Math.abs((await measureOffset()) - offset) < 2);
+    await page.getByTitle("Older").press("Enter");
+    await waitForText(page, "#timeline", "old 100");
+    await waitUntil(() => page.evaluate(() => document.activeElement.title === "Older"));
+
+    await page.locator("#timeline button", { hasText: "old 100" }).click();
+    await waitForText(page, "#chain", "Ids for the command line");
+    await waitUntil(async () => (await page.locator("#content").boundingBox()).y < 700);
+    const [circle, eventId, person] = await page.locator("#chain .id").allTextContents();
+    assert.equal(
+      (await runAs(member.credential, "events", circle, "--id", eventId)).event.content.text,
+      "old 100",
+    );
+    assert.equal(
+      (await runAs(member.credential, "events", circle, "--author", person, "--limit", "1")).events
+        .length,
+      1,
+    );
+
+    await runAs("bob@beta", "member", "set-role", "mona/tasks", `${member.person}@alpha`, "reader");
+    await page.fill("#message", "refused");
+    await pressButton(page, "Post to mona/tasks");
+    await waitForText(page, "#result", "Not saved");
+    await waitForText(page, "#denials", /message.post in mona.*writer/);
+
+    await runAs("bob@beta", "realm", "close", "mona");
+    await waitForText(page, "#stream-state", "this realm is closed");
+    await runAs("bob@beta", "message", "redact", "mona/tasks", eventId);
+    await waitUntil(
+      async () =>
+        !(await runAs(member.credential, "events", circle, "--id", eventId)).event.content,
+    );
+    // The page's own refreshes measure the delay, because they slow down with the machine.
+    for (let count = 0; count < 2; count++) await page.waitForRequest(/\/head\?/);
+    assert.doesNotMatch(await page.locator("#timeline").textContent(), /old 100/);
+    await page.close();
+  });
+});

@@ -1,0 +1,201 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect, createServer } from "node:net";
+import { resolve } from "node:path";
+import { test } from "node:test";
+import {
+  callScim,
+  callTool,
+  connectAgent,
+  createMember,
+  devUrl,
+  endpoints,
+  logIn,
+  provider,
+  provisionUser,
+  runAs,
+  runProgram,
+  SCIM_SETTINGS,
+  SCIM_TOKEN,
+  scimUrl,
+  setActive,
+  startInstance,
+  waitUntil,
+} from "./support.js";
+
+const findUsers = async (filter) =>
+  (await callScim("GET", `/Users?${new URLSearchParams({ filter })}`)).Resources;
+
+function waitForDeparture(realmName) {
+  return waitUntil(
+    async () => (await runAs("bob@beta", "member", "list", realmName)).members.length === 1,
+  );
+}
+
+test("SCIM passes the checks of scim2-tester", async () => {
+  const options = [
+    "--url",
+    `${scimUrl}/scim/v2`,
+    "--header",
+    `Authorization: Bearer ${SCIM_TOKEN}`,
+  ];
+  const output = await runProgram(resolve(".venv/bin/scim2"), [
+    ...options,
+    "test",
+    "-v",
+    "--check-status-code",
+    "--check-content-type",
+  ]);
+  assert.doesNotMatch(output, /^(ERROR|CRITICAL)/m);
+  assert.ok(output.match(/^SUCCESS/gm).length >= 30, output);
+});
+
+test("SCIM needs its token", async () => {
+  for (const [url, token] of [
+    [scimUrl, "other"],
+    [scimUrl, ""],
+    [devUrl, SCIM_TOKEN],
+    [devUrl, ""],
+  ]) {
+    assert.equal(
+      (await fetch(`${url}/scim/v2/Users`, { headers: { authorization: `Bearer ${token}` } }))
+        .status,
+      401,
+    );
+  }
+});
+
+test("with SCIM, only a provisioned subject or verified address signs in", async () => {
+  await assert.rejects(logIn(scimUrl, "nina"), /has not provisioned/);
+  await callScim("POST", "/Users", { userName: "Nina@example.org" });
+  provider.claimsBySubject.set("not-nina", { email: "nina@example.org" });
+  await assert.rejects(logIn(scimUrl, "not-nina"), /has not provisioned/);
+  await logIn(scimUrl, "nina");
+  await callScim("POST", "/Users", { userName: "omar", externalId: "omar", active: false });
+  await assert.rejects(logIn(scimUrl, "omar"), /deactivated/);
+});
+
+for (const [form, deactivate] of Object.entries({
+  okta: (user) => setActive(user, false),
+  entra: ({ id }) =>
+    callScim("PATCH", `/Users/${id}`, {
+      Operations: [{ op: "Replace", path: "active", value: "False" }],
+    }),
+  put: (user) => callScim("PUT", `/Users/${user.id}`, { ...user, active: false }),
+  delete: ({ id }) => callScim("DELETE", `/Users/${id}`),
+})) {
+  test(`a SCIM deactivation in the form "${form}" has revoked all keys when it is answered`, async () => {
+    const user = await provisionUser(form);
+    const member = await createMember(scimUrl, form);
+    const { access_token: token } = await connectAgent(scimUrl, member);
+    assert.equal((await callTool(devUrl, token, "list")).status, 200);
+    assert.equal((await deactivate(user)).status, form === "delete" ? 204 : 200);
+    assert.equal((await callTool(devUrl, token, "list")).status, 401);
+    await assert.rejects(runAs(member.credential, "whoami"), /grant_revoked/);
+    await assert.rejects(logIn(scimUrl, form), /deactivated|not provisioned/);
+    await waitForDeparture(form);
+  });
+}
+
+test("another instance completes a SCIM offboarding, and a reactivation keeps only the id", async () => {
+  const [user, instance] = await Promise.all([provisionUser("pia"), startInstance(SCIM_SETTINGS)]);
+  const member = await createMember(scimUrl, "pia");
+  await setActive(user, false, instance.url);
+  await instance.stop();
+  await waitForDeparture("pia");
+  assert.equal((await setActive(user, true)).active, true);
+  assert.equal((await logIn(scimUrl, "pia")).person, member.person);
+  await assert.rejects(runAs(member.credential, "whoami"), /grant_revoked/);
+  assert.equal((await member.browser.sendRequest(`${scimUrl}/access/session`)).status, 401);
+});
+
+test("a SCIM deactivation whose revocation is lost gets no success, and another instance completes it", async (context) => {
+  const user = await provisionUser("paul");
+  const { credential } = await logIn(scimUrl, "paul");
+  let hasDroppedRevocation = false;
+  const proxy = createServer((client) => {
+    const node = connect(new URL(endpoints[0]).port, "127.0.0.1");
+    for (const socket of [client, node])
+      socket.on("error", () => {}).on("close", () => [client, node].map((it) => it.destroy()));
+    node.pipe(client).on("data", (data) => {
+      if (!data.includes('[{"event":')) return node.write(data);
+      hasDroppedRevocation = true;
+      client.destroy();
+    });
+  }).listen(0, "127.0.0.1");
+  context.after(() => proxy.close());
+  await once(proxy, "listening");
+  const instance = await startInstance(SCIM_SETTINGS, {
+    nodeUrls: [`http://127.0.0.1:${proxy.address().port}`],
+  });
+  const response = setActive(user, false, instance.url).catch(() => null);
+  await waitUntil(() => hasDroppedRevocation);
+  await instance.stop();
+  assert.equal(await response, null);
+  await waitUntil(() =>
+    assert.rejects(runAs(credential, "whoami"), /grant_revoked/).then(() => true),
+  );
+});
+
+test("concurrent SCIM requests at two instances leave a person revoked exactly if they are inactive", async () => {
+  const instance = await startInstance(SCIM_SETTINGS);
+  const urls = [scimUrl, instance.url, scimUrl, instance.url];
+  const creations = await Promise.all(
+    urls.map((url) =>
+      callScim("POST", "/Users", { userName: "quin@example.org", externalId: "quin" }, url),
+    ),
+  );
+  assert.equal(
+    creations.filter(({ status }) => status === 201).length,
+    1,
+    JSON.stringify(creations),
+  );
+  const [user] = await findUsers('userName eq "QUIN@example.org"');
+  for (let round = 0; round < 8; round++) {
+    await Promise.all(urls.map((url, index) => setActive(user, (index + round) % 2 === 0, url)));
+    const { active } = await callScim("GET", `/Users/${user.id}`);
+    if (active) await logIn(scimUrl, "quin");
+    const { persons } = await runAs("admin@alpha", "person", "list");
+    if (!active)
+      await waitUntil(
+        async () =>
+          !(await runAs("admin@alpha", "person", "list")).persons.some(
+            ({ name }) => name === user.userName,
+          ),
+      );
+    assert.ok(!active || persons.some(({ name }) => name === user.userName));
+  }
+  await instance.stop();
+});
+
+test("a SCIM name that is used again is another person", async () => {
+  const user = await provisionUser("rita");
+  const { person } = await logIn(scimUrl, "rita");
+  await callScim("PUT", `/Users/${user.id}`, {
+    userName: "rita.new@example.org",
+    externalId: "rita",
+  });
+  assert.deepEqual(await findUsers('userName eq "rita@example.org"'), []);
+  assert.equal(
+    (await callScim("POST", "/Users", { userName: "rita@example.org", externalId: "rita-2" }))
+      .status,
+    201,
+  );
+  assert.notEqual((await logIn(scimUrl, "rita-2")).person, person);
+  assert.equal((await logIn(scimUrl, "rita")).person, person);
+});
+
+test("a SCIM user who is deleted and created again is a new, active person", async () => {
+  const user = await provisionUser("rolf");
+  const { person } = await logIn(scimUrl, "rolf");
+  await callScim("DELETE", `/Users/${user.id}`);
+  assert.equal((await callScim("DELETE", `/Users/${user.id}`)).status, 404);
+  await provisionUser("rolf");
+  assert.notEqual((await logIn(scimUrl, "rolf")).person, person);
+});
+
+test("SCIM revokes a person whom an administrator has enrolled", async () => {
+  await runAs("admin@alpha", "grant", "issue", "sam@example.org", "--output", "sam.json");
+  await setActive(await provisionUser("sam"), false);
+  await assert.rejects(runAs("sam.json", "whoami"), /grant_revoked/);
+});

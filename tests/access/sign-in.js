@@ -1,0 +1,148 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { decodeJwt, generateKeyPair, UnsecuredJWT } from "jose";
+import { CLIENT_SECRET } from "./provider.js";
+import {
+  administratorCredential,
+  devDirectory,
+  devUrl,
+  findProgram,
+  generatePublicKey,
+  logIn,
+  provider,
+  runAs,
+  runCommand,
+  runProgram,
+  startInstance,
+  UserAgent,
+  waitUntil,
+  writeFile,
+} from "./support.js";
+
+const getSessionStatus = async (browser) =>
+  (await browser.sendRequest(`${devUrl}/access/session`)).status;
+
+test("a person keeps one id across devices and addresses", async () => {
+  const logins = await Promise.all([1, 2, 3].map(() => logIn(devUrl, "dana")));
+  provider.claimsBySubject.set("dana", { email: "renamed@example.org", email_verified: true });
+  logins.push(await logIn(devUrl, "dana"));
+  assert.equal(new Set(logins.map(({ person }) => person)).size, 1);
+  const { chain } = await runAs(logins[0].context, "whoami");
+  assert.deepEqual([chain.at(-1).name, chain.at(-1).grant.kind], ["dana@example.org", "person"]);
+  assert.ok(logins[0].expires_at <= Date.now() + 12 * 3_600_000);
+});
+
+test("an address gives no access to another subject's person", async () => {
+  const { person } = await logIn(devUrl, "eve");
+  provider.claimsBySubject.set("unverified", { email: "eve@example.org", email_verified: false });
+  const other = await logIn(devUrl, "unverified");
+  assert.notEqual(other.person, person);
+  assert.match(other.context, /^subject:unverified@/);
+  provider.claimsBySubject.set("successor", { email: "eve@example.org", email_verified: true });
+  await assert.rejects(logIn(devUrl, "successor"), /belongs to another subject/);
+});
+
+test("an invalid ID token gives no session", async (context) => {
+  context.after(() => (provider.replaceIdToken = null));
+  const { privateKey: otherKey } = await generateKeyPair("RS256");
+  const change = (changes) => (claims) => provider.signToken({ ...claims, ...changes });
+  for (const [name, createToken] of Object.entries({
+    unchanged: change({}),
+    audience: change({ aud: "other" }),
+    secondAudience: change({ aud: ["realmlog", "other"] }),
+    party: change({ azp: "other" }),
+    issuer: change({ iss: "http://127.0.0.1:1" }),
+    nonce: change({ nonce: "other" }),
+    missingNonce: change({ nonce: undefined }),
+    expiry: change({ exp: 1_000_000 }),
+    key: (claims) => provider.signToken(claims, {}, otherKey),
+    symmetricAlgorithm: (claims) =>
+      provider.signToken(claims, { alg: "HS256" }, Buffer.from(CLIENT_SECRET)),
+    noAlgorithm: (claims) => new UnsecuredJWT(claims).encode(),
+  })) {
+    provider.replaceIdToken = (token) => createToken(decodeJwt(token));
+    const browser = new UserAgent("frank");
+    const statuses = [
+      (await browser.openPage(`${devUrl}/sign-in`)).status,
+      await getSessionStatus(browser),
+    ];
+    assert.deepEqual(statuses, name === "unchanged" ? [200, 200] : [403, 401], name);
+  }
+});
+
+test("the provider's code works once, in the browser that asked for it", async () => {
+  const [browser, other] = [new UserAgent("gina"), new UserAgent()];
+  const { location } = await browser.openPage(`${devUrl}/sign-in`, "/callback?");
+  assert.equal((await other.sendRequest(location)).status, 403);
+  other.cookies = new Map(browser.cookies);
+  assert.equal((await browser.sendRequest(location)).location, `${devUrl}/console/`);
+  assert.match((await other.sendRequest(location)).text, /refused the code/);
+  assert.equal(await getSessionStatus(other), 401);
+});
+
+test("a session gets one key, only for its own origin, and ends for every copy of its cookie", async () => {
+  const [browser, copy] = [new UserAgent("hana"), new UserAgent()];
+  await browser.openPage(`${devUrl}/sign-in`);
+  const requestKey = async (headers) =>
+    (await browser.postJson(`${devUrl}/access/keys`, { public_key: generatePublicKey() }, headers))
+      .status;
+  assert.deepEqual(
+    [await requestKey({ origin: provider.issuer }), await requestKey(), await requestKey()],
+    [403, 200, 401],
+  );
+  copy.cookies = new Map(browser.cookies);
+  assert.equal(await getSessionStatus(copy), 200);
+  await browser.postJson(`${devUrl}/access/sign-out`, {});
+  assert.equal(await getSessionStatus(copy), 401);
+  await logIn(devUrl, "hana");
+});
+
+test("a sign-in does not undo an administrator's offboarding", async () => {
+  const { person, browser } = await logIn(devUrl, "ivan");
+  await runAs("admin@alpha", "grant", "revoke", "ivan@example.org");
+  assert.equal(await getSessionStatus(browser), 401);
+  await assert.rejects(logIn(devUrl, "ivan"), /offboarded/, person);
+});
+
+test("an enrolled person signs in under their id once their enroller links them", async () => {
+  await runAs("admin@alpha", "grant", "issue", "jude@example.org", "--output", "jude.json");
+  await assert.rejects(logIn(devUrl, "jude"), /access-server link/);
+  const { person } = await runCommand(
+    "access-server",
+    "link",
+    "jude@example.org",
+    "--config",
+    devDirectory,
+    "--enroller",
+    administratorCredential,
+  );
+  assert.equal((await logIn(devUrl, "jude")).person, person);
+  assert.equal((await runAs("jude.json", "whoami")).chain.at(-1).grant.person, person);
+});
+
+test("unauthenticated requests are limited", async () => {
+  const { url, stop } = await startInstance("unauthenticated_requests_per_second = 2\n");
+  const getStatus = async () => (await fetch(`${url}/ready`)).status;
+  await waitUntil(async () =>
+    (await Promise.all(Array.from({ length: 10 }, getStatus))).includes(429),
+  );
+  await waitUntil(async () => (await getStatus()) === 200);
+  await stop();
+});
+
+test("the server speaks TLS", {
+  skip: !findProgram("openssl", "the access server's TLS"),
+}, async () => {
+  const [key, certificate] = [writeFile("tls.key", ""), writeFile("tls.pem", "")];
+  const options =
+    "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE";
+  await runProgram("openssl", [...options.split(" "), "-keyout", key, "-out", certificate]);
+  const { url, stop } = await startInstance(
+    `[tls]\nkey = "${key}"\ncertificate = "${certificate}"\n`,
+    { scheme: "https" },
+  );
+  const command = ["login", url, "--token-file", writeFile("invalid-token", "text")];
+  await assert.rejects(runCommand(...command), /certificate/);
+  await assert.rejects(runCommand(...command, "--ca-certificate", certificate), /no workload rule/);
+  await stop();
+});
