@@ -47,6 +47,9 @@ def run_scenario():
     create_organization("beta")
     realm = create_shared_realm("project")
     posts = [run_json("post", realm, f"text {index}", "-c", "alpha")["event_id"] for index in range(3)]
+    for command, option in ("events", "--after"), ("events", "--before"), ("tail", "--after"):
+        result = run_cli(command, realm, option, "3.4096", "-c", "alpha", check=False)
+        assert "invalid_cursor" in result.stderr, f"an open realm accepts a redaction's cursor in {command} {option}"
     run_cli("realm", "close", realm, "-c", "alpha")
     log_end = run_json("events", realm, "-c", "alpha")["cursor"]
     for post in posts:
