@@ -26,7 +26,7 @@ CLIENT_SOURCE = f"""
     async def main():
         async with realmlog.connect("alpha") as client:
             circle = await client.open_circle("project")
-            action = create_record_action("record.put", await circle._hash_key("key"))
+            action = create_record_action("record.put", await circle.hash_record_key("key"))
             draft = Draft(circle.id, action, RECORD_BODY.encode({{"key": "key", "value": b"current-value"}}))
             put = sign_draft(client.credential, circle.id, await circle._session.get_basis(), draft)
             if not {IS_CONTROL}:
