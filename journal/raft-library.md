@@ -7,13 +7,14 @@ A round passes through openraft's core several times, two replication tasks, a f
 
 ## Fewer hand-offs in openraft
 
-Pairs of `sparse-16.toml` on a machine with a load average of 375 to 490. **No run passed its latency limits**, with commit p99 at 1 to 10 s on both sides, so these ratios decide nothing, and neither change is merged.
+Pairs of `sparse-16.toml` on a shared machine. **No run passed its latency limits.** Commit p99 was 150 to 365 ms on both sides, and 1 to 10 s in the runs marked *.
+Each change gains at most 1% in the calmer runs, and both together 2 to 3%, so neither is merged. The guess had been 3 to 5%. With both, the crate's replication tests, the replication cases, three simulations and one fault run passed.
 
 | Change | Deliveries per CPU-second | Cost |
 |---|---|---|
-| [No heartbeat to a follower that acknowledges entries](experiments/raft-heartbeat-suppression.patch) | 0.96, 1.12 | openraft then requires elections to start after 0.94 s at the earliest, instead of 0.8 s |
-| [A follower without readers gets its commit index every 200 ms](experiments/raft-commit-batching.patch) | 1.01, 1.03 | Its apply queue no longer counts as busy, unless that `MAX_BUSY_INTERVAL` rises above 200 ms. The follower outside the quorum has that flaw already |
-| Both | 1.02 | |
+| [No heartbeat to a follower that acknowledges entries](experiments/raft-heartbeat-suppression.patch) | 0.996, 1.010, 0.96*, 1.12* | openraft then requires elections to start after 0.94 s at the earliest, instead of 0.8 s |
+| [A follower without readers gets its commit index every 200 ms](experiments/raft-commit-batching.patch) | 1.003, 1.001, 1.01*, 1.03* | Its apply queue no longer counts as busy, unless that `MAX_BUSY_INTERVAL` rises above 200 ms. The follower outside the quorum has that flaw already |
+| Both | 1.026, 1.02* | |
 
 Not built: holding the leader's flush notification until a follower answers, which saves one wake-up per round but stalls openraft if it is ever forgotten;
 and compiling out openraft's `debug!` calls, which would remove `log.level = "debug"` too. [The second fsync stays](raft-batch-sync.md).
@@ -22,7 +23,7 @@ and compiling out openraft's `debug!` calls, which would remove `log.level = "de
 
 | | `raft` (TiKV's raft-rs) | `raft-io` 1.0.0 |
 |---|---|---|
-| Maintenance | 32 commits since 0.7.0 of March 2023, the latest in December 2026. No release since, so it needs a pinned Git revision | Released in June 2026. No use in production was found |
+| Maintenance | 32 commits since 0.7.0 of March 2023, the latest in December 2026. No release since, so it needs a pinned Git revision | Released in June 2026. Its history was not examined |
 | Pre-vote, learners, leadership transfer | Yes | Yes, by its documentation |
 | Joint consensus | Yes | No: one server at a time. Replacing a Raft id swaps two |
 | Without I/O | Yes, with `advance_append_async` and `on_persist_ready` | No: the node calls its log's `sync` |
