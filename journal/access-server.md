@@ -39,6 +39,15 @@ that a CI job needed a broker with a person's key, and that `POST /mcp` was 404.
 |---|---|---|
 | Provision 40,000 people, 64 at a time | 90 | 163 s, 245/s, p50 255 ms, p99 405 ms |
 | List 1,000 of them | 90 | 2.0 s for the first page, then 15 ms |
+| 1,000 first sign-ins offered at 50/s, each with a key grant | 100 | 50/s, p50 88 ms, p99 344 ms |
+| The same | 400 | **26/s**, p50 19 s. None failed |
+| 100 deactivations, one at a time | 100; 400 | p50 22 ms, p99 61 ms; p50 213 ms, p99 3.1 s |
+| `get` by 1,000 agents at once | 150 to 400 | 645/s, p50 1.4 s, p99 4.0 s |
+| `get` over standard streams, three rounds | 150 | p50 3.8, 4.4 and 4.5 ms; p99 12 to 15 ms |
+| `get` over HTTP while 1,000 agents wait, alternating with those | 150 | p50 6.7, 7.0 and 7.0 ms; p99 19 to 22 ms |
+| One post reaches 1,000 waiting agents | 150 | 0.57 s |
+
+Only the first two rows had 40,000 accounts; the others had 1,000. Each row is one run unless it says otherwise.
 
 ## Not done
 
