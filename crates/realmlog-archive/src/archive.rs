@@ -61,8 +61,6 @@ pub struct Archive {
     unlisted_error: Mutex<Option<String>>,
     /// The realms whose logs may still grow by imported commits.
     unsettled_realms: Mutex<Vec<RealmId>>,
-    /// The commit count through the last redaction of each realm, until that is archived.
-    redacted_counts: Mutex<BTreeMap<RealmId, u64>>,
     governed: Weak<Ledger>,
     pub(crate) handle: Handle,
     runtime: Option<Runtime>,
@@ -111,7 +109,6 @@ impl Archive {
             write_error: Mutex::default(),
             unlisted_error: Mutex::default(),
             unsettled_realms: Mutex::default(),
-            redacted_counts: Mutex::default(),
             governed: Arc::downgrade(governed),
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
@@ -152,22 +149,13 @@ impl Archive {
         *self.unsettled_realms.lock() = realms;
     }
 
-    /// Makes the next round archive `realm` through a redaction in commit `number`, whatever its age. A
-    /// recovery that lost the redaction would serve the redacted body from the backup.
-    pub fn record_redaction(&self, realm: RealmId, number: u64) {
-        self.redacted_counts.lock().insert(realm, number + 1);
-    }
-
-    /// Lists the settled realms with a recorded redaction that is in no volume.
+    /// Lists the settled realms with a redaction that is in no volume. The next round archives them
+    /// whatever their age: a recovery that lost the redaction would serve the body from the backup.
     pub fn list_redacted_realms(&self) -> Vec<RealmId> {
         let Some(governed) = self.governed.upgrade() else { return Vec::new() };
-        let mut finished = self.redacted_counts.lock().clone();
-        finished.retain(|realm, count| {
-            governed.get_head(realm).is_none() || governed.count_remote_commits(realm) >= *count
-        });
-        let counts = &mut *self.redacted_counts.lock();
-        counts.retain(|realm, count| finished.get(realm) != Some(count));
-        counts.keys().copied().filter(|realm| !self.is_unsettled(realm)).collect()
+        let mut realms = governed.list_unarchived_redaction_realms();
+        realms.retain(|realm| !self.is_unsettled(realm));
+        realms
     }
 
     pub(crate) fn is_unsettled(&self, realm: &RealmId) -> bool {

@@ -119,6 +119,11 @@ impl Ledger {
         values.iter().filter_map(|(_, value)| decode(value).ok()).collect()
     }
 
+    /// Returns the total length of all lists.
+    pub fn count_closed_redactions(&self) -> u64 {
+        self.list_closed_redactions().iter().map(|list| list.count).sum()
+    }
+
     /// Reads up to `max_count` items of the list of `realm`.
     pub fn read_closed_redactions(
         &self,

@@ -57,6 +57,7 @@ mod scrub;
 mod search;
 mod side_record;
 mod transfers;
+mod unarchived_redactions;
 
 pub use applied::{AppliedBatch, AppliedCommit, AppliedRun, CommitNotice};
 pub use apply::{ApplyOutcome, RunInput};

@@ -299,6 +299,7 @@ impl Content {
                 .find_event(&entry.event_id, commit_location)?
                 .ok_or_else(|| self.build_lost_event_error(entry))
         };
+        let previous_version = realm.redaction_version;
         for (entry_index, entry) in commit.entries.iter().enumerate() {
             match &entry.kind {
                 EntryKind::Redaction(target) => {
@@ -326,6 +327,9 @@ impl Content {
                     }
                 }
             }
+        }
+        if realm.redaction_version != previous_version {
+            self.record_unarchived_redaction(realm);
         }
         Ok(())
     }

@@ -7,8 +7,7 @@ use std::time::{Duration, Instant};
 
 use realmlog_archive::{Archive, ErasureContext, Round, VolumeSigner};
 use realmlog_consensus::Priority;
-use realmlog_ledger::{AppliedBatch, AppliedCommit};
-use realmlog_protocol::{Action, ErrorCode, Hash, RealmId, Rejection, decode, reject};
+use realmlog_protocol::{ErrorCode, Hash, RealmId, Rejection, decode, reject};
 use realmlog_transport::Link;
 
 use crate::Station;
@@ -36,20 +35,7 @@ const UNLISTED_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 impl Station {
     /// Gives the station its archive. Call it before [`Self::set_peer_services`], which lets a recovery begin.
     pub fn set_archive(&self, archive: Arc<Archive>) {
-        let weak_archive = Arc::downgrade(self.node.maintenance.archive.get_or_init(|| archive));
-        self.node.ledgers.governed.add_listener(Arc::new(move |batch: &Arc<AppliedBatch>| {
-            for AppliedCommit { commit, .. } in
-                batch.runs.iter().flat_map(|run| &run.commits).map(|it| &**it)
-            {
-                let mut actions =
-                    commit.get_entries().iter().map(|entry| &entry.get_event().action);
-                if actions.any(|action| matches!(action, Action::MessageRedact(_)))
-                    && let Some(archive) = weak_archive.upgrade()
-                {
-                    archive.record_redaction(commit.get_header().realm, commit.get_header().number);
-                }
-            }
-        }));
+        self.node.maintenance.archive.get_or_init(|| archive);
     }
 
     /// Keeps the archive current, for as long as the returned future is polled.
@@ -152,15 +138,17 @@ async fn confirm_volumes(node: &Node, archive: &Arc<Archive>) {
 async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
     let (ledger, options) = (&node.ledgers.governed, archive.get_options());
     let (mut last_round, mut last_failure) = (None::<(Instant, u64)>, None);
-    let mut archived_revocation_count = 0;
+    let (mut archived_revocation_count, mut archived_closed_redaction_count) = (0, 0);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
-        let has_redaction = !archive.list_redacted_realms().is_empty();
         if !node.is_leader() || node.require_adopted_archive().is_err() {
             (last_round, last_failure) = (None, None);
             archive.set_write_error(None);
             continue;
         }
+        let closed_redaction_count = ledger.count_closed_redactions();
+        let has_redaction = closed_redaction_count != archived_closed_redaction_count
+            || !archive.list_redacted_realms().is_empty();
         let interval = match ledger.is_disk_short() {
             _ if ledger.get_disk_budget().is_room_awaited() => {
                 options.interval.min(AWAITED_ROUND_INTERVAL)
@@ -192,6 +180,7 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
         last_failure = failure;
         if result.is_ok() {
             (last_round, archived_revocation_count) = (Some(start), revocation_count);
+            archived_closed_redaction_count = closed_redaction_count;
         } else {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }

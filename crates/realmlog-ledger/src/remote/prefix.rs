@@ -98,7 +98,9 @@ impl Content {
         };
         view.copy_prefix(&prefix);
         let value = Some(encode(&prefix).into());
-        self.state.lock().set_metadata(view.head.realm, METADATA_NAME.to_owned(), value);
+        let mut state = self.state.lock();
+        state.set_metadata(view.head.realm, METADATA_NAME.to_owned(), value);
+        state.clear_unarchived_redactions(&view.head.realm, commit_count);
     }
 
     /// Forgets everything about the remote history of a dropped realm.
@@ -106,6 +108,7 @@ impl Content {
         for name in [METADATA_NAME, ABANDONED_METADATA_NAME] {
             self.state.lock().set_metadata(*realm, name.to_owned(), None);
         }
+        self.state.lock().clear_unarchived_redactions(realm, u64::MAX);
         self.remote.forget_realm(realm);
     }
 

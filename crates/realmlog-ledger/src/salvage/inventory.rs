@@ -153,7 +153,7 @@ fn count_damaged_commit(store: &Store, location: u64, realms: &mut SalvagedRealm
 fn is_derived_metadata(name: &str) -> bool {
     use crate::{
         closed_redactions, deferred_redactions, legacy_redactions, missing_bodies, redacted_edits,
-        redactions, remote,
+        redactions, remote, unarchived_redactions,
     };
     name.starts_with(deferred_redactions::METADATA_PREFIX)
         || [
@@ -166,6 +166,7 @@ fn is_derived_metadata(name: &str) -> bool {
             missing_bodies::GONE_METADATA_NAME,
             redacted_edits::METADATA_NAME,
             redactions::METADATA_NAME,
+            unarchived_redactions::METADATA_NAME,
             remote::PREFIX_METADATA_NAME,
         ]
         .contains(&name)
