@@ -1,6 +1,7 @@
 //! One stream of the events of all of a reader's realms, which resumes with no gap or repeat.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use realmlog_protocol::{Cursor, RealmId};
 
@@ -9,6 +10,9 @@ use crate::transport::{Message, Request};
 use crate::{
     AllRealmsRequest, Client, EventView, InRealm, Progress, Result, StaleReason, StreamPosition,
 };
+
+/// A stream forgets the positions of earlier realms that the reader has left.
+const MAX_LEFT_REALMS: usize = 4_096;
 
 /// One message of an [`AllRealmsSubscription`].
 #[derive(Clone, Debug)]
@@ -26,6 +30,8 @@ pub enum AllRealmsItem {
 pub struct AllRealmsSubscription {
     client: Client,
     positions: BTreeMap<RealmId, StreamPosition>,
+    /// The realms whose last stale reason is `access_ended`, and when each has got it.
+    left_realms: BTreeMap<RealmId, Instant>,
     stream: ResumingStream,
     is_reconnecting: bool,
 }
@@ -42,6 +48,7 @@ impl Client {
         AllRealmsSubscription {
             client: self.clone(),
             positions: positions.collect(),
+            left_realms: BTreeMap::new(),
             stream: ResumingStream::default(),
             is_reconnecting: false,
         }
@@ -67,7 +74,8 @@ impl Client {
 }
 
 impl AllRealmsSubscription {
-    /// Returns the cursors with which a new subscription would continue this one.
+    /// Returns the cursors with which a new subscription would continue this one. Of the realms that
+    /// the reader has left, it has the last 4,096.
     pub fn get_cursors(&self) -> BTreeMap<RealmId, Cursor> {
         self.positions
             .iter()
@@ -107,6 +115,19 @@ impl AllRealmsSubscription {
         }
     }
 
+    fn update_left_realms(&mut self, realm: RealmId, reason: Option<StaleReason>) {
+        match reason {
+            Some(StaleReason::AccessEnded) => self.left_realms.insert(realm, Instant::now()),
+            _ => self.left_realms.remove(&realm),
+        };
+        if self.left_realms.len() > MAX_LEFT_REALMS
+            && let Some((&oldest_realm, _)) = self.left_realms.iter().min_by_key(|(_, time)| **time)
+        {
+            self.left_realms.remove(&oldest_realm);
+            self.positions.remove(&oldest_realm);
+        }
+    }
+
     /// Advances a position. Returns `None` for a kind of message that this version does not know.
     fn accept_message(&mut self, message: &Message) -> Result<Option<AllRealmsItem>> {
         self.is_reconnecting = false;
@@ -122,6 +143,7 @@ impl AllRealmsSubscription {
                 let Progress { cursor: after, min_commit, .. } = progress.item;
                 let position = StreamPosition { after, min_commit: Some(min_commit) };
                 self.positions.insert(progress.realm, position);
+                self.update_left_realms(progress.realm, progress.item.stale_reason);
                 self.client.observe_streamed_commit(progress.realm, min_commit);
                 AllRealmsItem::Progress(progress)
             }

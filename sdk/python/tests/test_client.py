@@ -1,6 +1,7 @@
 """The public API against a running federation."""
 
 import asyncio
+import json
 import subprocess
 import sys
 import time
@@ -10,6 +11,7 @@ from datetime import datetime, timedelta, timezone
 from support import expect_error, kill_leader, read_log, run_cli
 
 import realmlog
+from realmlog import all_realms
 
 
 async def create_agent(issuer, circle, actions, name="agent", **options):
@@ -166,3 +168,22 @@ async def test_leader_failure_loses_and_repeats_nothing(circle):
     assert {event.event_id for event in events} == confirmed
     assert len({event.text for event in events}) == 400
     assert events == await read_log(circle, "message.post")
+
+
+async def test_stream_of_all_realms_forgets_the_oldest_left_realms(circle, monkeypatch):
+    left_realms = [f"{index + 1:064x}" for index in range(all_realms.MAX_LEFT_REALMS + 2)]
+    listed_realms = []
+
+    async def follow_messages(connection, signer, create_request):
+        for realm in left_realms:
+            progress = {"realm": realm, "cursor": "1.0", "min_commit": 1}
+            yield b"progress", json.dumps(progress | {"stale_reason": "access_ended"}).encode()
+        listed_realms.extend(create_request().body["realms"])
+
+    monkeypatch.setattr(all_realms, "follow_messages", follow_messages)
+    session = circle._session
+    async for _ in all_realms.follow_all_realms(
+        session.connection, session.signer, lambda _: session, {circle.realm_id: "0.0"}, print
+    ):
+        pass
+    assert listed_realms == [circle.realm_id, *left_realms[2:]]

@@ -12,6 +12,9 @@ import {
   type StaleReason,
 } from "./types.js";
 
+/** A stream forgets the positions of earlier realms that the reader has left. */
+const MAX_LEFT_REALMS = 4096;
+
 export interface AllRealmsOptions {
   /** The cursor to start after, by realm id. Any other realm starts at its first event. */
   cursors?: Record<string, string>;
@@ -35,6 +38,17 @@ export async function* followAllRealms(
     trackers.set(realm, tracker);
     tracker(reason);
   };
+  // The realms whose last stale reason is `access_ended`, oldest first.
+  const leftRealms = new Set<string>();
+  const updateLeftRealms = (realm: string, reason: StaleReason | null) => {
+    leftRealms.delete(realm);
+    if (reason === "access_ended") leftRealms.add(realm);
+    const [oldestRealm] = leftRealms;
+    if (oldestRealm === undefined || leftRealms.size <= MAX_LEFT_REALMS) return;
+    leftRealms.delete(oldestRealm);
+    trackers.delete(oldestRealm);
+    delete realms[oldestRealm];
+  };
   const createRequest = () => {
     const authorization = signer.getAuthorization();
     return { path: "/v1/subscription", body: { realms }, authorization, signal };
@@ -51,6 +65,7 @@ export async function* followAllRealms(
       realms[realm] = { after: cursor, min_commit };
       getSession(realm).raiseMinCommit(min_commit);
       setReason(realm, stale_reason);
+      updateLeftRealms(realm, stale_reason);
     }
   }
 }

@@ -1,4 +1,5 @@
-//! One stream for all realms of a reader, with one [`Subscriber`] for each.
+//! One stream for all realms of a reader, with one [`Subscriber`] for each. A closed realm has one
+//! only while it has unsent events.
 //!
 //! The connection polls the stream only when it can send more, so nothing that waits here may hold
 //! a shared resource: subscribers open in tasks of their own, and read one at a time.
@@ -10,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -23,16 +24,21 @@ use tokio::sync::broadcast;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
 
+use super::idle_realms::IdleRealms;
 use super::messages::{MAX_CHUNK_BYTES, add_realm_field, render_message};
 use super::start_marker::START_MARKER_ID;
 use super::stream::Subscriber;
 use crate::error::{ApiError, Result};
-use crate::reader::{Reader, RealmSource};
+use crate::reader::{Reader, RealmSource, check_mirroring};
 use crate::{ApiState, access};
 
-const MAX_LISTED_REALMS: usize = 16_384;
-/// Realms that are judged in one step, that open at once, and that one tick tries again.
+/// The positions of this many realms fit in one request.
+const MAX_LISTED_REALMS: usize = 65_536;
+/// Realms that are judged in one step, that open at once, and that one tick tries again or checks.
+/// Also the closed realms that have a subscriber at once.
 const BATCH_REALMS: usize = 256;
+/// An attempt to open a realm that this node lacks waits for it, and must not delay the other realms.
+const MAX_OPENING_ABSENT_REALMS: usize = 64;
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// No notification reports the realms of an installed snapshot.
 const RESCAN_INTERVAL: Duration = Duration::from_secs(30);
@@ -44,7 +50,7 @@ struct RealmEntry {
     is_followed: bool,
     /// Whether the request lists the realm.
     is_listed: bool,
-    /// Whether the realm is queued, opening or open.
+    /// Whether the realm is queued, opening, open or idle.
     is_active: bool,
     last_progress: Option<Progress>,
 }
@@ -57,6 +63,15 @@ struct AllRealmsStream {
     due_realms: VecDeque<RealmId>,
     /// Pending invitations, and realms that have failed to open.
     deferred_realms: VecDeque<RealmId>,
+    /// Closed realms that wait until `reading_closed_realms` is below its limit.
+    due_closed_realms: VecDeque<RealmId>,
+    /// The realms that were closed when their current subscriber began to open.
+    reading_closed_realms: HashSet<RealmId>,
+    /// The realms in `opening` that this node lacked when the attempt began.
+    opening_absent_realms: HashSet<RealmId>,
+    idle_realms: IdleRealms,
+    /// At most one update of the reachability of the stations of `idle_realms`.
+    station_check: JoinSet<()>,
     opening: JoinSet<(RealmId, Result<Box<Subscriber>>)>,
     waiting: FuturesUnordered<BoxFuture<'static, Box<Subscriber>>>,
     membership_changes: broadcast::Receiver<RealmId>,
@@ -91,6 +106,11 @@ pub(crate) async fn open_all_realms(
         realms: HashMap::default(),
         due_realms: VecDeque::new(),
         deferred_realms: VecDeque::new(),
+        due_closed_realms: VecDeque::new(),
+        reading_closed_realms: HashSet::default(),
+        opening_absent_realms: HashSet::default(),
+        idle_realms: IdleRealms::default(),
+        station_check: JoinSet::new(),
         opening: JoinSet::new(),
         waiting: FuturesUnordered::new(),
         ticks,
@@ -98,14 +118,15 @@ pub(crate) async fn open_all_realms(
         last_scan: Instant::now(),
         output: Vec::new(),
     });
-    for (realm, position) in request.realms {
+    for (&realm, &position) in &request.realms {
         stream.realms.insert(
             realm,
             RealmEntry { position, is_followed: true, is_listed: true, ..Default::default() },
         );
-        stream.queue_realm(realm);
     }
+    // The reader's current realms open before those that they have left.
     stream.scan_realms();
+    request.realms.into_keys().for_each(|realm| stream.queue_realm(realm));
     stream.check_capacity().await?;
     Ok(Body::from_stream(futures::stream::unfold(Some(stream), produce_chunk)))
 }
@@ -123,7 +144,7 @@ async fn produce_chunk(state: StreamState) -> Option<(Result<Bytes, Infallible>,
 }
 
 impl AllRealmsStream {
-    /// Fails with `overloaded` if the selected realms need more subscriptions than the reader has left.
+    /// Fails with `overloaded` if the selected open realms need more subscriptions than the reader has left.
     async fn check_capacity(&mut self) -> Result<()> {
         let (api, bundle) = (self.api.clone(), self.reader.bundle.clone());
         if api.hub.check_capacity(&bundle.grant, self.due_realms.len()).is_ok() {
@@ -131,8 +152,10 @@ impl AllRealmsStream {
         }
         let mut selected_count = 0;
         for realms in Vec::from(self.due_realms.clone()).chunks(BATCH_REALMS) {
-            selected_count +=
-                realms.iter().filter(|realm| self.is_selected(**realm).unwrap_or(false)).count();
+            let needs_subscription = |realm: &&RealmId| {
+                !self.is_closed(realm) && self.is_selected(**realm).unwrap_or(false)
+            };
+            selected_count += realms.iter().filter(needs_subscription).count();
             api.hub.check_capacity(&bundle.grant, selected_count)?;
             tokio::task::yield_now().await;
         }
@@ -141,7 +164,9 @@ impl AllRealmsStream {
 
     async fn fill_output(&mut self) -> Result<()> {
         while self.output.is_empty() {
-            let may_open = !self.due_realms.is_empty() && self.opening.len() < BATCH_REALMS;
+            let has_due_realm = !self.due_realms.is_empty()
+                || (!self.due_closed_realms.is_empty() && self.may_read_closed_realm());
+            let may_open = has_due_realm && self.opening.len() < BATCH_REALMS;
             tokio::select! {
                 _ = self.ticks.tick() => self.run_tick().await?,
                 change = self.membership_changes.recv() => match change {
@@ -150,9 +175,12 @@ impl AllRealmsStream {
                 },
                 () = tokio::task::yield_now(), if may_open => self.open_due_realms()?,
                 Some(result) = self.opening.join_next() => {
-                    match result.map_err(|error| reject!(Internal, "a subscription failed: {error}"))? {
-                        (_, Ok(subscriber)) => self.resume_subscriber(subscriber),
-                        (realm, Err(error)) => self.handle_failure(realm, error)?,
+                    let (realm, result) =
+                        result.map_err(|error| reject!(Internal, "a subscription failed: {error}"))?;
+                    self.opening_absent_realms.remove(&realm);
+                    match result {
+                        Ok(subscriber) => self.resume_subscriber(subscriber),
+                        Err(error) => self.handle_failure(realm, error)?,
                     }
                 }
                 Some(subscriber) = self.waiting.next() => self.read_subscriber(subscriber).await?,
@@ -175,6 +203,7 @@ impl AllRealmsStream {
         }
         let retry_count = self.deferred_realms.len().min(BATCH_REALMS);
         self.due_realms.extend(self.deferred_realms.drain(..retry_count));
+        self.check_idle_realms();
         if self.last_scan.elapsed() >= RESCAN_INTERVAL {
             self.scan_realms();
         }
@@ -186,6 +215,33 @@ impl AllRealmsStream {
             self.output.extend(render_message("heartbeat", None, &serde_json::json!({})));
         }
         Ok(())
+    }
+
+    /// Queues the idle realms that have changed, and reports the stale reasons of one batch of the others.
+    fn check_idle_realms(&mut self) {
+        let hub = self.api.hub.clone();
+        self.due_realms.extend(self.idle_realms.take_changed_realms(&hub, BATCH_REALMS));
+        let realms = self.idle_realms.rotate_batch(BATCH_REALMS);
+        for &realm in &realms {
+            if let Some(progress) = self.realms[&realm].last_progress {
+                let stale_reason = hub.get_stale_reason(&realm);
+                self.send_progress(realm, Progress { stale_reason, ..progress });
+            }
+        }
+        self.station_check.try_join_next();
+        if !realms.is_empty() && self.station_check.is_empty() {
+            self.station_check.spawn(async move { hub.check_stations(&realms).await });
+        }
+    }
+
+    fn is_closed(&self, realm: &RealmId) -> bool {
+        let ledger = self.api.ledgers.select_ledger(realm);
+        ledger.and_then(|ledger| ledger.read_membership(realm, |state| state.is_closed()))
+            == Some(true)
+    }
+
+    fn may_read_closed_realm(&self) -> bool {
+        self.reading_closed_realms.len() < BATCH_REALMS
     }
 
     fn scan_realms(&mut self) {
@@ -204,13 +260,11 @@ impl AllRealmsStream {
         for _ in self.opening.len()..BATCH_REALMS {
             let Some(realm) = self.due_realms.pop_front() else { break };
             match self.prepare_realm(realm) {
-                Ok(true) => {
-                    let StreamPosition { after, min_commit } = self.realms[&realm].position;
-                    let query = EventQuery { after, min_commit, ..EventQuery::default() };
-                    let subscriber =
-                        Subscriber::open(self.api.clone(), self.reader.clone(), realm, query);
-                    self.opening.spawn(subscriber.map(move |result| (realm, result)));
+                Ok(true) if self.is_closed(&realm) => self.due_closed_realms.push_back(realm),
+                Ok(true) if self.api.ledgers.get_head(&realm).is_none() => {
+                    self.open_absent_realm(realm)?
                 }
+                Ok(true) => self.open_subscriber(realm),
                 Err(error) if !error.0.code.is_retryable() => self.forget_realm(realm),
                 Ok(false) => {
                     self.check_acceptance(realm)?;
@@ -219,7 +273,33 @@ impl AllRealmsStream {
                 Err(_) => self.deferred_realms.push_back(realm),
             }
         }
+        while self.opening.len() < BATCH_REALMS
+            && self.may_read_closed_realm()
+            && let Some(realm) = self.due_closed_realms.pop_front()
+        {
+            self.reading_closed_realms.insert(realm);
+            self.open_subscriber(realm);
+        }
         Ok(())
+    }
+
+    /// Beyond [`MAX_OPENING_ABSENT_REALMS`], defers `realm` as a failed attempt would.
+    fn open_absent_realm(&mut self, realm: RealmId) -> Result<()> {
+        if self.opening_absent_realms.len() < MAX_OPENING_ABSENT_REALMS {
+            self.opening_absent_realms.insert(realm);
+            self.open_subscriber(realm);
+            return Ok(());
+        }
+        let error = check_mirroring(&*self.api.node, &realm).err();
+        let create_error = || reject!(ReplicaBehind, "this node lacks realm {realm}").into();
+        self.handle_failure(realm, error.unwrap_or_else(create_error))
+    }
+
+    fn open_subscriber(&mut self, realm: RealmId) {
+        let StreamPosition { after, min_commit } = self.realms[&realm].position;
+        let query = EventQuery { after, min_commit, ..EventQuery::default() };
+        let subscriber = Subscriber::open(self.api.clone(), self.reader.clone(), realm, query);
+        self.opening.spawn(subscriber.map(move |result| (realm, result)));
     }
 
     /// Like [`Self::is_selected`], and gives a selected realm that precedes the start marker its position.
@@ -295,8 +375,13 @@ impl AllRealmsStream {
     fn resume_subscriber(&mut self, mut subscriber: Box<Subscriber>) {
         let entry = self.realms.get_mut(&subscriber.realm).expect("an active realm has an entry");
         (entry.position, entry.is_followed) = (subscriber.get_position(), true);
+        let final_counts = subscriber.finish_closed_realm();
         if let Some(progress) = subscriber.take_progress() {
             self.send_progress(subscriber.realm, progress);
+        }
+        if let Some(counts) = final_counts {
+            self.reading_closed_realms.remove(&subscriber.realm);
+            return self.idle_realms.insert_realm(subscriber.realm, counts);
         }
         self.waiting.push(Box::pin(async move {
             subscriber.wait_for_work().await;
@@ -307,7 +392,12 @@ impl AllRealmsStream {
     /// Ends the stream if `error` concerns the reader or their cursor, and otherwise only the realm.
     fn handle_failure(&mut self, realm: RealmId, ApiError(error): ApiError) -> Result<()> {
         use ErrorCode::*;
+        let was_closed = self.reading_closed_realms.remove(&realm);
         let stale_reason = match error.code {
+            // A closed realm frees its subscription soon, or can wait for one.
+            Overloaded if was_closed || !self.reading_closed_realms.is_empty() => {
+                StaleReason::CatchingUp
+            }
             NotRealmMember | NotCircleMember | OutOfScope | UnknownRealm => {
                 StaleReason::AccessEnded
             }

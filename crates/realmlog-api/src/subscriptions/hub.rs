@@ -123,6 +123,8 @@ pub(crate) struct Hub {
     realm_changed: Notify,
     membership_changes: broadcast::Sender<RealmId>,
     catch_up_permits: Semaphore,
+    /// The last result of [`Self::count_closed_redactions`], and its time.
+    closed_redaction_total: Mutex<Option<(Instant, u64)>>,
     /// Ticks run where commits are applied and sockets are written, which saves two wake-ups each.
     node_runtime: Handle,
 }
@@ -157,6 +159,7 @@ impl Hub {
             realm_changed: Notify::new(),
             membership_changes: broadcast::Sender::new(MAX_QUEUED_MEMBERSHIP_CHANGES),
             catch_up_permits: Semaphore::new(MAX_CATCHING_UP_STREAMS),
+            closed_redaction_total: Mutex::default(),
             node_runtime: Handle::current(),
         });
         let weak_hub = Arc::downgrade(&hub);
@@ -186,6 +189,15 @@ impl Hub {
         self.ledgers
             .select_ledger(realm)
             .map_or(0, |ledger| ledger.get_closed_redactions(realm).count)
+    }
+
+    /// Returns the number of redactions in all closed realms, at most [`BARRIER_INTERVAL`] ago.
+    pub(super) fn count_closed_redactions(&self) -> u64 {
+        let mut cache = self.closed_redaction_total.lock();
+        cache.take_if(|(time, _)| time.elapsed() >= BARRIER_INTERVAL);
+        let Ledgers { governed, mirror, .. } = &self.ledgers;
+        let count = || governed.count_closed_redactions() + mirror.count_closed_redactions();
+        cache.get_or_insert_with(|| (Instant::now(), count())).1
     }
 
     /// Waits until this node has applied `min_commit`, or fails with `replica_behind`.

@@ -8,6 +8,7 @@
 
 mod all_realms;
 mod hub;
+mod idle_realms;
 mod limits;
 mod messages;
 mod staleness;

@@ -14,6 +14,7 @@ use realmlog_protocol::{CircleId, Cursor, Generation, RealmId, require};
 use tokio::sync::watch;
 
 use super::hub::{FeedHandle, Release};
+use super::idle_realms::RealmCounts;
 use super::messages::{Chunk, MAX_CHUNK_EVENTS, render_chunk, render_events, render_message};
 use crate::body_wait::BodyWait;
 use crate::closed_redactions::{RedactionPosition, is_redaction_cursor};
@@ -369,6 +370,20 @@ impl Subscriber {
                 self.generation.encode_commit(self.release.end_commit.saturating_sub(1)),
             ),
         }
+    }
+
+    /// If the realm is closed and the stream has sent all that this node has of it, returns how much
+    /// that is, and makes a heartbeat due.
+    pub fn finish_closed_realm(&mut self) -> Option<RealmCounts> {
+        if !self.handle.feed.is_closed.load(Ordering::Relaxed) || self.has_backlog() {
+            return None;
+        }
+        let Release { end_commit: commit_count, redaction_count, .. } = self.release;
+        let counts = RealmCounts { commit_count, redaction_count };
+        (counts == RealmCounts::read(&self.api.hub, &self.realm)).then(|| {
+            self.reported_heartbeat = None;
+            counts
+        })
     }
 
     /// Returns `None` unless a heartbeat is due.

@@ -12,6 +12,9 @@ from .signer import Signer
 from .subscription import StalenessTracker, follow_messages
 from .types import Event, StaleReason, parse_event
 
+# A stream forgets the positions of earlier realms that the reader has left.
+MAX_LEFT_REALMS = 4096
+
 RealmStaleHandler = Callable[[str | None, StaleReason | None], object]
 
 
@@ -24,12 +27,22 @@ async def follow_all_realms(
 ) -> AsyncGenerator[tuple[str, Event], None]:
     positions: dict[str, Fields] = {realm: {"after": cursor} for realm, cursor in cursors.items()}
     trackers: dict[str | None, StalenessTracker] = {}
+    # The realms whose last stale reason is `access_ended`, oldest first.
+    left_realms: dict[str, None] = {}
 
     def set_reason(realm: str | None, reason: StaleReason | None) -> None:
         if realm not in trackers:
             subject = "all realms" if realm is None else f"realm {realm}"
             trackers[realm] = StalenessTracker(subject, on_stale and partial(on_stale, realm))
         trackers[realm].set_reason(reason)
+
+    def update_left_realms(realm: str, reason: StaleReason | None) -> None:
+        left_realms.pop(realm, None)
+        if reason == "access_ended":
+            left_realms[realm] = None
+        if len(left_realms) > MAX_LEFT_REALMS:
+            oldest_realm = next(iter(left_realms))
+            del left_realms[oldest_realm], positions[oldest_realm], trackers[oldest_realm]
 
     def create_request() -> Request:
         return Request("/v1/subscription", {}, {"realms": positions}, signer.get_authorization())
@@ -51,3 +64,4 @@ async def follow_all_realms(
                 }
                 get_session(realm).raise_min_commit(progress["min_commit"])
                 set_reason(realm, progress["stale_reason"])
+                update_left_realms(realm, progress["stale_reason"])

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use realmlog_client::{AllRealmsItem, AllRealmsSubscription, Client, InRealm, StaleReason};
-use realmlog_protocol::{Action, Cursor, ErrorCode, Permission, RealmId, Role};
+use realmlog_client::{
+    AllRealmsItem, AllRealmsSubscription, Client, EventQuery, InRealm, StaleReason,
+};
+use realmlog_protocol::{Action, Cursor, ErrorCode, MessageReference, Permission, RealmId, Role};
 use tokio::time::timeout;
 
 use super::{Project, get_error_code, get_text};
@@ -123,6 +125,51 @@ async fn stream_follows_acceptance_removal_scope_and_revocation() {
     assert_eq!(read_post(&mut subscription).await, (*realm, "later".to_owned()));
     project.federation.organization(0).node(0).kill().unwrap();
     wait_for_reason(&mut subscription, offer, StaleReason::StationUnreachable).await;
+}
+
+#[tokio::test]
+async fn open_realm_refuses_the_cursor_of_a_closed_redaction() {
+    let Project { alice, realm, .. } = &Project::start(1).await;
+    let commit_number = alice.get_head(*realm).await.unwrap().commit_number;
+    for commit_number in [commit_number - 1, commit_number] {
+        let cursor = Cursor { commit_number, entry_index: 4_096 };
+        let query = EventQuery { after: Some(cursor), ..EventQuery::default() };
+        let before_query = EventQuery { before: Some(cursor), ..EventQuery::default() };
+        let mut subscription = alice.subscribe(*realm, query);
+        let mut all_realms = alice.subscribe_to_all_realms([(*realm, cursor)]);
+        let codes = [
+            get_error_code(alice.list_events(*realm, &query).await),
+            get_error_code(alice.list_events(*realm, &before_query).await),
+            get_error_code(timeout(TIMEOUT, subscription.next_event()).await.unwrap()),
+            get_error_code(timeout(TIMEOUT, all_realms.next_event()).await.unwrap()),
+        ];
+        assert_eq!(codes, [ErrorCode::InvalidCursor; 4], "{cursor}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_closed_realm_delivers_each_redaction_once_and_reports_staleness() {
+    let project = Project::start(1).await;
+    let Project { alice, bob, realm, .. } = &project;
+    let (realm, root) = (*realm, realm.get_root_circle());
+    let mut posts = Vec::new();
+    for text in ["first", "second"] {
+        posts.push(alice.post_message(realm, root, text).await.unwrap().event_id);
+    }
+    let mut subscription = bob.subscribe_to_all_realms([]);
+    while read_post(&mut subscription).await.1 != "second" {}
+    alice.send(realm, root, Action::RealmClose, "").await.unwrap();
+    let event = timeout(TIMEOUT, subscription.next_event()).await.unwrap().unwrap();
+    assert_eq!(event.item.action, Action::RealmClose);
+
+    for post in posts {
+        let message = MessageReference { author: alice.credential().identity(), post };
+        alice.redact_message(realm, root, message).await.unwrap();
+        let event = timeout(TIMEOUT, subscription.next_event()).await.unwrap().unwrap();
+        assert_eq!(event.item.action, Action::MessageRedact(message));
+    }
+    project.federation.organization(0).node(0).kill().unwrap();
+    wait_for_reason(&mut subscription, realm, StaleReason::StationUnreachable).await;
 }
 
 #[tokio::test]
