@@ -64,7 +64,8 @@ export const U32 = defineInteger(4);
 export const WIDE_U64: Codec<number | bigint> = {
   write(cursor, value) {
     const offset = cursor.advance(8);
-    cursor.buffer.writeBigUInt64LE(BigInt(value), offset);
+    // The highest `u64` values round to the `number` 2^64.
+    cursor.buffer.writeBigUInt64LE(value === 2 ** 64 ? 2n ** 64n - 1n : BigInt(value), offset);
   },
   read(cursor) {
     const value = cursor.buffer.readBigUInt64LE(cursor.advance(8));

@@ -43,6 +43,7 @@ import {
   type RealmEvent,
   type RealmRecord,
   type RecordPage,
+  roundBigInts,
 } from "./types.js";
 import type { Writer } from "./writer.js";
 
@@ -359,7 +360,7 @@ export class Circle {
       const explanation = await signer.fetchJson<Explanation>(connection, request);
       const { error } = explanation;
       const reason = error && new RealmlogError(error.code, error.message);
-      if (!(await signer.waitForRenewal(credential, reason))) return explanation;
+      if (!(await signer.waitForRenewal(credential, reason))) return roundBigInts(explanation);
     }
   }
 

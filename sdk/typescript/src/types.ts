@@ -188,6 +188,20 @@ export function parseJson<T>(text: string): T {
   ) as T;
 }
 
+/**
+ * Replaces each `bigint` of a parsed response by the nearest `number`, in place. A program can then
+ * serialize it and compute with it, whatever integers another signer has chosen.
+ */
+export function roundBigInts<T extends object>(value: T): T {
+  const fields = value as Record<string, unknown>;
+  for (const name in fields) {
+    const field = fields[name];
+    if (typeof field === "bigint") fields[name] = Number(field);
+    else if (typeof field === "object" && field !== null) roundBigInts(field);
+  }
+  return value;
+}
+
 export function encodeContent(content: Content): Buffer {
   return typeof content === "string" ? encodeText("the content", content) : Buffer.from(content);
 }
@@ -200,7 +214,7 @@ export function parseContent(content: ContentView): Buffer | null {
 export function parseEvent(view: EventView): RealmEvent {
   const content = parseContent(view.content);
   const text = content?.toString() ?? (view.body_status === "none" ? "" : null);
-  return { ...view, content, text };
+  return { ...roundBigInts(view), content, text };
 }
 
 /** Returns the protocol time that is `durationMs` from now, by the local clock. */

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { statSync } from "node:fs";
 import { test } from "node:test";
-import { type Circle, Client, Connection, connect, type Permission } from "realmlog";
+import { type Circle, Client, Connection, connect, type Permission, RealmlogError } from "realmlog";
 import { createProject, killLeader, readLog, runCli, takeItems } from "./support.js";
 
 async function createAgent(
@@ -32,6 +32,44 @@ test("records are compared, set and proven", async (context) => {
   await assert.rejects(outdatedPut, { code: "version_conflict" });
   await circle.deleteRecord(key, { expected: version });
   assert.deepEqual(await circle.listRecords(), []);
+});
+
+test("an endless hold leaves every result serializable", async (context) => {
+  const { alice, circle } = await createProject(context);
+  const endless = 2n ** 64n - 1n;
+  const after = (await circle.postMessage("before")).cursor;
+  const { event_id } = await circle.putRecord("task", "todo", { holdUntil: endless });
+  const cursors = { [circle.realmId]: after };
+  const events = [
+    await circle.getEvent(event_id),
+    ...(await circle.listEvents({ after })).events,
+    ...(await takeItems(circle.subscribe({ after }), 1)),
+  ];
+  for await (const event of alice.subscribeToAllRealms({ cursors })) {
+    if (event.event_id === event_id && events.push(event)) break;
+  }
+  const holds = events.map((event) => JSON.parse(JSON.stringify(event)).action.hold_until);
+  assert.deepEqual(holds, Array(4).fill(2 ** 64));
+  await circle.putRecord("task", "doing", { expected: "any", holdUntil: holds[0] });
+  assert.equal(JSON.parse(JSON.stringify(await circle.getRecord("task"))).hold_until, 2 ** 64);
+});
+
+test("a stream of all realms forgets the oldest left realms", async (context) => {
+  const { alice, circle } = await createProject(context);
+  const leftRealms = Array.from({ length: 4098 }, (_, index) => `${index}`.padStart(64, "a"));
+  let listedRealms: string[] = [];
+  let attemptCount = 0;
+  alice.connection.streamResponse = async function* (request) {
+    listedRealms = Object.keys((request.body as { realms: object }).realms);
+    if (++attemptCount > 1) throw new RealmlogError("forbidden", "the second attempt");
+    for (const realm of leftRealms) {
+      const progress = { realm, cursor: "1.0", min_commit: 1, stale_reason: "access_ended" };
+      yield Buffer.from(`event: progress\ndata: ${JSON.stringify(progress)}\n\n`);
+    }
+  };
+  const options = { cursors: { [circle.realmId]: "0.0" }, onStale: () => {} };
+  await assert.rejects(alice.subscribeToAllRealms(options).next(), { code: "forbidden" });
+  assert.deepEqual(listedRealms, [circle.realmId, ...leftRealms.slice(2)]);
 });
 
 test("an invalid write does not fail its batch", async (context) => {
