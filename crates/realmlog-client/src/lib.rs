@@ -42,9 +42,9 @@ pub mod types;
 
 pub use all_realms::{AllRealmsItem, AllRealmsSubscription};
 pub use client::{
-    Client, Committed, CommittedTransaction, DisplayName, Draft, IdempotentRequest, NameVersion,
-    NameVersionQuery, Operation, RecordWrite, RecoveryConfirmation, RestoredDisplayName,
-    RestoredState, Transaction, TransactionResult,
+    Client, Committed, CommittedTransaction, DisplayName, Draft, IdempotentRequest, ListingChanges,
+    NameVersion, NameVersionQuery, Operation, RecordListing, RecordWrite, RecoveryConfirmation,
+    RestoredDisplayName, RestoredState, Transaction, TransactionResult,
 };
 pub use connection::{
     Attempts, Connection, ConnectionOptions, align_transaction_outcomes, conclude_transaction,

@@ -3,16 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use realmlog_protocol::{
     Action, Body, CircleId, Cursor, ErrorCode, ExpectedVersion, Generation, RealmId, Record,
     RecordBody, RecordKey, StateKey, StateProof, StateValue, Timestamp, encode, reject,
 };
 
 use crate::{
-    Client, ClientError, Committed, Draft, EventQuery, MAX_PAGE_ITEMS, OrganizationTime,
-    RecordChangePage, RecordChangeQuery, RecordListQuery, RecordPage, RecordQuery, RecordResponse,
-    RecordView, Result, Subscription, get_current_time,
+    Client, ClientError, Committed, Draft, EventQuery, OrganizationTime, RecordListQuery,
+    RecordPage, RecordQuery, RecordResponse, RecordView, Result, Subscription, get_current_time,
 };
 
 const MAX_CLOCK_MEASUREMENTS: usize = 3;
@@ -275,63 +273,14 @@ impl Client {
         query: &RecordListQuery,
         limit: usize,
     ) -> Result<RecordPage> {
-        let path = format!("/v1/realms/{realm}/circles/{circle}/records");
-        let read_page = async |after, limit: usize| {
-            let query = RecordListQuery {
-                prefix: query.prefix.clone(),
-                after,
-                limit: Some(limit.min(MAX_PAGE_ITEMS)),
-                min_commit: query.min_commit.max(self.get_min_commit(realm)),
-            };
-            let page = self.get_json(&path, &query).await;
-            page.inspect(|RecordPage { head, .. }| _ = self.observe_head(realm, head))
-        };
-        let mut result = read_page(query.after, limit).await?;
-        let mut last_head = result.head;
-        while result.next.is_some() && result.records.len() < limit {
-            let page = read_page(result.next, limit - result.records.len()).await?;
-            if result.records.is_empty() {
-                result.head = page.head;
-            }
-            result.records.extend(page.records);
-            (result.next, last_head) = (page.next, page.head);
-            result.has_transactions |= page.has_transactions;
+        let mut listing = self.begin_record_listing(realm, circle, query, limit);
+        let mut records = Vec::new();
+        while let Some(page) = listing.read_page().await? {
+            records.extend(page);
         }
-        let is_complete = query.after.is_none() && result.next.is_none();
-        if result.has_transactions && is_complete && last_head != result.head {
-            let (after, through) = (result.head.get_cursor(), last_head.get_cursor());
-            let query = RecordChangeQuery {
-                prefix: query.prefix.clone(),
-                after,
-                through,
-                min_commit: None,
-            };
-            self.apply_record_changes(realm, circle, query, &mut result.records).await?;
-            result.head = last_head;
-        }
-        Ok(result)
-    }
-
-    /// Applies the writes that `query` selects to `records`, which stay in key order.
-    async fn apply_record_changes(
-        &self,
-        realm: RealmId,
-        circle: CircleId,
-        mut query: RecordChangeQuery,
-        records: &mut Vec<RecordView>,
-    ) -> Result<()> {
-        let path = format!("/v1/realms/{realm}/circles/{circle}/record-changes");
-        let mut changes = HashMap::default();
-        loop {
-            let page: RecordChangePage = self.get_json(&path, &query).await?;
-            changes.extend(page.changes.into_iter().map(|it| (it.hashed_key, it.record)));
-            let Some(next) = page.next else { break };
-            query.after = next;
-        }
-        records.retain(|record| !changes.contains_key(&record.hashed_key));
-        records.extend(changes.into_values().flatten());
-        records.sort_by(|left, right| get_sort_key(left).cmp(&get_sort_key(right)));
-        Ok(())
+        let (summary, mut changes) = listing.finish_listing().await?;
+        changes.apply_changes(&mut records, true);
+        Ok(RecordPage { records, ..summary })
     }
 
     /// Lists the records of `circle` and follows its events from the listing's commit, with no gap.
@@ -349,11 +298,6 @@ impl Client {
         };
         Ok((records, self.subscribe(realm, query)))
     }
-}
-
-/// The records without a key come last.
-fn get_sort_key(record: &RecordView) -> (bool, Option<&str>, RecordKey) {
-    (record.key.is_none(), record.key.as_deref(), record.hashed_key)
 }
 
 fn add_duration(time: Timestamp, duration: Duration) -> Timestamp {

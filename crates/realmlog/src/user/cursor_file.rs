@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Result;
-use realmlog_client::Client;
 use realmlog_client::files::{read_json_file, write_json_file};
+use realmlog_client::{AllRealmsSubscription, Client};
 use realmlog_protocol::{Cursor, RealmId};
 
 use crate::output::escape_text;
@@ -42,6 +42,13 @@ impl<'a> CursorFile<'a> {
     pub fn set_cursor(&mut self, realm: RealmId, cursor: Option<Cursor>) {
         self.cursors.extend(cursor.map(|cursor| (realm, cursor)));
         self.has_changed = true;
+    }
+
+    /// Saves the cursors of `subscription`, all of whose events must have been delivered. Those omit
+    /// the oldest of the realms that the reader has left.
+    pub fn save_subscription(&mut self, subscription: &AllRealmsSubscription) -> Result<()> {
+        self.cursors = subscription.get_cursors();
+        self.save_cursors()
     }
 
     pub fn save_cursors(&mut self) -> Result<()> {

@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use realmlog_client::{
-    AllRealmsItem, Client, DEFAULT_PAGE_ITEMS, EventOrder, EventQuery, EventView, InRealm,
-    StaleReason, SubscriptionItem,
+    AllRealmsItem, Client, DEFAULT_PAGE_ITEMS, EventOrder, EventPage, EventQuery, EventView,
+    InRealm, MAX_PAGE_ITEMS, StaleReason, SubscriptionItem,
 };
 use realmlog_protocol::{Action, Cursor, EventId, Permission, RealmId, Timestamp};
 use realmlog_tools::queries::{parse_time, resolve_author, resolve_query};
@@ -16,9 +16,9 @@ use serde_json::json;
 use super::Session;
 use super::cursor_file::CursorFile;
 use super::grant::format_grants;
+use super::listing::ListingPrinter;
 use crate::output::{
-    escape_text, format_author, format_content, format_fields, format_name, format_table,
-    format_time, shorten_id,
+    escape_text, format_author, format_content, format_fields, format_name, format_time, shorten_id,
 };
 
 #[derive(Args)]
@@ -115,14 +115,24 @@ pub async fn list_events(arguments: ListArguments, session: &Session) -> Result<
     };
     let (order, option) =
         if newest { (EventOrder::Newest, "--before") } else { (EventOrder::Oldest, "--after") };
-    let query = EventQuery { order, before, author, action, since, until, message, ..query };
-    let page = client.collect_events(realm, &query, limit).await?;
-    let table = format_table(
-        ["CURSOR", "TIME", "AUTHOR", "ACTION", "DETAIL"],
-        page.events.iter().map(format_columns),
-    );
-    let hint = page.has_more.then(|| format!("\nFor more events, pass {option} {}", page.cursor));
-    session.output.print(&page, table + &hint.unwrap_or_default())
+    let mut query = EventQuery { order, before, author, action, since, until, message, ..query };
+    let header = ["CURSOR", "TIME", "AUTHOR", "ACTION", "DETAIL"];
+    let mut printer = ListingPrinter::new(session.output, "events", header);
+    let (mut remaining_count, mut skipped_count) = (limit, 0);
+    loop {
+        query.limit = Some(remaining_count.min(MAX_PAGE_ITEMS));
+        let page = client.list_events(realm, &query).await?;
+        printer.print_items(&page.events, format_columns)?;
+        remaining_count = remaining_count.saturating_sub(page.events.len());
+        skipped_count += page.skipped_count;
+        let Some(next_query) = query.continue_after(&page).filter(|_| remaining_count > 0) else {
+            let hint =
+                page.has_more.then(|| format!("For more events, pass {option} {}", page.cursor));
+            let summary = EventPage { events: Vec::new(), skipped_count, ..page };
+            return printer.finish_listing(&summary, hint);
+        };
+        query = next_query;
+    }
 }
 
 pub async fn follow_events(arguments: TailArguments, session: &Session) -> Result<()> {
@@ -184,11 +194,11 @@ async fn follow_all_realms(
             }
             AllRealmsItem::Heartbeat(reason) => {
                 reasons.report_change(None, reason, session);
-                cursor_file.save_cursors()?;
+                cursor_file.save_subscription(&subscription)?;
             }
         }
     }
-    cursor_file.save_cursors()
+    cursor_file.save_subscription(&subscription)
 }
 
 /// The last stale reason of each realm, and under `None` that of the whole stream.

@@ -126,12 +126,8 @@ pub async fn forward_events(arguments: Arguments, session: &Session) -> Result<(
                 delay = MAX_RETRY_DELAY.min(delay * 2);
             }
         }
-        let cursors = subscription.get_cursors();
-        if cursors != cursor_file.get_cursors() {
-            cursors
-                .into_iter()
-                .for_each(|(realm, cursor)| cursor_file.set_cursor(realm, Some(cursor)));
-            cursor_file.save_cursors()?;
+        if subscription.get_cursors() != cursor_file.get_cursors() {
+            cursor_file.save_subscription(&subscription)?;
         }
     }
 }

@@ -14,6 +14,7 @@ mod grant;
 mod identity;
 mod input;
 mod key;
+mod listing;
 mod login;
 mod mcp;
 mod member;

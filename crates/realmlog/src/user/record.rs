@@ -1,23 +1,29 @@
 //! `realmlog record`.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, BufRead, BufReader, IsTerminal, Seek, Write};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use realmlog_client::RecordListQuery;
+use realmlog_client::{ListingChanges, RecordListQuery, RecordPage, RecordView};
 use realmlog_protocol::{EventId, ExpectedVersion};
 use realmlog_tools::record_access::{ClaimOptions, RecordAccess, WriteOptions, require_value};
 use realmlog_tools::results::describe_put;
 use serde_json::json;
+use tempfile::SpooledTempFile;
 
 use super::Session;
 use super::input::{CirclePath, ContentSource, parse_duration};
+use super::listing::ListingPrinter;
 use super::redaction::erase_record_values;
-use crate::output::{format_content, format_expiry, format_name, format_table};
+use crate::output::{format_content, format_expiry, format_name};
 
 /// Characters of a value that `record list` shows.
 const PREVIEW_LENGTH: usize = 60;
+/// A longer listing waits in an unnamed temporary file.
+const MAX_SPOOL_MEMORY_BYTES: usize = 16 << 20;
+const SPOOL_ERROR: &str =
+    "cannot buffer the listing in a temporary file; set TMPDIR, or pass --limit";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -160,33 +166,67 @@ async fn print_value(access: &RecordAccess<'_>, key: &str, session: &Session) ->
     crate::standard_output::write_bytes(value.to_vec())
 }
 
+/// Prints nothing before the last page has arrived, since a transaction can change the earlier ones.
 async fn list_records(
     access: &RecordAccess<'_>,
     query: &RecordListQuery,
     session: &Session,
 ) -> Result<()> {
-    let limit = query.limit.unwrap_or(usize::MAX);
-    let read_page = || access.client.collect_records(access.realm, access.circle, query, limit);
     access.wait_for_latest_claim().await?;
-    let mut page = read_page().await?;
-    let versions =
-        page.records.iter().filter_map(|view| Some((view.key.as_deref()?, Some(view.version))));
-    if access.wait_for_claims(versions).await? {
-        page = read_page().await?;
+    let mut listing = spool_listing(access, query).await?;
+    if listing.lacks_claim {
+        listing = spool_listing(access, query).await?;
     }
-    access.observe_records(&page.records, query.prefix.as_deref(), page.head.get_cursor())?;
-    let rows = page.records.iter().map(|view| {
-        let hold_end = view.hold.map(|hold| format_expiry(Some(hold.until))).unwrap_or_default();
-        let value = format_content(&view.value, view.body_status);
-        let ellipsis = if value.chars().count() > PREVIEW_LENGTH { "…" } else { "" };
-        [
-            format_name(&view.key, view.hashed_key),
-            view.version.to_string(),
-            hold_end,
-            format!("{value:.PREVIEW_LENGTH$}{ellipsis}"),
-        ]
-    });
-    let table = format_table(["KEY", "VERSION", "HOLD ENDS", "VALUE"], rows);
-    let hint = page.next.map(|token| format!("\nFor more records, pass --after {token}"));
-    session.output.print(&page, table + &hint.unwrap_or_default())
+    let SpooledListing { mut file, summary, mut changes, .. } = listing;
+    let header = ["KEY", "VERSION", "HOLD ENDS", "VALUE"];
+    let mut printer = ListingPrinter::new(session.output, "records", header);
+    file.rewind().context(SPOOL_ERROR)?;
+    let mut lines = BufReader::new(file).lines().peekable();
+    while let Some(line) = lines.next() {
+        let mut records = serde_json::from_str(&line.context(SPOOL_ERROR)?)?;
+        changes.apply_changes(&mut records, lines.peek().is_none());
+        access.observe_records(&records, query.prefix.as_deref(), summary.head.get_cursor())?;
+        printer.print_items(&records, format_row)?;
+    }
+    let hint = summary.next.map(|token| format!("For more records, pass --after {token}"));
+    printer.finish_listing(&summary, hint)
+}
+
+struct SpooledListing {
+    /// One line of JSON with the records of each page.
+    file: SpooledTempFile,
+    summary: RecordPage,
+    changes: ListingChanges,
+    /// Whether a page predates a claim of this worker, which the node has by now.
+    lacks_claim: bool,
+}
+
+async fn spool_listing(
+    access: &RecordAccess<'_>,
+    query: &RecordListQuery,
+) -> Result<SpooledListing> {
+    let limit = query.limit.unwrap_or(usize::MAX);
+    let mut listing = access.client.begin_record_listing(access.realm, access.circle, query, limit);
+    let (mut file, mut lacks_claim) = (SpooledTempFile::new(MAX_SPOOL_MEMORY_BYTES), false);
+    while let Some(records) = listing.read_page().await? {
+        let versions =
+            records.iter().filter_map(|view| Some((view.key.as_deref()?, Some(view.version))));
+        lacks_claim |= access.wait_for_claims(versions).await?;
+        let line = serde_json::to_string(&records)? + "\n";
+        file.write_all(line.as_bytes()).context(SPOOL_ERROR)?;
+    }
+    let (summary, changes) = listing.finish_listing().await?;
+    Ok(SpooledListing { file, summary, changes, lacks_claim })
+}
+
+fn format_row(view: &RecordView) -> [String; 4] {
+    let hold_end = view.hold.map(|hold| format_expiry(Some(hold.until))).unwrap_or_default();
+    let value = format_content(&view.value, view.body_status);
+    let ellipsis = if value.chars().count() > PREVIEW_LENGTH { "…" } else { "" };
+    [
+        format_name(&view.key, view.hashed_key),
+        view.version.to_string(),
+        hold_end,
+        format!("{value:.PREVIEW_LENGTH$}{ellipsis}"),
+    ]
 }

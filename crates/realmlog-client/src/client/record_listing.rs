@@ -1,0 +1,167 @@
+//! A listing of records that is read page by page.
+
+use std::collections::VecDeque;
+
+use foldhash::{HashMap, HashSet};
+use realmlog_protocol::{CircleId, RealmId, RecordKey};
+
+use crate::{
+    Client, Head, MAX_PAGE_ITEMS, RecordChangePage, RecordChangeQuery, RecordListQuery, RecordPage,
+    RecordView, Result,
+};
+
+/// The pages that [`Client::collect_records`] joins, for a caller who cannot hold all in memory.
+pub struct RecordListing<'a> {
+    client: &'a Client,
+    realm: RealmId,
+    circle: CircleId,
+    query: &'a RecordListQuery,
+    limit: usize,
+    record_count: usize,
+    /// The joined page so far, without its records, and the head of the last page.
+    summary: Option<(RecordPage, Head)>,
+}
+
+/// The writes between the first and the last page of a [`RecordListing`].
+#[derive(Default)]
+pub struct ListingChanges {
+    changed_keys: HashSet<RecordKey>,
+    /// In key order.
+    records: VecDeque<RecordView>,
+}
+
+impl Client {
+    /// Begins the listing of [`Self::collect_records`]. It makes no request.
+    pub fn begin_record_listing<'a>(
+        &'a self,
+        realm: RealmId,
+        circle: CircleId,
+        query: &'a RecordListQuery,
+        limit: usize,
+    ) -> RecordListing<'a> {
+        RecordListing { client: self, realm, circle, query, limit, record_count: 0, summary: None }
+    }
+}
+
+impl RecordListing<'_> {
+    /// Returns the records of the next page, which can be empty, or `None` after the last page.
+    pub async fn read_page(&mut self) -> Result<Option<Vec<RecordView>>> {
+        let Self { client, realm, circle, query, limit, record_count, .. } = *self;
+        let after = match &self.summary {
+            None => query.after,
+            Some((summary, _)) if summary.next.is_some() && record_count < limit => summary.next,
+            Some(_) => return Ok(None),
+        };
+        let query = RecordListQuery {
+            prefix: query.prefix.clone(),
+            after,
+            limit: Some((limit - record_count).min(MAX_PAGE_ITEMS)),
+            min_commit: query.min_commit.max(client.get_min_commit(realm)),
+        };
+        let path = format!("/v1/realms/{realm}/circles/{circle}/records");
+        let mut page: RecordPage = client.get_json(&path, &query).await?;
+        client.observe_head(realm, &page.head);
+        let (records, last_head) = (std::mem::take(&mut page.records), page.head);
+        if let Some((summary, _)) = &self.summary {
+            page.has_transactions |= summary.has_transactions;
+            if record_count > 0 {
+                page.head = summary.head;
+            }
+        }
+        self.record_count += records.len();
+        self.summary = Some((page, last_head));
+        Ok(Some(records))
+    }
+
+    /// Returns the joined page without its records, and the changes to apply to the pages, so that
+    /// they show no transaction in part. Panics unless [`Self::read_page`] has returned a page.
+    pub async fn finish_listing(self) -> Result<(RecordPage, ListingChanges)> {
+        let Self { client, realm, circle, query, summary, .. } = self;
+        let (mut summary, last_head) = summary.expect("`read_page` has returned a page");
+        let is_complete = query.after.is_none() && summary.next.is_none();
+        if !summary.has_transactions || !is_complete || last_head == summary.head {
+            return Ok((summary, ListingChanges::default()));
+        }
+        let (after, through) = (summary.head.get_cursor(), last_head.get_cursor());
+        let mut query =
+            RecordChangeQuery { prefix: query.prefix.clone(), after, through, min_commit: None };
+        let path = format!("/v1/realms/{realm}/circles/{circle}/record-changes");
+        let mut changes = HashMap::default();
+        loop {
+            let page: RecordChangePage = client.get_json(&path, &query).await?;
+            changes.extend(page.changes.into_iter().map(|it| (it.hashed_key, it.record)));
+            let Some(next) = page.next else { break };
+            query.after = next;
+        }
+        let changed_keys = changes.keys().copied().collect();
+        let mut records = Vec::from_iter(changes.into_values().flatten());
+        sort_records(&mut records);
+        summary.head = last_head;
+        Ok((summary, ListingChanges { changed_keys, records: records.into() }))
+    }
+}
+
+impl ListingChanges {
+    /// Updates the next `records` of the listing, which stay in key order. `is_last` must be set
+    /// for the last call, which adds the records whose keys follow all listed ones.
+    pub fn apply_changes(&mut self, records: &mut Vec<RecordView>, is_last: bool) {
+        if self.changed_keys.is_empty() {
+            return;
+        }
+        let last_key = records.last().map(get_sort_key);
+        let count =
+            self.records.partition_point(|it| is_last || Some(get_sort_key(it)) <= last_key);
+        records.retain(|record| !self.changed_keys.contains(&record.hashed_key));
+        records.extend(self.records.drain(..count));
+        sort_records(records);
+    }
+}
+
+fn sort_records(records: &mut [RecordView]) {
+    records.sort_by(|left, right| get_sort_key(left).cmp(&get_sort_key(right)));
+}
+
+/// The records without a key come last.
+fn get_sort_key(record: &RecordView) -> (bool, Option<&str>, RecordKey) {
+    (record.key.is_none(), record.key.as_deref(), record.hashed_key)
+}
+
+#[cfg(test)]
+mod tests {
+    use realmlog_protocol::{BodyDigest, Hash};
+
+    use super::*;
+    use crate::BodyStatus;
+
+    /// Returns one record for each character of `keys`.
+    fn create_records(keys: &str, version: u64) -> Vec<RecordView> {
+        let create_record = |key: u8| RecordView {
+            key: Some(char::from(key).to_string()),
+            hashed_key: RecordKey(Hash([key; 32])),
+            version,
+            event_id: None,
+            hold: None,
+            holder: None,
+            body_status: BodyStatus::Available,
+            value: None,
+            body_digest: BodyDigest { hash: Hash::ZERO, length: 0 },
+            salt: Default::default(),
+        };
+        keys.bytes().map(create_record).collect()
+    }
+
+    #[test]
+    fn changes_are_merged_into_their_pages_in_key_order() {
+        let changed_keys = create_records("adefhz", 0).into_iter().map(|it| it.hashed_key);
+        let records = create_records("adez", 2).into();
+        let mut changes = ListingChanges { changed_keys: changed_keys.collect(), records };
+        for (keys, is_last, expected) in
+            [("bd", false, "a2b1d2"), ("", false, ""), ("fgh", false, "e2g1"), ("", true, "z2")]
+        {
+            let mut records = create_records(keys, 1);
+            changes.apply_changes(&mut records, is_last);
+            let texts = records.into_iter().map(|it| format!("{}{}", it.key.unwrap(), it.version));
+            assert_eq!(String::from_iter(texts), expected);
+        }
+    }
+}
