@@ -51,7 +51,7 @@ pub struct WaitParameters {
     pub circle: String,
     /// The `cursor` of an earlier result. The default is now.
     pub after: Option<String>,
-    /// The default is 30 and the maximum is 600.
+    /// The default is 30. The maximum is 600, or 50 if your host accepts no progress notifications.
     pub timeout_seconds: Option<u64>,
 }
 
