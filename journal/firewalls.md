@@ -28,4 +28,5 @@ The first design sent a callback request after any failed bulk dial. That would 
 
 Libraries match `NO_PROXY`: hyper-util, `urllib` and `proxy-from-env`. They disagree, so each SDK adds what its library lacks: ports and `*.` in Rust, networks in Python, networks and subdomains in TypeScript.
 undici's `EnvHttpProxyAgent` prints an experimental warning, and aiohttp's `trust_env` also reads `.netrc` and puts the password in exceptions, so neither is used.
+The first version also sent siblings through the proxy unless `NO_PROXY` listed them. An upgrade would then have stopped a station whose environment already named a proxy, so siblings are always dialed directly.
 A password with a raw `/` parses as a port, which an error would show. Such a URL is refused without being quoted.

@@ -6,5 +6,4 @@ mod racing;
 mod resolver;
 mod route;
 
-pub use self::proxy::{Proxy, find_proxy};
 pub use self::route::Route;

@@ -12,16 +12,15 @@ const MAX_RESPONSE_BYTES: usize = 16 << 10;
 const MAX_RESPONSE_HEADERS: usize = 128;
 
 /// An HTTP proxy that accepts `CONNECT`.
-#[derive(Clone)]
-pub struct Proxy {
+pub(crate) struct Proxy {
     /// Holds no user or password, so errors may show it.
     pub host_and_port: String,
     /// The value of the header `Proxy-Authorization`.
-    pub authorization: Option<HeaderValue>,
+    authorization: Option<HeaderValue>,
 }
 
 /// Returns the proxy that the environment sets for TLS connections to `destination`, a `HOST:PORT`.
-pub fn find_proxy(destination: &str) -> io::Result<Option<Proxy>> {
+pub(crate) fn find_proxy(destination: &str) -> io::Result<Option<Proxy>> {
     select_proxy(destination, |name| std::env::var(name).ok()).map_err(io::Error::other)
 }
 

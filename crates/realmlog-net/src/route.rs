@@ -22,9 +22,17 @@ pub struct Route {
 impl Route {
     /// An IPv6 address in `destination` has brackets. Fails if the proxy's URL is invalid.
     pub fn new(destination: String) -> io::Result<Self> {
-        let proxy = find_proxy(&destination)?;
+        Ok(Self::with_proxy(find_proxy(&destination)?, destination))
+    }
+
+    /// Like [`Self::new`], but ignores the environment's proxy.
+    pub fn new_direct(destination: String) -> Self {
+        Self::with_proxy(None, destination)
+    }
+
+    fn with_proxy(proxy: Option<Proxy>, destination: String) -> Self {
         let first_hop = proxy.as_ref().map_or(&destination, |proxy| &proxy.host_and_port);
-        Ok(Self { first_hop: HostResolver::new(first_hop.clone()), destination, proxy })
+        Self { first_hop: HostResolver::new(first_hop.clone()), destination, proxy }
     }
 
     /// Returns the argument of [`Self::new`].

@@ -137,7 +137,7 @@ impl Transport {
             gateway: watch::Sender::default(),
             sessions: SessionTable::default(),
             sibling_addresses: SiblingAddresses::default(),
-            resolvers: PeerResolvers::default(),
+            resolvers: PeerResolvers::new(local_node.organization),
             reachability: Reachability::default(),
             duplicate_notices: Arc::default(),
             probed_processes: ProbedProcesses::default(),

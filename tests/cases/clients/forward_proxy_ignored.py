@@ -48,8 +48,7 @@ def post_with_each_client(realm, port, timeout_seconds, **variables):
         "Python": build_python_command(PYTHON_SOURCE, url, realm, timeout_seconds),
         "TypeScript": build_typescript_command(TYPESCRIPT_SOURCE, url, realm, timeout_seconds),
     }
-    # The runner's value excludes every host.
-    environment = os.environ | {"no_proxy": ""} | variables
+    environment = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")} | variables
     return {name: run_process(command, check=False, env=environment) for name, command in commands.items()}
 
 

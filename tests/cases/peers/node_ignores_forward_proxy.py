@@ -19,7 +19,7 @@ def restart_with_proxy(nodes, url):
     for node in nodes:
         node.stop_server()
     for node in nodes:
-        node.start_server(env=os.environ | {"HTTPS_PROXY": url, "no_proxy": ""})
+        node.start_server(env=os.environ | {"https_proxy": url, "no_proxy": "localhost"})
     for node in nodes:
         node.wait_until_ready(60)
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use realmlog_client::Problem;
 use realmlog_protocol::{RealmId, Rejection, decode};
-use reqwest::{Certificate, ClientBuilder, Proxy, RequestBuilder, Response};
+use reqwest::{Certificate, ClientBuilder, RequestBuilder, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -27,44 +27,28 @@ pub struct OperatorClient {
     timeout: Duration,
 }
 
-fn create_direct_builder(url: &str, ca_certificate_pem: Option<&str>) -> Result<ClientBuilder> {
-    let roots = Certificate::from_pem_bundle(ca_certificate_pem.unwrap_or_default().as_bytes())?;
-    let builder = ClientBuilder::new().no_proxy();
-    Ok(if url.starts_with("https:") {
-        builder.tls_certs_merge(roots)
-    } else {
-        // Skips loading the system's roots, which takes milliseconds.
-        builder.tls_certs_only([])
-    })
-}
-
-/// Selects the proxy for `url` by the rules of every other connection, instead of reqwest's.
-fn find_proxy(url: &str) -> Result<Option<Proxy>> {
-    let Some(authority) = url.strip_prefix("https://") else { return Ok(None) };
-    let Some(found) = realmlog_net::find_proxy(authority.trim_end_matches('/'))? else {
-        return Ok(None);
-    };
-    let proxy = Proxy::https(format!("http://{}", found.host_and_port))?;
-    Ok(Some(found.authorization.into_iter().fold(proxy, Proxy::custom_http_auth)))
-}
-
 impl OperatorClient {
     /// `url` is the node's client URL. `ca_certificate_pem` is trusted beside the system's roots.
     pub fn new(url: &str, token: &str, ca_certificate_pem: Option<&str>) -> Result<Self> {
-        let mut builder = create_direct_builder(url, ca_certificate_pem)?;
-        if let Some(proxy) = find_proxy(url)? {
-            builder = builder.proxy(proxy);
-        }
+        let roots =
+            Certificate::from_pem_bundle(ca_certificate_pem.unwrap_or_default().as_bytes())?;
+        let builder = reqwest::Client::builder();
+        let builder = if url.starts_with("https:") {
+            builder.tls_certs_merge(roots)
+        } else {
+            // Skips loading the system's roots, which takes milliseconds.
+            builder.tls_certs_only([])
+        };
         Self::from_builder(builder, url, token)
     }
 
     fn from_builder(builder: ClientBuilder, url: &str, token: &str) -> Result<Self> {
-        let (http, url) = (builder.build()?, url.trim_end_matches('/').to_owned());
+        let (http, url) = (builder.no_proxy().build()?, url.trim_end_matches('/').to_owned());
         Ok(Self { http, url, token: token.to_owned(), timeout: DEFAULT_TIMEOUT })
     }
 
     /// Creates a client of the node that `config` describes, from that node's own files. It uses
-    /// the listen address, because the published one may be out of date, and no proxy.
+    /// the listen address, because the published one may be out of date.
     pub fn from_config(config: &NodeConfig) -> Result<Self> {
         let secrets = config.identity().load_secrets()?;
         let mut address = config.client_listen_address;
@@ -76,14 +60,13 @@ impl OperatorClient {
         let url =
             format!("{}://{address}", if config.uses_client_tls() { "https" } else { "http" });
         let token = &secrets.operator_token;
-        let builder = match &config.tls {
+        match &config.tls {
             Some(files) => {
                 let tls = build_pinned_config(&files.certificate_file)?;
-                ClientBuilder::new().no_proxy().tls_backend_preconfigured(tls)
+                Self::from_builder(ClientBuilder::new().tls_backend_preconfigured(tls), &url, token)
             }
-            None => create_direct_builder(&url, Some(&secrets.client_authority_certificate_pem))?,
-        };
-        Self::from_builder(builder, &url, token)
+            None => Self::new(&url, token, Some(&secrets.client_authority_certificate_pem)),
+        }
     }
 
     /// Creates a client of the sibling at `url` of the node that `config` describes.

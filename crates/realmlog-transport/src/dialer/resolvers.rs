@@ -7,11 +7,14 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_net::Route;
+use realmlog_protocol::OrganizationId;
 
 use crate::link::NodeId;
 
-#[derive(Default)]
-pub(crate) struct PeerResolvers(Mutex<HashMap<NodeId, Arc<Route>>>);
+pub(crate) struct PeerResolvers {
+    own_organization: OrganizationId,
+    routes: Mutex<HashMap<NodeId, Arc<Route>>>,
+}
 
 pub(crate) struct ResolvedAddress<'a> {
     /// `HOST:PORT`, as in the directory.
@@ -22,6 +25,10 @@ pub(crate) struct ResolvedAddress<'a> {
 }
 
 impl PeerResolvers {
+    pub fn new(own_organization: OrganizationId) -> Self {
+        Self { own_organization, routes: Mutex::default() }
+    }
+
     /// Resolves the `published` address of `node`, and forgets any other that it had.
     pub async fn resolve_peer<'a>(
         &self,
@@ -29,9 +36,14 @@ impl PeerResolvers {
         published: &'a str,
     ) -> io::Result<ResolvedAddress<'a>> {
         let route = {
-            let mut routes = self.0.lock();
+            let mut routes = self.routes.lock();
             if routes.get(&node).is_none_or(|route| route.get_destination() != published) {
-                routes.insert(node, Arc::new(Route::new(published.to_owned())?));
+                // A station's quorum must not depend on a proxy.
+                let route = match node.organization == self.own_organization {
+                    true => Route::new_direct(published.to_owned()),
+                    false => Route::new(published.to_owned())?,
+                };
+                routes.insert(node, Arc::new(route));
             }
             routes[&node].clone()
         };
