@@ -16,6 +16,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Revocation logs in bounded memory](revocation-memory.md)
 - [An audit needs one trusted hash](audit-head.md)
 - [Offboarding as one replicated fact](person-revocation.md)
+- [Transactions and idempotency keys](transactions.md)
 
 ## Station and replication
 
@@ -23,6 +24,8 @@ Each note records one design decision: the problem, the options with their numbe
 - [Station cycles: pacing, fairness and apply](station-cycles.md)
 - [A saturated station](station-throughput.md)
 - [The cost of a Raft round](raft-round-cost.md)
+- [Why a Raft batch keeps its second fsync](raft-batch-sync.md)
+- [Tuning openraft, or a library without I/O](raft-library.md)
 - [The order of a repeated batch](batch-order.md)
 - [Failover after a leader's process ends](failover.md)
 - [Recovery from stale, empty and damaged disks](stale-disk-recovery.md)
@@ -45,6 +48,8 @@ Each note records one design decision: the problem, the options with their numbe
 ## Federation
 
 - [Peer identity, gateway discovery and dead peers](peer-connections.md)
+- [Host names](host-names.md)
+- [Outbound-only members and HTTP proxies](firewalls.md)
 - [Push once, pull what is missing](federation-streams.md)
 - [One state machine for catching up](catch-up-machine.md)
 - [What a gateway copies to its siblings](sibling-copies.md)
@@ -67,6 +72,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Bodies that will never come](gone-bodies.md)
 - [One expiry time per message](message-expiry.md)
 - [Damage in a mirror](mirror-damage.md)
+- [Damaged literals that other records refer to](shared-literals.md)
 - [A trial restore must not change the live archive](archive-lease.md)
 - [Why a redacted body can stay in the leader's Raft log beyond 10 minutes](raft-log-erasure.md)
 
@@ -85,6 +91,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [What clients may hold](stalled-clients.md)
 - [What a mirror may refuse, and when its list is complete](refusals-of-a-mirror.md)
 - [Secrets in errors](secrets-in-errors.md)
+- [The access server](access-server.md)
 
 ## Speed and overload
 
@@ -93,6 +100,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [One tick per node](tick.md)
 - [When to write to other organizations](flush-tick.md)
 - [Cache misses in the live path](cache-misses.md)
+- [Deferring more of a follower's work](follower-deferral.md)
 - [The consortium on many machines](consortium-scale.md)
 - [A burst, a leader's death and slow receivers together](incident.md)
 - [A revocation that took 64 s under overload](overload-collapse.md)

@@ -65,3 +65,10 @@ It ran all but two slow cases, and six of the CPU-heavy ones missed their limits
 - I estimated the builds at 5,000 CPU seconds. They take more than twice that.
 - Bash starts background jobs with SIGINT ignored, and their children inherit that. Tests interrupt programs, so `scripts/steps.sh` restores it.
 - `sdk/typescript/install` looked idempotent, but rewrote `dist/` on every call, which breaks a concurrent suite.
+
+## Failures that only showed in CI
+
+Three of 651 cases failed in one run, and I took them for timeouts. Two were bugs of the product: [an acceptance from an outdated mirror](bugs/acceptance-during-replay.md), which repeated in 2 of 8 runs
+once the harness reported the command's error, and [a log segment that used the room of removals](bugs/segment-uses-removal-room.md). The third started its clients inside the lifetime of an 8 s grant.
+
+Runs beside other builds say little: at a load of 160 to 500, with hundreds of processes waiting for the disk, about 20 tests failed, nearly all by a timeout.
