@@ -396,11 +396,12 @@ impl Context {
     }
 
     /// Answers a call on another channel with up to a page, which `serve` builds for the caller.
-    pub fn answer_in_background(
+    /// If it returns `None`, the call fails.
+    pub fn answer_in_background<Answer: Into<Option<Vec<u8>>>>(
         self: &Arc<Self>,
         session: &Session,
         responder: Responder,
-        serve: impl FnOnce(&Self, &OrganizationId) -> Vec<u8> + Send + 'static,
+        serve: impl FnOnce(&Self, &OrganizationId) -> Answer + Send + 'static,
     ) {
         let Some(reservation) =
             self.inbound.reserve_task_bytes(session.link(), MAX_PAGE_BYTES as usize)
@@ -409,7 +410,8 @@ impl Context {
         };
         let (context, caller) = (self.clone(), session.peer().organization);
         self.spawn_task(async move {
-            if let Some(response) = run_remote_read(move || serve(&context, &caller)).await {
+            let response = run_remote_read(move || serve(&context, &caller).into()).await;
+            if let Some(response) = response.flatten() {
                 responder.respond(&response);
             }
             drop(reservation);

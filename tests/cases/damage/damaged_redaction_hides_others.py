@@ -1,6 +1,6 @@
 """A recovery must get a closed realm's intact redaction from a member whose copy of a later one is damaged.
 
-The member answers the failed read like an empty list. `--control` damages nothing.
+A failed read must not pass for an empty list. `--control` damages nothing.
 """
 
 from harness import (
@@ -36,9 +36,9 @@ def run_scenario():
     member.wait_until_ready()
 
     restore_backup(station, "alpha.backup")
-    recovery = recover_station(station, "alpha", check=False)
+    recovery = recover_station(station, "alpha", "--wait", 120, check=False)
     status = read_body_status(realm, post_ids[0], "alpha")
-    return status != "available", f"`station recover` exits with {recovery.returncode}, and the first post is {status}"
+    return status == "redacted", f"`station recover` exits with {recovery.returncode}, and the first post is {status}"
 
 
-run_case(run_scenario, "the first post is not served")
+run_case(run_scenario, "the first post stays redacted")

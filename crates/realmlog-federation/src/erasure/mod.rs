@@ -10,13 +10,15 @@ use std::sync::{Arc, Weak};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
+use realmlog_ledger::LedgerError;
 use realmlog_protocol::{OrganizationId, RealmId, decode, encode};
 use realmlog_transport::{Frame, Handler, Link, Session, SessionId};
 
 pub(crate) use self::closed_realms::CLOSED_REDACTION_BYTES;
 use self::closed_realms::RedactionCursors;
 use crate::context::Context;
-use crate::wire::{ERASURE_CHANNEL, ErasureSummary};
+use crate::error::{FederationError, Result};
+use crate::wire::{ERASURE_CHANNEL, ErasureSummary, RedactionPage};
 
 #[derive(Default)]
 pub(crate) struct Erasures {
@@ -36,6 +38,13 @@ struct ReceivedSummary {
 
 struct ErasureHandler(Weak<Context>);
 
+/// Returns `None` for a failed read, since a recovering station takes an absent page for the list's end.
+fn encode_redaction_page(page: Result<RedactionPage>) -> Option<Vec<u8>> {
+    use FederationError::{Ledger, NotFound};
+    matches!(page, Ok(_) | Err(NotFound | Ledger(LedgerError::UnknownRealm(_))))
+        .then(|| encode(&page.ok()))
+}
+
 impl Handler for ErasureHandler {
     fn handle_frames(&self, session: &Session, frames: Vec<Frame>) {
         let Some(context) = self.0.upgrade() else { return };
@@ -43,7 +52,7 @@ impl Handler for ErasureHandler {
             let result = match responder {
                 Some(responder) => decode(&payload).map(|request| {
                     context.answer_in_background(session, responder, move |context, caller| {
-                        encode(&context.serve_closed_redactions(caller, request).ok())
+                        encode_redaction_page(context.serve_closed_redactions(caller, request))
                     })
                 }),
                 None => decode(&payload).map(|summary| context.keep_summary(session, summary)),
