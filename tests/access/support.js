@@ -96,10 +96,14 @@ export async function startHttpServer(listener) {
   return { server, url: `http://127.0.0.1:${server.address().port}` };
 }
 
-/** The port is below the ephemeral range, so that no other program takes it during a restart. */
+const triedPorts = new Set();
+
+/** The port is above the ephemeral range and those of test nodes, so that no other program takes it. */
 export async function findFreePort() {
   for (;;) {
-    const port = randomInt(12_000, 20_000);
+    const port = randomInt(61_000, 65_000);
+    if (triedPorts.has(port)) continue;
+    triedPorts.add(port);
     const server = createServer().listen(port, "127.0.0.1");
     if (await once(server, "listening").catch(() => null))
       return once(server.close(), "close").then(() => port);
