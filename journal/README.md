@@ -92,6 +92,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [What a mirror may refuse, and when its list is complete](refusals-of-a-mirror.md)
 - [Secrets in errors](secrets-in-errors.md)
 - [The access server](access-server.md)
+- [Review of the access server's authentication code](access-review.md)
 
 ## Speed and overload
 
@@ -101,6 +102,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [When to write to other organizations](flush-tick.md)
 - [Cache misses in the live path](cache-misses.md)
 - [Deferring more of a follower's work](follower-deferral.md)
+- [The package's profile-guided build, and huge pages](package-build.md)
 - [The consortium on many machines](consortium-scale.md)
 - [A burst, a leader's death and slow receivers together](incident.md)
 - [A revocation that took 64 s under overload](overload-collapse.md)

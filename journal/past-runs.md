@@ -233,3 +233,13 @@ Each cell is a p99 in ms, for 50 items unless the row says otherwise. The Rust r
 | Console, 100 rows: open; older page; another circle; a prefix | 137; 55; 66; 54 | 203; 66; 83; 87 | |
 
 The console's figures are the worst of 30 in headless Chromium, against a development build on the loaded 32-vCPU machine. The CLI and MCP also store the version of each listed record in a file.
+
+## 0.3.0 on `sparse.toml`
+
+`--size small`, on one 32-vCPU AMD EPYC machine without IFMA.
+
+| Run | Deliveries per CPU-second | Commit p99 (limit 150 ms) | Delivery p99 (limit 250 ms) | Steal time |
+|---|---|---|---|---|
+| 1 | 2,997 | **194 ms** | 211 ms | 1 s |
+| 2 | 3,126 | **909 ms** | **971 ms** | 95 s |
+| 3 | 3,116 | **206 ms** | 223 ms | 1 s |
