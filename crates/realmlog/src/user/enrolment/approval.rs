@@ -3,12 +3,16 @@
 //! The roster reserves an address for one person id, so concurrent and repeated approvals enrol one
 //! person. The station refuses that person's grant once they are offboarded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
-use realmlog_client::{Client, EnrolmentApproval, GrantRequest, RosterAction, RosterChange};
-use realmlog_protocol::{ErrorCode, EvidenceBundle, Grant, PublicKey, Rejection, reject, require};
+use realmlog_client::{
+    Client, EnrolmentApproval, GrantQuery, GrantRequest, RosterAction, RosterChange,
+};
+use realmlog_protocol::{
+    ErrorCode, EvidenceBundle, Grant, GrantKind, PublicKey, Rejection, reject, require,
+};
 use serde_json::json;
 
 use super::progress::{Progress, Status, fetch_progress};
@@ -33,6 +37,10 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
         [] => roster.entries.keys().cloned().collect(),
         _ => emails.iter().map(|email| email.to_lowercase()).collect(),
     };
+    let query = GrantQuery { kind: Some(GrantKind::Administrator), ..GrantQuery::default() };
+    let administrators = client.list_grants(query).await?;
+    let live_signer_keys =
+        BTreeSet::from_iter(administrators.iter().map(|it| it.grant.subject_key));
     let (mut candidates, mut skipped) = (Vec::new(), BTreeMap::new());
     for (email, progress) in fetch_progress(&client, &roster, selected_emails).await? {
         require!(
@@ -55,7 +63,25 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
                 "no known administrator has signed the code of {email:?}; {REMEDY}"
             )
         });
-        match forgery.or_else(|| find_conflict(&email, &progress, &grant)) {
+        let mut refusal = forgery.or_else(|| find_conflict(&email, &progress, &grant));
+        // With a live grant and no conflict, this repeats an approval that has issued it.
+        let is_foreign = signed.get_signer_key() != issuer.grant().subject_key;
+        if refusal.is_none() && is_foreign && progress.live_grants.is_empty() {
+            if !live_signer_keys.contains(&signed.get_signer_key()) {
+                refusal = Some(reject!(
+                    GrantRevoked,
+                    "the administrator who has signed the code of {email:?} has no live grant; {REMEDY}"
+                ));
+            } else if roster.has_reused_nonce(signed) || is_existing_person(&client, &grant).await?
+            {
+                refusal = Some(reject!(
+                    InvalidRequest,
+                    "the code of {email:?} has the identity nonce of another person; revoke its signer, key {}",
+                    signed.get_signer_key()
+                ));
+            }
+        }
+        match refusal {
             Some(reason) => _ = skipped.insert(email, reason),
             None => candidates.push(Candidate { email, code_id, request, grant }),
         }
@@ -117,6 +143,15 @@ fn find_conflict(email: &str, progress: &Progress, grant: &Grant) -> Option<Reje
     }
     (progress.live_grants.is_empty() && progress.was_enrolled)
         .then(|| reject!(GrantRevoked, "the grant of {email:?} has been revoked; {REMEDY}"))
+}
+
+/// Returns whether `grant` would bind its key to a person whom this approval has not enrolled. The
+/// signer of an invitation chooses the nonce from which the approver's key derives the person id.
+async fn is_existing_person(client: &Client, grant: &Grant) -> Result<bool> {
+    let last_grant = client.find_last_person_grant(grant.person).await?.map(|view| view.grant);
+    Ok(last_grant.is_some_and(|last| {
+        (last.name_hash, last.subject_key) != (grant.name_hash, grant.subject_key)
+    }))
 }
 
 fn describe_reservation(email: &str) -> Rejection {

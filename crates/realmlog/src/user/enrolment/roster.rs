@@ -22,6 +22,8 @@ pub struct Roster {
     /// Includes those of removed invitations, so that a repeated change adds none.
     pub code_ids: BTreeSet<PublicKey>,
     pub removed_code_ids: BTreeSet<PublicKey>,
+    /// The address of the first invitation with each `grant_nonce`.
+    emails_by_nonce: BTreeMap<[u8; 16], String>,
 }
 
 /// An address since its last removal.
@@ -88,6 +90,7 @@ impl Roster {
         self.log_length += 1;
         match change.action.clone() {
             RosterAction::Invite(invitation) if self.code_ids.insert(invitation.code_id) => {
+                self.emails_by_nonce.entry(invitation.grant_nonce).or_insert(change.email.clone());
                 let file_state = invitation.file_state.unwrap_or_default();
                 let approval = file_state.approved_person.map(|it| (invitation.code_id, it));
                 entry.approval = entry.approval.or(approval);
@@ -119,6 +122,11 @@ impl Roster {
     pub fn is_authentic(&self, SignedInvitation { change, .. }: &SignedInvitation) -> bool {
         self.administrator_keys.contains(&change.signer_key) && change.has_valid_signature()
     }
+
+    /// Returns whether an earlier invitation of another address has the same `grant_nonce`.
+    pub fn has_reused_nonce(&self, signed: &SignedInvitation) -> bool {
+        self.emails_by_nonce.get(&signed.invitation.grant_nonce) != Some(&signed.change.email)
+    }
 }
 
 impl RosterEntry {
@@ -128,6 +136,10 @@ impl RosterEntry {
 }
 
 impl SignedInvitation {
+    pub fn get_signer_key(&self) -> PublicKey {
+        self.change.signer_key
+    }
+
     /// Returns the code, if `administrator` has created it for this address.
     pub fn decrypt_code(&self, administrator: &Credential) -> Option<EnrolmentCode> {
         let Invitation { encrypted_code, code_id, .. } = &self.invitation;
