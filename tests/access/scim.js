@@ -1,7 +1,10 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { request as sendRequest } from "node:http";
 import { connect, createServer } from "node:net";
 import { resolve } from "node:path";
+import { pipeline } from "node:stream";
+import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import {
   callScim,
@@ -19,6 +22,7 @@ import {
   SCIM_TOKEN,
   scimUrl,
   setActive,
+  startHttpServer,
   startInstance,
   waitUntil,
 } from "./support.js";
@@ -135,6 +139,45 @@ test("a SCIM deactivation whose revocation is lost gets no success, and another 
   await waitUntil(() =>
     assert.rejects(runAs(credential, "whoami"), /grant_revoked/).then(() => true),
   );
+});
+
+test("a hosted agent with a full backlog does not block the SCIM deactivation of its person", async (context) => {
+  const user = await provisionUser("petra");
+  const member = await createMember(scimUrl, "petra");
+  const { realm } = await runAs(member.credential, "realm", "create", "petra-own");
+  const { circle } = await runAs(member.credential, "circle", "create", `${realm}/tasks`);
+  const path = `${realm}/${circle}`;
+  const { access_token: token } = await connectAgent(scimUrl, { ...member, circle: path });
+  // It never answers the agent's posts, which are the only large requests.
+  const proxy = await startHttpServer(async (request, response) => {
+    const body = await buffer(request).catch(() => null);
+    if (!body || body.length >= 1_000_000) return;
+    const options = { method: request.method, headers: request.headers };
+    sendRequest(endpoints[0] + request.url, options, (answer) =>
+      pipeline(answer, response.writeHead(answer.statusCode, answer.headers), () => {}),
+    )
+      .on("error", () => response.destroy())
+      .end(body);
+  });
+  const instance = await startInstance(SCIM_SETTINGS, { nodeUrls: [proxy.url] });
+  context.after(instance.stop);
+  // Until the client knows the realm's station, its writes count in another backlog.
+  assert.ok((await callTool(instance.url, token, "post", { circle: path, text: "text" })).event_id);
+  // 269 of these posts exceed the backlog's 256 MiB.
+  const parameters = { circle: path, text: "x".repeat(1_000_000) };
+  let [isFull, pendingCount] = [false, 0];
+  await waitUntil(() => {
+    for (const limit = Math.min(pendingCount + 8, 280); pendingCount < limit; pendingCount++) {
+      callTool(instance.url, token, "post", parameters)
+        .then(({ error }) => (isFull ||= /already wait/.test(error?.message)))
+        .catch(() => {})
+        .finally(() => pendingCount--);
+    }
+    return isFull;
+  });
+  const response = await setActive(user, false, instance.url);
+  assert.equal(response.status, 200, response.detail);
+  await assert.rejects(runAs(member.credential, "whoami"), /grant_revoked/);
 });
 
 test("concurrent SCIM requests at two instances leave a person revoked exactly if they are inactive", async () => {

@@ -11,6 +11,7 @@ use axum::http::{HeaderMap, HeaderValue};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use realmlog_client::Connection;
 
 use crate::accounts::UserListing;
 use crate::config::Config;
@@ -35,6 +36,9 @@ pub type State = axum::extract::State<&'static Server>;
 pub struct Server {
     pub config: Config,
     pub directory: Directory,
+    /// For hosted agents. A connection refuses content writes while its backlog is full, so their
+    /// writes must not share one with the records of `directory`.
+    pub agent_connection: Connection,
     pub provider: Option<Provider>,
     /// One for each of `config.workloads`.
     pub workload_issuers: Vec<Issuer>,
@@ -72,6 +76,7 @@ impl Server {
                 &config.create_connection()?,
                 &config.directory.join(KEYS_FILE_NAME),
             )?,
+            agent_connection: config.create_connection()?,
             provider: provider.transpose()?,
             workload_issuers: workload_issuers.collect::<Result<_>>()?,
             scim_token: config.read_scim_token()?,

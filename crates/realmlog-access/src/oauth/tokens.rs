@@ -270,7 +270,8 @@ impl Server {
 
     fn create_agent(&self, connection_key: &str, connection: &Connection) -> Result<Client> {
         let key = self.directory.secret.derive_agent_key(connection_key);
-        Ok(self.directory.create_client(Credential::new(key, decode_bundle(&connection.bundle)?)?))
+        let credential = Credential::new(key, decode_bundle(&connection.bundle)?)?;
+        Ok(Client::new(self.agent_connection.clone(), credential))
     }
 
     fn describe_tokens(&self, refresh_token: RefreshToken) -> Value {
