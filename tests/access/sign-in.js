@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { decodeJwt, generateKeyPair, UnsecuredJWT } from "jose";
 import { CLIENT_SECRET } from "./provider.js";
 import {
@@ -10,9 +11,13 @@ import {
   generatePublicKey,
   logIn,
   provider,
+  provisionUser,
+  rootKey,
   runAs,
   runCommand,
   runProgram,
+  scimUrl,
+  setActive,
   startInstance,
   UserAgent,
   waitUntil,
@@ -118,6 +123,39 @@ test("an enrolled person signs in under their id once their enroller links them"
   );
   assert.equal((await logIn(devUrl, "jude")).person, person);
   assert.equal((await runAs("jude.json", "whoami")).chain.at(-1).grant.person, person);
+});
+
+const linkWithRoot = (name) =>
+  runCommand("access-server", "link", name, "--config", devDirectory, "--root-key", rootKey);
+
+test("a link keeps the limits of a revoked person and of their enroller", async () => {
+  const name = "kira@example.org";
+  const enrollerOptions = ["--root-key", rootKey, "--action", "read", "--output", "reader.json"];
+  await runAs("admin@alpha", "grant", "issue", "reader", ...enrollerOptions);
+  const limits = ["--lifetime", "1d", "--depth", "1"];
+  await runAs("reader.json", "grant", "issue", name, ...limits, "--output", "kira.json");
+  const { grant } = (await runAs("kira.json", "whoami")).chain.at(-1);
+  const user = await provisionUser("kira");
+  await setActive(user, false);
+  await runAs("admin@alpha", "person", "offboard", grant.person, "--root-key", rootKey);
+  await setActive(user, true);
+  await linkWithRoot(name);
+  const { credential } = await logIn(scimUrl, "kira");
+  const linked = (await runAs(credential, "whoami")).chain.at(-2).grant;
+  assert.deepEqual(
+    [linked.person, linked.expires_at, linked.delegation_depth, linked.scope.actions],
+    [grant.person, grant.expires_at, 1, ["read"]],
+  );
+});
+
+test("a link does not renew an expired person", async () => {
+  const name = "lotte@example.org";
+  await runAs("admin@alpha", "grant", "issue", name, "--output", "lotte.json");
+  await provisionUser("lotte");
+  const options = ["--public-key", generatePublicKey(), "--output", "lotte.bundle"];
+  await runAs("admin@alpha", "person", "rotate-key", name, "--lifetime", "8s", ...options);
+  await sleep(8_000);
+  await assert.rejects(linkWithRoot(name), /grant_expired/);
 });
 
 test("unauthenticated requests are limited", async () => {

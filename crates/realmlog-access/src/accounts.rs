@@ -33,6 +33,9 @@ pub struct Account {
     pub name: String,
     pub state: AccountState,
     pub is_workload: bool,
+    /// Whether an access server has created `person`, whose hosting key is then unrestricted.
+    #[serde(default)]
+    pub has_created_person: bool,
     /// The issuer and the subject that have signed in.
     pub subject: Option<(String, String)>,
     pub external_id: Option<String>,

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_client::files::{check_file_is_creatable, write_json_file};
 use realmlog_client::{
     Client, ClientError, Connection, Credential, EventQuery, GrantQuery, GrantRequest,
+    get_current_time,
 };
 use realmlog_protocol::{
     ControlAction, ErrorCode, EvidenceBundle, Grant, GrantId, GrantKind, Permission, PersonId,
@@ -108,11 +109,8 @@ pub async fn link_person(config: &Config, linker: &Linker, name: &str) -> Result
     ensure!(is_active, reject!(Forbidden, "the identity provider has deactivated {name:?}"));
     let mut request =
         account.request_grant(directory.secret.derive_hosting_key(account.person).public_key());
-    // The link must not widen what the person may do, or for how long.
-    let views = enroller.list_person_grants(Some(account.person)).await?;
-    let grants = views.iter().map(|view| &view.grant).filter(|grant| !is_temporary_grant(grant));
-    if let Some(grant) = grants.max_by_key(|grant| grant.expires_at.unwrap_or(Timestamp::MAX)) {
-        (request.terms.scope, request.terms.expires_at) = (grant.scope.clone(), grant.expires_at);
+    if !account.has_created_person {
+        copy_terms(&mut request, &load_person_terms(enroller, &account).await?);
     }
     let count = status.revocation_count;
     let bundle = match (linker, status.is_revoked) {
@@ -135,6 +133,38 @@ pub async fn link_person(config: &Config, linker: &Linker, name: &str) -> Result
     };
     directory.save_hosting_bundle(account.person, &bundle).await?;
     Ok(account.person)
+}
+
+/// Gives `request` the limits of `grant`.
+fn copy_terms(request: &mut GrantRequest, grant: &Grant) {
+    (request.terms.scope, request.terms.expires_at) = (grant.scope.clone(), grant.expires_at);
+    request.terms.delegation_depth = Some(grant.delegation_depth);
+}
+
+/// Returns the grant whose limits a link must keep: the person's live grant that ends last, or else
+/// their last one. Its scope includes that of the administrator who has issued it.
+async fn load_person_terms(enroller: &Client, account: &Account) -> Result<Grant> {
+    let Account { name, person, .. } = account;
+    let views = enroller.list_person_grants(Some(*person)).await?.into_iter();
+    let views = views.filter(|view| !is_temporary_grant(&view.grant));
+    let view = match views.max_by_key(|view| view.grant.expires_at.unwrap_or(Timestamp::MAX)) {
+        None => enroller.find_last_person_grant(*person).await?,
+        view => view,
+    };
+    let view = view.filter(|view| !is_temporary_grant(&view.grant));
+    let view = view.ok_or_else(|| reject!(NotFound, "the station has no grant of {name:?}"))?;
+    ensure!(
+        !view.grant.is_expired_at(get_current_time()),
+        reject!(GrantExpired, "the last grant of {name:?} has expired; issue them a new one first")
+    );
+    let effective_scope = view.effective_scope.filter(|scope| scope.within_circles.is_empty());
+    let effective_scope = effective_scope.ok_or_else(|| {
+        reject!(
+            InvalidRequest,
+            "no single scope expresses the circles that both {name:?} and their enroller may use"
+        )
+    })?;
+    Ok(Grant { scope: effective_scope.scope, ..view.grant })
 }
 
 #[derive(Serialize)]
@@ -276,7 +306,7 @@ async fn import_account(
     let Some(grant) = grant.filter(|_| account.is_active()) else { return Ok(None) };
     let mut request =
         account.request_grant(new.secret.derive_hosting_key(account.person).public_key());
-    (request.terms.scope, request.terms.expires_at) = (grant.scope.clone(), grant.expires_at);
+    copy_terms(&mut request, grant);
     match new.enroller.connection().issue_root_grants(root_key, vec![request]).await {
         // The person has been offboarded, or their grant has expired, since the listing.
         Err(error) if matches!(error.code(), ErrorCode::GrantRevoked | ErrorCode::GrantExpired) => {

@@ -57,7 +57,7 @@ pub async fn issue_grant(issuer: &Client, request: GrantRequest) -> Result<Evide
 impl Account {
     fn adopt_person(&mut self, grant: &Grant) {
         (self.person, self.enrolling_key) = (grant.person, grant.enrolling_key);
-        self.identity_nonce = grant.identity_nonce;
+        (self.identity_nonce, self.has_created_person) = (grant.identity_nonce, false);
     }
 
     /// Requests an unrestricted grant of this person for `key`.
@@ -101,6 +101,7 @@ impl Directory {
             name: name.to_owned(),
             state: AccountState::Active,
             is_workload: false,
+            has_created_person: true,
             subject: None,
             external_id: None,
             profile: Default::default(),

@@ -313,6 +313,7 @@ mod tests {
             name: "a@example.org".to_owned(),
             state: AccountState::Active,
             is_workload: false,
+            has_created_person: true,
             subject: None,
             external_id: None,
             profile: Object::new(),

@@ -254,7 +254,8 @@ async fn get_person_status(
     Ok(Json(PersonStatus { revocation_count: status.count, is_revoked: status.is_revoked }))
 }
 
-/// Returns the last grant of a person, even if it has ended, or null. Needs an administrator.
+/// Returns the last grant of a person, even if it has ended, or null. An offboarding key is returned
+/// only if they have had no other. Needs an administrator.
 #[utoipa::path(get, path = "/v1/persons/{person}/last-grant", params(("person" = String, Path)),
     responses((status = OK, body = Option<GrantView>)))]
 async fn get_last_grant(
@@ -264,7 +265,14 @@ async fn get_last_grant(
 ) -> Result<Json<Option<GrantView>>> {
     require!(reader.is_administrator(), Forbidden, "only an administrator can read ended grants");
     let grant = state.station.find_last_person_grant(person).await?;
-    let Some(grant) = grant else { return Ok(Json(None)) };
+    let Some(mut grant) = grant else { return Ok(Json(None)) };
+    let time = state.station.read_authority().await?.get_time();
+    if grant.is_offboarding_key(time) {
+        let is_own_key = |it: &Grant| {
+            it.kind == GrantKind::Person && it.person == person && !it.is_offboarding_key(time)
+        };
+        grant = state.station.find_last_grant(is_own_key).await?.unwrap_or(grant);
+    }
     let scopes = list_chain_scopes(&state, grant.parent)?;
     let scope = EffectiveScope::from_chain([&grant.scope].into_iter().chain(&scopes));
     let (id, expiry) = (grant.compute_id(), grant.expires_at);
