@@ -3,7 +3,7 @@
 use std::process::Stdio;
 
 use anyhow::ensure;
-use realmlog_testkit::retry_until_ok;
+use realmlog_testkit::{ReservedPort, retry_until_ok};
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -24,7 +24,10 @@ impl Browser {
     pub async fn start() -> Self {
         let directory = TempDir::new().unwrap();
         let mut command = Command::new("chromedriver");
-        command.arg("--port=0").env("TMPDIR", directory.path()).env("HOME", directory.path());
+        // With port 0 it picks a port for IPv6, and exits if that one is in use for IPv4.
+        let reservation = ReservedPort::reserve().unwrap();
+        command.arg(format!("--port={}", reservation.address.port()));
+        command.env("TMPDIR", directory.path()).env("HOME", directory.path());
         let mut driver = command
             .stdout(Stdio::piped())
             .process_group(0)
