@@ -3,6 +3,8 @@
 Of commit 402b946f, by a model that did not write it, by reading only: **no sequence below was run**. Paths are in `crates/realmlog-access/src/` unless they start with `crates/` or `docs/`.
 I found no way for an unauthenticated caller to get a session, token or grant.
 
+Findings 1 to 3 are fixed, each with a test that failed before. The others are open.
+
 ## High
 
 ### 1. Enrolment codes of the stolen key survive `replace-key`, and can take over any manually enrolled person
