@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use realmlog_federation::wire::{
     AnnouncedHead, EvidenceRequest, HeadsKind, Message, MisbehaviourProof, PageRequest, Request,
     Response, RevocationSegment, RunWithBodies, STREAM_CHANNEL, StreamDecoder, decode_compact_runs,
@@ -26,6 +26,9 @@ pub type EditSegment = fn(&mut RevocationSegment);
 #[derive(Default)]
 pub struct Exchange {
     pub served_runs: HashMap<RealmId, Vec<CertifiedRun>>,
+    /// The realms whose heads answer a `Subscribe` as [`HeadsKind::Relayed`]. A node subscribes to a
+    /// mock periodically, and does not judge the relay by a head that it has processed as `Changed`.
+    pub relayed_realms: HashSet<RealmId>,
     /// The answer to a request for each id, which need not hash to that id.
     pub served_evidence: HashMap<EvidenceId, Arc<EvidenceObject>>,
     /// The answer to a request for the certificate of each commit hash.
@@ -89,10 +92,10 @@ impl Exchange {
         match decode(payload)? {
             Message::Subscribe(_) => {
                 self.outbox.attach_session(session)?;
-                let heads = self.served_runs.values().filter_map(|runs| find_head(runs)).collect();
-                let message = Message::Heads { kind: HeadsKind::Changed, heads };
-                // If this session has closed, the next one subscribes again.
-                let _ = session.send(STREAM_CHANNEL, &encode(&message));
+                for message in self.list_head_messages() {
+                    // If this session has closed, the next one subscribes again.
+                    let _ = session.send(STREAM_CHANNEL, &encode(&message));
+                }
             }
             Message::CompactRuns(bytes) => {
                 let decoder = self.decoders.entry(session.id()).or_default();
@@ -102,6 +105,18 @@ impl Exchange {
             message => self.messages.push(message),
         }
         Ok(Vec::new())
+    }
+
+    /// Returns the answer to a `Subscribe`.
+    fn list_head_messages(&self) -> Vec<Message> {
+        let heads = self.served_runs.values().filter_map(|runs| find_head(runs));
+        let (relayed_heads, heads): (Vec<_>, _) =
+            heads.partition(|head| self.relayed_realms.contains(&head.realm));
+        let mut messages = vec![Message::Heads { kind: HeadsKind::Changed, heads }];
+        if !relayed_heads.is_empty() {
+            messages.push(Message::Heads { kind: HeadsKind::Relayed, heads: relayed_heads });
+        }
+        messages
     }
 
     pub fn handle_request(&mut self, _: &Session, payload: &[u8]) -> Result<Vec<u8>> {

@@ -210,6 +210,10 @@ impl MockPeer {
         // Under one lock, so that no answer to a `Subscribe` announces the head first.
         let mut exchange = self.lock_exchange(organization);
         exchange.served_runs.insert(head.realm, runs);
+        match kind {
+            HeadsKind::Relayed => exchange.relayed_realms.insert(head.realm),
+            _ => exchange.relayed_realms.remove(&head.realm),
+        };
         Ok(exchange.outbox.send_message(&session, message)?)
     }
 

@@ -112,10 +112,12 @@ impl Announcements {
             let previous_number = announcement.checked_number.replace(observation.next_number);
             let is_delay_expected =
                 observation.is_relay_delay_expected && now < received_at + MAX_EXPECTED_DELAY;
+            // The first check does not judge the relay, so even a late one needs a second check.
+            let is_expired = now > received_at + MAX_PUSH_DELAY && !announcement.awaits_relay;
             if (previous_number == Some(observation.next_number)
                 && !is_delay_expected
                 && !is_pulling)
-                || now > received_at + MAX_PUSH_DELAY
+                || is_expired
             {
                 overdue_heads.push((source, head));
                 return false;

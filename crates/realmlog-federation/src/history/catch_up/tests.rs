@@ -518,6 +518,22 @@ fn a_relay_is_bypassed_only_if_its_delay_is_unexpected() {
 }
 
 #[test]
+fn a_late_first_observation_bypasses_only_a_relay_that_withholds() {
+    for (next_number, is_bypassed) in [(1, true), (11, false)] {
+        let mut simulation = Simulation::new(0, &[RELIABLE]);
+        simulation.send_announcement(STATION, 10);
+
+        simulation.now += Duration::from_secs(9);
+        simulation.run_for(STEP);
+        simulation.observation.next_number = next_number;
+        simulation.run_for(Duration::from_secs(5));
+
+        assert_eq!(simulation.has_bypassed_relay(), is_bypassed, "next_number {next_number}");
+        assert!(simulation.machine.is_idle() && simulation.observation.next_number == 11);
+    }
+}
+
+#[test]
 fn only_an_unmet_claim_excuses_a_relay() {
     for (next_number, is_bypassed) in [(5, false), (6, true)] {
         let mut simulation = Simulation::new(0, &[RELIABLE]);
