@@ -33,6 +33,9 @@ therefore exempts one node with each realm's newest commit from later faults, an
 - **`--reopen REALM` skips a silent member.** It skips only organizations that the backup does not list. A known member needs `@COUNT`, which the procedure takes from the refusal of a wrong count.
 - **Whatever `archive verify` lists as lost was archived.** It also lists the commits of an upload that the loss interrupted before its manifest. Nothing signs those, and a recovery does not adopt them.
   The procedure deletes such an object after the recovery, so that every remaining entry is a violation.
+- **The end of a request names its branch.** Losses with one backup overlap, and a node can hold a receipt for seconds: a batch waits for its slowest event, and a receipt for the station's generation.
+  A receipt of one lost branch then arrives within the next loss's interval, before that fork, and was reported as a fork. Every branch during the request now qualifies.
+  This was inferred from one run's report, without its history: a peer's receipt was the only observation that conflicted. A unit test reproduces the same three rules.
 - **Simulated operations have different times.** Computation takes none, so a strict comparison of two times reported every failed transfer.
 
 ## What it found

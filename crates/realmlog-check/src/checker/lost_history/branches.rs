@@ -125,4 +125,19 @@ impl Branches {
         };
         Some((find_at(interval.end).or_else(|| find_at(interval.start))?, realm))
     }
+
+    /// Lists, oldest first, the branches that `organizations` were on at the start of `interval` or
+    /// after a loss within it. Losses with one backup overlap, so a request can span several.
+    pub fn list_branches(
+        &self,
+        organizations: &[OrganizationId],
+        realm: RealmId,
+        interval: Interval,
+    ) -> impl Iterator<Item = BranchId> {
+        let loss_times = self.losses.iter().map(|loss| loss.interval.end);
+        let loss_times = loss_times.filter(move |it| (interval.start..=interval.end).contains(it));
+        [interval.start].into_iter().chain(loss_times).filter_map(move |time| {
+            self.find_branch(organizations, realm, Interval { start: time, end: time })
+        })
+    }
 }

@@ -325,6 +325,32 @@ impl LossFilter<'_> {
         [self.history.get_node_organization(node), self.history.get_grant_organization(event.grant)]
     }
 
+    /// Returns the lost branch that has the commit of `receipt`, or else one whose commit of that
+    /// number is unknown. A node can hold a receipt for seconds, so any branch of `interval` qualifies.
+    fn find_receipt_branch(
+        &self,
+        sources: &[OrganizationId],
+        id: EventId,
+        receipt: &ReceiptSummary,
+        interval: Interval,
+    ) -> Option<BranchId> {
+        let (realm, number) = (self.history.events[&id].realm, receipt.cursor.commit_number);
+        let is_in_final_log = self.branches.positions.get(&id) == Some(&receipt.cursor);
+        let branches = self.branches.list_branches(sources, realm, interval);
+        let branches =
+            Vec::from_iter(branches.filter(|it| self.branches.is_after_fork(*it, number)));
+        let find_by_digest = |digest: Option<&Hash>| {
+            let branch = branches.iter().find(|it| self.digests.get(&(**it, number)) == digest);
+            branch.filter(|_| !is_in_final_log)
+        };
+        branches
+            .iter()
+            .find(|it| self.hashes.get(&(**it, number)) == Some(&receipt.commit_hash))
+            .or_else(|| find_by_digest(Some(&receipt.state_digest)))
+            .or_else(|| find_by_digest(None))
+            .copied()
+    }
+
     fn is_receipt_kept(
         &mut self,
         node: NodeIndex,
@@ -338,7 +364,9 @@ impl LossFilter<'_> {
         let realm = event.realm;
         let mut sources = Vec::from_iter(self.branches.losses.iter().map(|loss| loss.station));
         sources.extend(self.list_answering_organizations(node, event));
-        let branch = self.branches.find_branch(&sources, realm, interval);
+        let branch = self
+            .find_receipt_branch(&sources, id, receipt, interval)
+            .or_else(|| self.branches.find_branch(&sources, realm, interval));
         // After the loss, the receipt can also be one of the final log.
         if let Some(branch) = branch
             && interval.end > self.branches.losses[branch.0].interval.end

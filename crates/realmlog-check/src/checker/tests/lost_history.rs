@@ -214,3 +214,55 @@ fn body_of_a_kept_commit_may_be_gone_only_if_no_peer_has_served_it() {
         });
     }
 }
+
+/// Declares a second loss with the same backup. The member's node returns the receipt of the lost
+/// commit only after the first recovery.
+fn delay_receipt_into_second_loss(history: &mut HistoryBuilder) {
+    let time = history.advance_time().end;
+    find_lost_request(history).node = MEMBER;
+    find_lost_request(history).interval.end = time;
+    let first_loss = history.records.iter().find_map(|record| match record {
+        Record::StationLoss(loss) => Some(*loss),
+        _ => None,
+    });
+    let mut loss = first_loss.unwrap();
+    history.time += 2 * SECOND;
+    loss.interval.end = history.time;
+    history.records.push(Record::StationLoss(loss));
+}
+
+fn find_lost_request(history: &mut HistoryBuilder) -> &mut Request {
+    let mut requests = history.records.iter_mut().filter_map(|record| match record {
+        Record::Request(request) => Some(request),
+        _ => None,
+    });
+    requests.nth(LOST).unwrap()
+}
+
+#[test]
+fn receipt_of_a_request_that_spans_two_losses_may_be_of_the_first() {
+    let scenario = Scenario { after_loss: delay_receipt_into_second_loss, ..SCENARIO };
+    scenario.assert_violations(&[]);
+    Scenario { before_loss: read_lost_commit, ..scenario }.assert_violations(&[]);
+    Scenario { before_loss: |history| add_head(history, MEMBER, LOST_COMMIT), ..scenario }
+        .assert_violations(&["P1 held_commit_lost", "P2 different_digests"]);
+    let before_loss = |history: &mut HistoryBuilder| {
+        let (commit_number, time) = (LOST as u64, history.time);
+        history.records.push(Record::Archived { realm: REALM, commit_number, time });
+    };
+    Scenario { before_loss, ..scenario }.assert_violations(&["P1 held_commit_lost"]);
+    // The lost branch has another commit of that number.
+    Scenario { before_loss: |history| add_head(history, OWNER, get_basis(LOST)), ..scenario }
+        .assert_violations(&["P2 different_digests"]);
+    // A request that starts after the first loss cannot get a receipt of its branch.
+    let after_loss = |history: &mut HistoryBuilder| {
+        delay_receipt_into_second_loss(history);
+        let interval = &mut find_lost_request(history).interval;
+        interval.start = interval.end - 1;
+    };
+    Scenario { after_loss, ..scenario }.assert_violations(&[
+        "P1 fork",
+        "P1 lost_event",
+        "P2 different_digests",
+    ]);
+}
