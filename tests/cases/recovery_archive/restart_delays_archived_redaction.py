@@ -10,6 +10,7 @@ from harness import (
     create_archive_table,
     create_organization,
     create_realm,
+    find_files_with,
     read_body_status,
     recover_station,
     restore_backup,
@@ -27,6 +28,10 @@ def redact_and_wait_for_volume(realm, event_id, after_redaction=lambda: None):
     wait_until(lambda: set(Path("archive").rglob("*.manifest")) - manifests, 60)
 
 
+def is_named_in_manifest(event_id):
+    return any(path.suffix == ".manifest" for path in find_files_with("archive", bytes.fromhex(event_id)))
+
+
 def run_scenario():
     (node,) = create_organization("alpha", tables=create_archive_table("archive", "10m"))
     realms = {name: create_realm(name, "alpha") for name in ["first", "restarted", "closed"]}
@@ -40,7 +45,13 @@ def run_scenario():
     redact_and_wait_for_volume(
         realms["restarted"], posts["restarted"], (lambda: None) if IS_CONTROL else node.restart_server
     )
-    redact_and_wait_for_volume(realms["closed"], posts["closed"])
+    if IS_CONTROL:
+        redact_and_wait_for_volume(realms["closed"], posts["closed"])
+    else:
+        # A round writes two manifests, so the next new one can be of the previous step.
+        assert not is_named_in_manifest(posts["closed"])
+        run_cli("message", "redact", realms["closed"], posts["closed"], "-c", "alpha")
+        wait_until(lambda: is_named_in_manifest(posts["closed"]), 60)
 
     restore_backup(node, "before.backup")
     recover_station(node, "alpha")
