@@ -35,12 +35,12 @@ and by reading when it was unknown, was shortened later, or the fetch took longe
 
 | Option | Result |
 |---|---|
-| Ask the new station for its period at the release | Still a prediction: its operator can shorten the period afterwards, which takes effect at once |
+| Ask the new station at the release | Still a prediction: its operator can shorten the period afterwards |
 | The new station holds the bodies until they are fetched | Extends their expiry |
 | Let the second copy exceed `disk_budget` | Breaks the budget, and refuses other realms' writes meanwhile |
 | Move the bodies piece by piece | Would also end the stall. Not built: each node must erase its replicated copy separately, which scrubs, snapshots and backups must accept |
-| Never delete first | No prediction, but every full former station stalls, also in a federation without retention (`full_former_station_keeps_realm`) |
-| **Delete first only if the new station confirms that it has never had retention. Otherwise copy missing bodies from the governed ledger before the release** | Retention that is turned on later expires nothing for a whole period. A fetch that takes longer than that loses those messages, as a member that has dropped history does. With retention, a full former station stalls (`full_former_station`) |
+| Delete first if the new station confirms that it has never had retention | Built in 6335f434 and reverted. It deletes the only other copy on a peer's unverified word, and loses messages if that station is then lost, turns retention on or transfers the realm on |
+| **Never delete first, and copy missing bodies from the governed ledger before the release** | No prediction. A full former station now stalls whatever the retention (`full_former_station`), where it used to fetch the realm again |
 
 A transfer to a longer retention lets the new station keep what it could already keep as a member. It gets no message that had expired.
 

@@ -1,12 +1,12 @@
-//! Prepares the release of a transferred realm. A former station first copies its bodies to the mirror.
-//! It asks the next station instead if it has no member, or no space for a second copy.
+//! Prepares the release of a transferred realm. A former station with a member first copies its bodies
+//! to the mirror. One without a member cannot reach the next station's first commit, and asks for it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_ledger::{BodyStatus, Ledger, Ledgers, RealmHead, RepairScope, RetentionPolicy};
+use realmlog_ledger::{BodyStatus, Ledger, Ledgers, RealmHead, RepairScope};
 use realmlog_protocol::{Cursor, Hash, OrganizationId, RealmId, decode, encode};
 use realmlog_store::disk::WriteClass;
 use realmlog_transport::{Channel, Link, Priority};
@@ -19,8 +19,6 @@ use crate::wire::{CommitReference, MAX_PAGE_BYTES};
 
 /// The request is the caller's transfer and its hash, and the response whether the log continues after it.
 const SUCCESSOR_CHANNEL: Channel = Channel::new(45, Priority::Normal);
-/// The same call, whose response also confirms that the responder governs the realm and has never had retention.
-const FULL_HISTORY_CHANNEL: Channel = Channel::new(46, Priority::Normal);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A mirror without room that does not advance for this long cannot drop enough.
 const STALL_TIMEOUT: Duration = Duration::from_secs(12);
@@ -35,23 +33,6 @@ impl Context {
                 encode(&context.has_later_commit(caller, commit))
             })
         });
-        self.register_call_handler(FULL_HISTORY_CHANNEL, |context, session, commit, responder| {
-            context.answer_in_background(session, responder, move |context, caller| {
-                encode(&context.has_full_history(caller, commit))
-            })
-        });
-    }
-
-    /// Returns whether `caller` can fetch every message through its `transfer` from this station. A
-    /// retention that is turned on later expires nothing during its first period.
-    fn has_full_history(&self, caller: &OrganizationId, transfer: (CommitReference, Hash)) -> bool {
-        let (governed, CommitReference { realm, number }) = (&self.ledgers.governed, transfer.0);
-        // A policy that the node has not yet read from the replicated state differs from the default.
-        governed.get_retention_policy() == RetentionPolicy::default()
-            && governed.find_retention_start().is_none()
-            && governed.is_governed_by(&realm, &self.organization)
-            && self.has_authority(&realm, number.saturating_add(1))
-            && self.has_later_commit(caller, transfer)
     }
 
     fn has_later_commit(
@@ -165,19 +146,21 @@ impl Context {
 
     /// Returns whether the station may release the realm whose governed head is its `transfer`.
     pub async fn prepare_release(self: &Arc<Self>, transfer: RealmHead) -> Result<bool> {
-        let RealmHead { realm, number, station, .. } = transfer;
+        let RealmHead { realm, number, station, commit_hash, .. } = transfer;
         if self.ledgers.governed.has_current_organization(&realm, &self.organization) {
-            if !self.is_copy_stalled(&realm).await {
-                return Ok(false);
+            if !self.has_space_for_page() {
+                tracing::warn!(%realm, "this node keeps a transferred realm until its mirror has a copy; raise disk_budget until the copy fits");
             }
-            let can_refetch = self.has_succession_support(&station)
-                && self.call_next_station(FULL_HISTORY_CHANNEL, transfer).await?;
-            if !can_refetch {
-                tracing::warn!(%realm, "the new station has not confirmed that it expires no message, so this node keeps the realm; raise disk_budget until a second copy fits");
-            }
-            return Ok(can_refetch);
+            return Ok(false);
         }
-        if !self.call_next_station(SUCCESSOR_CHANNEL, transfer).await? {
+        self.register_peer(station);
+        let (link, request) = (
+            Link::Organization(station),
+            encode(&(CommitReference { realm, number }, commit_hash)),
+        );
+        let response = self.transport.call(link, SUCCESSOR_CHANNEL, &request, CALL_TIMEOUT).await?;
+        let has_later_commit: bool = decode(&response)?;
+        if !has_later_commit {
             return Ok(false);
         }
         // Only this station can certify the removal of an organization that left in its tenure.
@@ -188,14 +171,6 @@ impl Context {
             result => result.map(|()| self.get_next_number(&realm) > number)?,
         };
         Ok(has_ended && !self.has_mirrored_bodies(&realm))
-    }
-
-    async fn call_next_station(&self, channel: Channel, transfer: RealmHead) -> Result<bool> {
-        let RealmHead { realm, number, station, commit_hash, .. } = transfer;
-        self.register_peer(station);
-        let request = encode(&(CommitReference { realm, number }, commit_hash));
-        let link = Link::Organization(station);
-        Ok(decode(&self.transport.call(link, channel, &request, CALL_TIMEOUT).await?)?)
     }
 
     /// Returns whether the mirror of `realm` waits for the room that the governed copy occupies.

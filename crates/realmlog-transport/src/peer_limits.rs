@@ -62,7 +62,7 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         // Requests for stored bodies.
         44 => (16 << 10, HandlerQuota),
         // A former station's questions about later commits, pending transfers and their room.
-        45 | 46 | 49 | 50 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
+        45 | 49 | 50 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         // A recovering station's question about its used keys.
         53 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         // Federation streams.
