@@ -242,3 +242,36 @@ test("SCIM revokes a person whom an administrator has enrolled", async () => {
   await setActive(await provisionUser("sam"), false);
   await assert.rejects(runAs("sam.json", "whoami"), /grant_revoked/);
 });
+
+test("SCIM revokes an enrolled person whose address is only the user's email", async () => {
+  await runAs("admin@alpha", "grant", "issue", "s.b@example.org", "--output", "sb.json");
+  const emails = [{ value: "team@example.org" }, { value: "S.B@example.org", primary: true }];
+  await runAs("admin@alpha", "grant", "issue", "team@example.org", "--output", "team.json");
+  const user = await callScim("POST", "/Users", { userName: "sb@example.org", emails });
+  assert.equal((await callScim("DELETE", `/Users/${user.id}`)).status, 204);
+  await assert.rejects(runAs("sb.json", "whoami"), /grant_revoked/);
+  await runAs("team.json", "whoami");
+});
+
+test("SCIM revokes an enrolled person whose address the user got after their creation", async () => {
+  await runAs("admin@alpha", "grant", "issue", "s.c@example.org", "--output", "sc.json");
+  const user = await provisionUser("sc");
+  await callScim("PUT", `/Users/${user.id}`, { userName: "s.c@example.org", externalId: "sc" });
+  const { credential } = await logIn(scimUrl, "sc");
+  assert.equal((await setActive(user, false)).status, 200);
+  for (const path of ["sc.json", credential])
+    await assert.rejects(runAs(path, "whoami"), /grant_revoked/);
+});
+
+test("a subject signs in only to an account that its SCIM deactivation reaches", async () => {
+  await provisionUser("tara");
+  provider.claimsBySubject.set("tara-2", { email: "tara@example.org", email_verified: true });
+  await assert.rejects(logIn(scimUrl, "tara-2"), /belongs to another subject/);
+  await logIn(scimUrl, "tara");
+
+  await callScim("POST", "/Users", { userName: "theo@example.org" });
+  await logIn(scimUrl, "theo");
+  assert.deepEqual(await findUsers('externalId eq "theo"'), []);
+  const duplicate = { userName: "theo.2@example.org", externalId: "theo" };
+  assert.equal((await callScim("POST", "/Users", duplicate)).status, 409);
+});

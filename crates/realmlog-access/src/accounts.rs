@@ -39,7 +39,7 @@ pub struct Account {
     /// The issuer and the subject that have signed in.
     pub subject: Option<(String, String)>,
     pub external_id: Option<String>,
-    /// The other SCIM attributes. No decision depends on them.
+    /// The other SCIM attributes.
     pub profile: Map<String, Value>,
     pub person: PersonId,
     /// With `identity_nonce`, the preimage of `person`.
@@ -53,6 +53,7 @@ pub struct Account {
 pub enum AccountKey<'a> {
     Name(&'a str),
     Subject(&'a (String, String)),
+    /// An `externalId` or a subject, so that a deactivation reaches the account in which it signs in.
     ExternalId(&'a str),
     Person(PersonId),
 }
@@ -79,8 +80,24 @@ impl Account {
         !self.is_workload && self.state != AccountState::Deleted
     }
 
+    /// Returns the email addresses under which an administrator may have enrolled this user:
+    /// the name, and the primary or only entry of `emails`.
+    pub fn list_addresses(&self) -> Vec<String> {
+        let emails = self.profile.get("emails").and_then(Value::as_array);
+        let emails = emails.map_or(&[][..], Vec::as_slice);
+        let primary = emails.iter().find(|email| email["primary"] == true || emails.len() == 1);
+        let names = [Some(&*self.name), primary.and_then(|email| email["value"].as_str())];
+        let addresses = names.into_iter().flatten().filter(|name| name.contains('@'));
+        let mut addresses = Vec::from_iter(addresses.map(str::to_ascii_lowercase));
+        addresses.dedup();
+        addresses
+    }
+
     pub fn list_index_keys(&self) -> Vec<String> {
+        let subject_value = self.subject.as_ref().map(|(_, value)| value);
+        let other_id = subject_value.filter(|value| Some(*value) != self.external_id.as_ref());
         let keys = [
+            other_id.map(|id| AccountKey::ExternalId(id)),
             Some(AccountKey::Name(&self.name)),
             self.subject.as_ref().map(AccountKey::Subject),
             self.external_id.as_deref().map(AccountKey::ExternalId),

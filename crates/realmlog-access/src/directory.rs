@@ -111,26 +111,27 @@ impl Directory {
         }
     }
 
-    /// Gives `account` the person who is already enrolled under its name and has no account, if
-    /// there is one. Returns whether an administrator has revoked that name.
+    /// Returns whether `grant` is a lasting one of a person whom another key has enrolled.
+    pub fn is_foreign_grant(&self, grant: &Grant) -> bool {
+        let own_key = self.enroller.credential().key().public_key();
+        !is_temporary_grant(grant) && grant.enrolling_key != Some(own_key)
+    }
+
+    /// Gives `account` the person who is already enrolled under one of its addresses and has no
+    /// account, if there is one. Returns whether an administrator has revoked such an address.
     pub async fn adopt_enrolled_person(&self, account: &mut Account) -> Result<bool> {
-        let names = [account.name.to_ascii_lowercase()];
-        let status = self.enroller.list_address_statuses(&names).await?.swap_remove(0);
-        let Some(person) = status.person.filter(|_| account.name.contains('@')) else {
-            return Ok(false);
-        };
-        // Any other grant is of a deleted account, whose offboarding is still running.
-        let is_adoptable = |grant: &Grant| {
-            !is_temporary_grant(grant) && grant.enrolling_key != account.enrolling_key
-        };
-        let views = self.enroller.list_person_grants(Some(person)).await?;
-        if let Some(view) = views.iter().find(|view| is_adoptable(&view.grant))
-            && self.store.find_account(AccountKey::Person(person)).await?.is_none()
-        {
-            account.adopt_person(&view.grant);
-            return Ok(false);
+        let statuses = self.enroller.list_address_statuses(&account.list_addresses()).await?;
+        for person in statuses.iter().filter_map(|status| status.person) {
+            // Any other grant is of a deleted account, whose offboarding is still running.
+            let views = self.enroller.list_person_grants(Some(person)).await?;
+            if let Some(view) = views.iter().find(|view| self.is_foreign_grant(&view.grant))
+                && self.store.find_account(AccountKey::Person(person)).await?.is_none()
+            {
+                account.adopt_person(&view.grant);
+                return Ok(false);
+            }
         }
-        Ok(status.is_revoked)
+        Ok(statuses.iter().any(|status| status.person.is_some() && status.is_revoked))
     }
 
     /// Returns the account `id` if it may act, after completing its restoration.

@@ -1,14 +1,16 @@
 //! Revokes the person of a deactivated account, and ends their memberships in the background.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, stream};
-use realmlog_client::get_current_time;
+use realmlog_client::{GrantQuery, get_current_time};
 use realmlog_protocol::{
-    ControlAction, ErrorCode, ExpectedVersion, PersonId, SigningKey, Timestamp,
+    ControlAction, ErrorCode, ExpectedVersion, GrantKind, PersonId, SigningKey, Timestamp,
 };
 use realmlog_tools::offboarding::{RealmPlan, offboard_realms, restrict_request};
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::Account;
+use crate::accounts::{Account, AccountKey};
 use crate::directory::{Directory, MAX_WRITE_ATTEMPTS, report_contention};
 use crate::error::Result;
 use crate::store::Entry;
@@ -72,6 +74,31 @@ impl Directory {
             }
         }
         Err(report_contention())
+    }
+
+    /// Revokes each live person who has one of `addresses` as their name and has no account.
+    /// An administrator has enrolled such a person beside the user's own.
+    pub async fn revoke_persons_without_account(&self, addresses: &[String]) -> Result<()> {
+        let mut persons = BTreeSet::new();
+        for address in addresses {
+            let (kind, name) = (Some(GrantKind::Person), Some(address.clone()));
+            let query = GrantQuery { kind, name, ..GrantQuery::default() };
+            let views = self.enroller.list_grants(query).await?.into_iter();
+            let grants = views.map(|view| view.grant).filter(|it| self.is_foreign_grant(it));
+            persons.extend(grants.map(|grant| grant.person));
+        }
+        for person in persons {
+            if self.store.find_account(AccountKey::Person(person)).await?.is_some() {
+                continue;
+            }
+            let revocation_count = self.enroller.get_person_status(person).await?.revocation_count;
+            let action = ControlAction::RevokePerson { person, revocation_count };
+            self.enroller.commit_control_action(action).await?;
+            tracing::warn!(
+                "person {person} with one of the addresses {addresses:?} is revoked; to end their memberships, run `realmlog person offboard {person} --root-key FILE`"
+            );
+        }
+        Ok(())
     }
 
     /// Makes one attempt at each offboarding that is due.

@@ -267,7 +267,11 @@ impl Server {
                 Some((account, _)) if account.subject.as_ref() == Some(&subject) => {
                     return Ok(account.id);
                 }
-                Some((account, _)) if account.subject.is_some() || account.is_workload => {
+                Some((account, _))
+                    if account.subject.is_some()
+                        || account.external_id.as_ref().is_some_and(|id| id != value)
+                        || account.is_workload =>
+                {
                     return Err(AccessError::denied(format!(
                         "{} belongs to another subject",
                         account.name

@@ -129,7 +129,8 @@ async fn list_users(
                     store.find_account(AccountKey::Name(&value)).await?.map(|found| found.0)
                 }
                 "externalId" => {
-                    store.find_account(AccountKey::ExternalId(&value)).await?.map(|found| found.0)
+                    let found = store.find_account(AccountKey::ExternalId(&value)).await?;
+                    found.map(|it| it.0).filter(|it| it.external_id.as_ref() == Some(&value))
                 }
                 _ => store.read_account(&value).await?.value,
             };
@@ -168,6 +169,7 @@ async fn create_user(
     directory.adopt_enrolled_person(&mut account).await?;
     if !account.is_active() {
         directory.schedule_offboarding(&account).await?;
+        directory.revoke_persons_without_account(&account.list_addresses()).await?;
     }
     for _ in 0..MAX_WRITE_ATTEMPTS {
         let version = directory.store.read_account(&account.id).await?.version;
@@ -247,6 +249,13 @@ impl Server {
                     account.state = AccountState::Restoring;
                 }
                 _ => {}
+            }
+            if !account.is_active() {
+                // This precedes the write, because a deletion removes the addresses.
+                let mut addresses = [previous.list_addresses(), account.list_addresses()].concat();
+                addresses.sort();
+                addresses.dedup();
+                directory.revoke_persons_without_account(&addresses).await?;
             }
             if account == previous
                 || directory.store.save_account(&account, Some(&previous), entry.version).await?

@@ -13,7 +13,7 @@ use realmlog_client::{
 use realmlog_core::ControlState;
 use realmlog_protocol::{
     Basis, ControlAction, ErrorCode, Grant, GrantId, GrantKind, PersonId, Rejection, Scope,
-    SignedControlEvent, StationIdentity, Timestamp, VerifyingKey, require,
+    SignedControlEvent, StationIdentity, Timestamp, VerifyingKey, reject, require,
 };
 use realmlog_station::Annotation;
 use realmlog_station::ClientId;
@@ -221,9 +221,17 @@ async fn list_grants(
 ) -> Result<Json<GrantPage>> {
     let limit = resolve_limit(query.limit)?;
     let time = reader.authorize(&state).await?.get_time();
-    let (basis, grants) = state.station.read_control_state(|control| {
-        (get_basis(control), select_grants(control, &reader, &query, time, limit))
+    let candidate_limit = if query.name.is_some() { usize::MAX } else { limit };
+    let (basis, mut grants) = state.station.read_control_state(|control| {
+        (get_basis(control), select_grants(control, &reader, &query, time, candidate_limit))
     });
+    if let Some(name) = query.name {
+        let state = state.0.clone();
+        let search = tokio::task::spawn_blocking(move || filter_by_name(&state, grants, &name));
+        grants =
+            search.await.map_err(|error| reject!(Internal, "the search failed: {error}"))??;
+        grants.truncate(limit);
+    }
     let next = grants.last().map(|(id, ..)| *id).filter(|_| grants.len() == limit);
     let mut issuer_scopes = HashMap::default();
     let grants = grants.into_iter().map(|(id, grant, expiry)| {
@@ -322,13 +330,31 @@ fn list_chain_scopes(state: &ApiState, first_id: Option<GrantId>) -> Result<Vec<
     Ok(scopes)
 }
 
+/// A live grant with its id and effective expiry.
+type SelectedGrant = (GrantId, Grant, Option<Timestamp>);
+
+/// Reads the name of each of `grants`, since their name hashes are salted.
+fn filter_by_name(
+    state: &ApiState,
+    grants: Vec<SelectedGrant>,
+    name: &str,
+) -> Result<Vec<SelectedGrant>> {
+    let mut matches = Vec::new();
+    for selected in grants {
+        if state.find_subject_name(&selected.1)?.is_some_and(|it| it.eq_ignore_ascii_case(name)) {
+            matches.push(selected);
+        }
+    }
+    Ok(matches)
+}
+
 fn select_grants(
     control: &ControlState,
     reader: &Reader,
     query: &GrantQuery,
     time: Timestamp,
     limit: usize,
-) -> Vec<(GrantId, Grant, Option<Timestamp>)> {
+) -> Vec<SelectedGrant> {
     let is_selected = |grant: &Grant| {
         let is_visible = reader.is_administrator()
             || grant.kind != GrantKind::Agent

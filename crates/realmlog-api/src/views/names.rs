@@ -103,7 +103,7 @@ impl ApiState {
         Ok(GrantView { is_revoked: self.station.is_known_revoked(link)?, ..view })
     }
 
-    fn find_subject_name(&self, grant: &Grant) -> Result<Option<String>> {
+    pub(crate) fn find_subject_name(&self, grant: &Grant) -> Result<Option<String>> {
         // Another organization can copy a `name_hash` of ours into its own grant.
         if grant.organization != self.organization {
             return Ok(None);
