@@ -3,7 +3,7 @@
 import json
 import threading
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPResponse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -31,10 +31,14 @@ FaultQueues = dict[str, deque[str]]
 
 @contextmanager
 def run_fault_proxy(
-    upstream_url: str, faults: FaultQueues, stale_responses: StaleResponses | None = None
+    upstream_url: str,
+    faults: FaultQueues,
+    stale_responses: StaleResponses | None = None,
+    hold_response: Callable[[], object] = lambda: None,
 ) -> Iterator[str]:
-    """Yield the proxy's URL."""
+    """Yield the proxy's URL. The fault `hold_response` stalls it until that function returns."""
     delayed_requests: deque[tuple[str, str, bytes, dict[str, str]]] = deque()
+    stall_lock = threading.Lock()
 
     @contextmanager
     def send_upstream(
@@ -50,8 +54,9 @@ def run_fault_proxy(
 
         def forward_request(self) -> None:
             body = self.rfile.read(int(self.headers.get("content-length", 0)))
-            queue = faults.get(self.path) or faults.get(self.path.partition("?")[0])
-            fault = queue.popleft() if queue else None
+            with stall_lock:
+                queue = faults.get(self.path) or faults.get(self.path.partition("?")[0])
+                fault = queue.popleft() if queue else None
             self.close_connection = fault in ("drop_request", "drop_response", "delay_request")
             names = ("authorization", "content-type")
             headers = {name: self.headers[name] for name in names if name in self.headers}
@@ -72,7 +77,12 @@ def run_fault_proxy(
                     if fault == "deliver_delayed":
                         with send_upstream(*delayed_requests.popleft()) as delayed_response:
                             delayed_response.read()
-                    if fault != "drop_response":
+                    if fault == "hold_response":
+                        response_body = response.read()
+                        with stall_lock:
+                            hold_response()
+                        self.send_body(response.status, response_body)
+                    elif fault != "drop_response":
                         self.forward_response(response)
 
         def forward_response(self, response: HTTPResponse) -> None:

@@ -24,6 +24,7 @@ import {
 } from "./protocol.js";
 import { completeRealmList, fetchRealmList } from "./realm-lists.js";
 import { acceptInvitation, type RealmView, resolveRealm } from "./realms.js";
+import { observeCertificates } from "./receipts.js";
 import { type RenewalOptions, renewAgent, runRenewal } from "./renewal.js";
 import { RealmSession, ZERO_BASIS } from "./session.js";
 import { Signer } from "./signer.js";
@@ -202,8 +203,11 @@ export class Client {
     };
     const draft = { circle: ZERO_HASH, action, content: createDescriptor(name) };
     const submission = signDraft(credential, ZERO_HASH, ZERO_BASIS, draft);
-    const [outcome] = await submitEvents(this.connection, station, [submission], performance.now());
-    await this.#getWriter(submission.eventId).session.acceptOutcome(submission, outcome, station);
+    const outcomes = await submitEvents(this.connection, station, [submission], performance.now());
+    const { session } = this.#getWriter(submission.eventId);
+    // Commit 0 has the same token in every generation.
+    const generation = await observeCertificates(session, outcomes);
+    await session.acceptOutcome(submission, outcomes[0], station, generation);
     return this.getCircle(submission.eventId);
   }
 

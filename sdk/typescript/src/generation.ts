@@ -11,6 +11,10 @@ export function encodeCommit(generation: Generation | undefined, number: number)
   return generation && number >= generation.first_commit ? number + generation.offset : number;
 }
 
+export function isSameGeneration(left?: Generation, right?: Generation): boolean {
+  return left?.offset === right?.offset;
+}
+
 export function isLost(generation: Generation | undefined, token: number): boolean {
   if (!generation) return false;
   return token >= generation.first_commit && token < generation.first_commit + generation.offset;

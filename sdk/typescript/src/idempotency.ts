@@ -121,7 +121,9 @@ export async function fetchFirstTransaction(
   for (const item of transaction.operations) {
     const parseReceipt = () => decode(RECEIPT, Buffer.from(item.receipt, "base64"));
     const receipt = convertParseErrors("a receipt", parseReceipt);
-    operations.push(await session.verifyReceipt(item.event_id, receipt, head.station));
+    operations.push(
+      await session.verifyReceipt(item.event_id, receipt, head.station, head.generation),
+    );
   }
   return { id: transaction.id, operations, is_repeated: true };
 }

@@ -8,7 +8,7 @@ import {
   RealmlogError,
   UnknownOutcomeError,
 } from "./errors.js";
-import { decodeVersion, encodeCommit, isLost, isReplaced } from "./generation.js";
+import { decodeVersion, encodeCommit, isLost, isReplaced, isSameGeneration } from "./generation.js";
 import { fetchEvents } from "./pages.js";
 import { verifyCommitSignature, verifyInclusion } from "./proofs.js";
 import {
@@ -59,6 +59,7 @@ export class RealmSession {
   /** The `minCommit` for which a realm list's wait has timed out. */
   unavailableCommit?: number;
   station = ZERO_HASH;
+  generation?: Generation;
   /** The evidence id of a credential, and the request for its secret. */
   idempotencySecret?: [string, Promise<{ secret: string }>];
   readonly seenVersions = new SeenVersions();
@@ -66,7 +67,6 @@ export class RealmSession {
     this.signer.fetchJson(this.connection, { path: "/v1/time", query: { realm: this.realmId } }),
   );
   #commitTime = 0;
-  #generation?: Generation;
   /** A station certificate that was issued before the generation was read. */
   #certificateId = ZERO_HASH;
   #basis = ZERO_BASIS;
@@ -83,7 +83,7 @@ export class RealmSession {
   /** Builds a read below `/v1/realms/{realm}`. A `min_commit` in `query` can only raise it. */
   createRequest(path: string, query: ReadQuery): Request {
     let { min_commit = this.minCommit } = query;
-    if (min_commit !== undefined && !isLost(this.#generation, min_commit)) {
+    if (min_commit !== undefined && !isLost(this.generation, min_commit)) {
       min_commit = Math.max(min_commit, this.minCommit ?? 0);
     }
     return {
@@ -166,7 +166,7 @@ export class RealmSession {
     }
     const token = getExpectedVersion(draft);
     if (token === undefined || !("expected" in draft.action)) return draft;
-    const expected = decodeVersion(this.#generation, token, basis.commit_number);
+    const expected = decodeVersion(this.generation, token, basis.commit_number);
     if (Math.floor(expected / MAX_ENTRIES_PER_COMMIT) > basis.commit_number) {
       const message = `version ${token} is of a commit that the realm does not have`;
       throw new RealmlogError("version_conflict", message);
@@ -206,9 +206,10 @@ export class RealmSession {
     submission: Submission,
     outcome: Outcome,
     knownStation: string,
+    generation: Generation | undefined,
   ): Promise<Committed> {
     if (outcome.type !== "committed") throw await this.#convertFailure(submission, outcome);
-    return this.verifyReceipt(submission.eventId, outcome, knownStation);
+    return this.verifyReceipt(submission.eventId, outcome, knownStation, generation);
   }
 
   /** Like `acceptOutcome`, for the merged outcome of a transaction. */
@@ -216,12 +217,15 @@ export class RealmSession {
     submission: Submission,
     outcome: Outcome,
     knownStation: string,
+    generation: Generation | undefined,
   ): Promise<CommittedTransaction> {
     if (outcome.type !== "committed") throw await this.#convertFailure(submission, outcome);
     const { id = "", operations: signed = [] } = submission.transaction ?? {};
     const operations = [];
     for (const [index, receipt] of (outcome.receipts ?? []).entries()) {
-      operations.push(await this.verifyReceipt(signed[index].eventId, receipt, knownStation));
+      operations.push(
+        await this.verifyReceipt(signed[index].eventId, receipt, knownStation, generation),
+      );
     }
     return { id, operations, is_repeated: false };
   }
@@ -234,17 +238,23 @@ export class RealmSession {
   }
 
   /** Throws an {@link UnknownOutcomeError} unless the receipt `outcome` proves `eventId`. */
-  async verifyReceipt(eventId: string, outcome: Receipt, knownStation: string): Promise<Committed> {
+  async verifyReceipt(
+    eventId: string,
+    outcome: Receipt,
+    knownStation: string,
+    generation: Generation | undefined,
+  ): Promise<Committed> {
     const { number, state_digest, timestamp } = outcome.header;
     try {
       verifyInclusion(outcome, eventId);
       const station = await this.verifyCommit(outcome.header, outcome.certificate, knownStation);
-      await this.#observeCertificate(outcome.certificate.station_certificate);
-      this.#observeCommit({ commit_number: number, state_digest, timestamp }, station);
+      if (isSameGeneration(generation, this.generation)) {
+        this.#observeCommit({ commit_number: number, state_digest, timestamp }, station);
+      }
     } catch (error) {
       throw new UnknownOutcomeError(eventId, error);
     }
-    const commit_number = encodeCommit(this.#generation, number);
+    const commit_number = encodeCommit(generation, number);
     const cursor = `${commit_number}.${outcome.entry_index}`;
     const version = computeRecordVersion(cursor);
     return { event_id: eventId, commit_number, cursor, version, receipt: outcome };
@@ -261,7 +271,7 @@ export class RealmSession {
       limit: 1,
       newestFirst: true,
       action: "realm.transfer",
-      before: `${encodeCommit(this.#generation, number)}.0`,
+      before: `${encodeCommit(this.generation, number)}.0`,
     });
     const action = events.at(0)?.action;
     return action?.type === "realm.transfer" ? action.station : undefined;
@@ -269,7 +279,7 @@ export class RealmSession {
 
   /** Waits for a commit whose `number` is plain, and whose generation may be unknown. */
   #waitForCommitNumber(number: number): Promise<Head> {
-    const getHead = () => this.getHead(encodeCommit(this.#generation, number));
+    const getHead = () => this.getHead(encodeCommit(this.generation, number));
     return getHead().catch((error) => {
       // The failure has made this session read the generation.
       if (error instanceof RealmlogError && error.code === "invalid_cursor") return getHead();
@@ -286,9 +296,12 @@ export class RealmSession {
     }
   }
 
-  /** Ignores a failure: a token of the old generation then gets an error and another attempt. */
-  async #refreshGeneration(): Promise<void> {
-    await this.refreshHead().catch(() => undefined);
+  /** Returns whether the node has answered. Otherwise an old token's error leads here again. */
+  #refreshGeneration(): Promise<boolean> {
+    return this.refreshHead().then(
+      () => true,
+      () => false,
+    );
   }
 
   /** Reads the node's head without `min_commit`. */
@@ -298,22 +311,22 @@ export class RealmSession {
   }
 
   /** A receipt names no generation. Only a recovery starts one, always under a new key. */
-  async #observeCertificate(certificateId: string): Promise<void> {
+  async observeCertificate(certificateId: string): Promise<void> {
     if (certificateId === this.#certificateId) return;
     const { isFirstKey } = await this.connection.getStation(certificateId);
-    if (!isFirstKey) await this.#refreshGeneration();
-    this.#certificateId = certificateId;
+    if (isFirstKey || (await this.#refreshGeneration())) this.#certificateId = certificateId;
   }
 
   observeHead(head: Head): void {
-    if (head.generation?.offset !== this.#generation?.offset) {
+    if (!isSameGeneration(head.generation, this.generation)) {
+      this.#certificateId = ZERO_HASH;
       this.#basisToken = 0;
       if (isReplaced(head.generation, this.minCommit ?? 0, head.commit_number)) {
         this.minCommit = undefined;
       }
       this.seenVersions.observeGeneration(head.generation);
     }
-    this.#generation = head.generation;
+    this.generation = head.generation;
     this.#observeCommit(head, head.station);
   }
 
@@ -322,7 +335,7 @@ export class RealmSession {
     station: string,
   ): void {
     this.#commitTime = Math.max(this.#commitTime, Number(timestamp));
-    const token = encodeCommit(this.#generation, commit_number);
+    const token = encodeCommit(this.generation, commit_number);
     this.raiseMinCommit(token);
     if (token < this.#basisToken) return;
     this.#basisToken = token;

@@ -5,6 +5,7 @@ import type { Backlog } from "./backlog.js";
 import { RealmlogError } from "./errors.js";
 import { countBatch, type StationFlow } from "./flow.js";
 import { type Idempotency, MAX_BODY_BYTES } from "./protocol.js";
+import { submitSigned } from "./receipts.js";
 import type { RealmSession } from "./session.js";
 import { isGrantError } from "./signer.js";
 import {
@@ -15,7 +16,6 @@ import {
   type Outcome,
   type Submission,
   signDraft,
-  submitEvents,
 } from "./submission.js";
 import type { Committed, CommittedTransaction } from "./types.js";
 
@@ -130,7 +130,7 @@ export class Writer {
   async #signAndSubmit(batch: Write[], canReplace: boolean): Promise<Write[]> {
     const failures = await this.session.waitForVersions(batch.map((write) => write.draft));
     const basis = await this.session.getBasis();
-    const { connection, signer, realmId, station } = this.session;
+    const { signer, realmId, station } = this.session;
     const credential = signer.getCredential();
     const signed = batch.flatMap((write, index) => {
       try {
@@ -147,7 +147,12 @@ export class Writer {
     });
     if (signed.length === 0) return [];
     const submissions = signed.map((item) => item.submission);
-    const outcomes = await submitEvents(connection, station, submissions, getQueueTime(batch));
+    const { outcomes, generation } = await submitSigned(
+      this.session,
+      station,
+      submissions,
+      getQueueTime(batch),
+    );
     const errors = outcomes.flatMap((outcome) => (outcome.type === "refused" ? outcome.error : []));
     const wasRenewed = await signer.waitForRenewal(credential, errors.find(isGrantError));
     const replaced = [];
@@ -156,8 +161,8 @@ export class Writer {
         replaced.push(write);
       } else {
         const result: Promise<Committed | CommittedTransaction> = submission.transaction
-          ? this.session.acceptTransaction(submission, outcomes[index], station)
-          : this.session.acceptOutcome(submission, outcomes[index], station);
+          ? this.session.acceptTransaction(submission, outcomes[index], station, generation)
+          : this.session.acceptOutcome(submission, outcomes[index], station, generation);
         if (outcomes[index].type === "committed")
           write.backlog.recordCommit(write.position, write.queueTime);
         await result.then(write.resolve, write.reject);

@@ -126,7 +126,8 @@ impl Client {
             return Err(ClientError::RefusedOperation { operation_index: 0, reason });
         }
         let receipts = first.operations.into_iter().map(|item| (item.event_id, item.receipt));
-        let operations = self.verify_receipts(realm, head.station, receipts.collect()).await?;
+        let operations =
+            self.verify_receipts(realm, head.station, head.generation, receipts.collect()).await?;
         if operations.is_empty() {
             return Err(ClientError::from_response("the first transaction has no operations"));
         }

@@ -13,6 +13,7 @@ mod person_references;
 mod positions;
 mod read_modify_write;
 mod reads;
+mod receipts;
 mod record_listing;
 mod records;
 mod renewal;

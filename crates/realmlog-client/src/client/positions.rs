@@ -39,6 +39,36 @@ impl ClientState {
         let streamed_commit = self.streamed_commits.get(realm).copied();
         self.realms.get(realm).map(RealmPosition::get_min_commit).max(streamed_commit)
     }
+
+    fn update_position(
+        &mut self,
+        realm: RealmId,
+        basis: Basis,
+        station: OrganizationId,
+        timestamp: Timestamp,
+        generation: Generation,
+    ) -> RealmPosition {
+        let known = self.realms.get(&realm).copied().filter(|known| known.generation == generation);
+        if known.is_none()
+            && let Some(&token) = self.streamed_commits.get(&realm)
+        {
+            let check_distance = |number| generation.check_distance(number, basis.commit_number);
+            if generation.decode_commit(token).and_then(check_distance).is_err() {
+                self.streamed_commits.remove(&realm);
+            }
+        }
+        if let Some(known) = known.filter(|known| known.basis.commit_number > basis.commit_number) {
+            return known;
+        }
+        // The head of a page has an earlier time if its commit is hidden.
+        let timestamp = known.map_or(timestamp, |known| timestamp.max(known.timestamp));
+        let (observed_at, certificate) =
+            (Instant::now(), known.and_then(|known| known.certificate));
+        let position =
+            RealmPosition { basis, station, timestamp, observed_at, generation, certificate };
+        self.realms.insert(realm, position);
+        position
+    }
 }
 
 impl Client {
@@ -72,40 +102,39 @@ impl Client {
 
     /// Returns the newest known position. A head of another generation replaces any earlier one.
     pub(super) fn observe_head(&self, realm: RealmId, head: &Head) -> RealmPosition {
-        self.update_position(
-            realm,
-            head.get_basis(),
-            head.station,
-            head.timestamp,
-            Some(head.generation),
-        )
+        let (mut state, basis) = (self.state.lock(), head.get_basis());
+        state.update_position(realm, basis, head.station, head.timestamp, head.generation)
     }
 
-    /// Records a verified receipt, and returns the generation of its commit.
-    pub(super) async fn observe_receipt(
+    /// Reads the generation of `realm` if `certificate` is new. A receipt names no generation, and
+    /// only a recovery starts one, always under a new key.
+    pub(super) async fn observe_certificate(
         &self,
-        header: &CommitHeader,
+        realm: RealmId,
         certificate: EvidenceId,
-    ) -> Result<Generation> {
-        let (realm, station) =
-            (header.realm, self.connection.get_station_authority(certificate).await?);
-        // A receipt names no generation. Only a recovery starts one, always under a new key.
+    ) -> Result<()> {
+        let station = self.connection.get_station_authority(certificate).await?;
         if station.key_epoch != KeyEpoch::default()
             && self.get_position(realm).is_none_or(|known| known.certificate != Some(certificate))
+            && self.refresh_generation(realm).await
+            && let Some(position) = self.state.lock().realms.get_mut(&realm)
         {
-            self.refresh_generation(realm).await;
+            position.certificate = Some(certificate);
         }
-        self.update_position(
-            realm,
-            header.get_basis(),
-            station.organization,
-            header.timestamp,
-            None,
-        );
-        let mut state = self.state.lock();
-        let position = state.realms.get_mut(&realm).expect("positions are never removed");
-        position.certificate = Some(certificate);
-        Ok(position.generation)
+        Ok(())
+    }
+
+    /// Records a verified receipt whose commit is of `generation`.
+    pub(super) fn observe_receipt(
+        &self,
+        header: &CommitHeader,
+        station: OrganizationId,
+        generation: Generation,
+    ) {
+        let (mut state, CommitHeader { realm, timestamp, .. }) = (self.state.lock(), *header);
+        if state.realms.get(&realm).is_none_or(|known| known.generation == generation) {
+            state.update_position(realm, header.get_basis(), station, timestamp, generation);
+        }
     }
 
     /// Lets later calls succeed if `code` may mean that this client's position has been lost.
@@ -149,46 +178,13 @@ impl Client {
         Ok(position)
     }
 
-    /// A failure is ignored: a token of the old generation then gets an error, and another attempt.
-    async fn refresh_generation(&self, realm: RealmId) {
-        let Ok(request) = Request::get(&format!("/v1/realms/{realm}/head"), &()) else { return };
-        if let Ok(head) = Box::pin(self.fetch_json(request)).await {
-            self.observe_head(realm, &head);
-        }
-    }
-
-    fn update_position(
-        &self,
-        realm: RealmId,
-        basis: Basis,
-        station: OrganizationId,
-        timestamp: Timestamp,
-        generation: Option<Generation>,
-    ) -> RealmPosition {
-        let mut state = self.state.lock();
-        let known = state.realms.get(&realm).copied();
-        if let (Some(generation), Some(&token)) = (generation, state.streamed_commits.get(&realm)) {
-            let check_distance = |number| generation.check_distance(number, basis.commit_number);
-            let is_new = known.is_none_or(|known| known.generation != generation);
-            if is_new && generation.decode_commit(token).and_then(check_distance).is_err() {
-                state.streamed_commits.remove(&realm);
-            }
-        }
-        let generation = generation.or(known.map(|known| known.generation)).unwrap_or_default();
-        if let Some(known) = known
-            && known.generation == generation
-            && known.basis.commit_number > basis.commit_number
-        {
-            return known;
-        }
-        // The head of a page has an earlier time if its commit is hidden.
-        let same_history = known.filter(|known| known.generation == generation);
-        let timestamp = same_history.map_or(timestamp, |known| timestamp.max(known.timestamp));
-        let (observed_at, certificate) =
-            (Instant::now(), known.and_then(|known| known.certificate));
-        let position =
-            RealmPosition { basis, station, timestamp, observed_at, generation, certificate };
-        state.realms.insert(realm, position);
-        position
+    /// Returns whether the node has answered. Otherwise a token of the old generation gets an error,
+    /// and another attempt.
+    async fn refresh_generation(&self, realm: RealmId) -> bool {
+        let Ok(request) = Request::get(&format!("/v1/realms/{realm}/head"), &()) else {
+            return false;
+        };
+        let head: Result<Head> = Box::pin(self.fetch_json(request)).await;
+        head.map(|head| self.observe_head(realm, &head)).is_ok()
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use realmlog_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS};
 use realmlog_protocol::{
-    Action, CircleId, ErrorCode, EventId, ExpectedVersion, Idempotency, OrganizationId, Outcome,
-    RealmId, Receipt, RecordBody, Rejection, Submission, TransactionId, encode, reject,
+    Action, CircleId, ErrorCode, EventId, ExpectedVersion, Generation, Idempotency, OrganizationId,
+    Outcome, RealmId, Receipt, RecordBody, Rejection, Submission, TransactionId, encode, reject,
 };
 use tokio::time::Instant;
 
@@ -244,12 +244,12 @@ impl Client {
     ) -> Result<CommittedTransaction> {
         let first = &submissions[0].event;
         let (realm, id) = (first.realm, first.transaction.as_ref().expect("it is linked").id);
-        let outcomes = self.connection.submit_batched_transaction(station, &submissions).await;
+        let (outcomes, generation) = self.submit_signed(station, &submissions).await;
         let reason: Rejection = match conclude_transaction(outcomes) {
             Ok(receipts) => {
                 let event_ids = submissions.iter().map(|item| item.event.compute_id());
                 let receipts = event_ids.zip(receipts.into_iter().map(Box::new)).collect();
-                match self.verify_receipts(realm, station, receipts).await {
+                match self.verify_receipts(realm, station, generation, receipts).await {
                     Ok(operations) => {
                         return Ok(CommittedTransaction { id, operations, is_repeated: false });
                     }
@@ -272,11 +272,13 @@ impl Client {
         &self,
         realm: RealmId,
         station: OrganizationId,
+        generation: Generation,
         receipts: Vec<(EventId, Box<Receipt>)>,
     ) -> Result<Vec<Committed>> {
         let mut operations = Vec::with_capacity(receipts.len());
         for (event_id, receipt) in receipts {
-            operations.push(self.verify_receipt(realm, event_id, receipt, station).await?);
+            operations
+                .push(self.verify_receipt(realm, event_id, receipt, station, generation).await?);
         }
         Ok(operations)
     }

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use realmlog_protocol::{
-    Action, CircleId, CommitCertificate, CommitHeader, Cursor, ErrorCode, EventId, OrganizationId,
-    Outcome, Permission, RealmId, Receipt, Rejection, Submission,
+    Action, CircleId, CommitCertificate, CommitHeader, Cursor, ErrorCode, EventId, Generation,
+    OrganizationId, Outcome, Permission, RealmId, Receipt, Rejection, Submission,
 };
 use tokio::time::Instant;
 
 use super::RealmPosition;
 use super::signer::is_grant_error;
-use crate::connection::Order;
 use crate::{Client, ClientError, EventOrder, EventQuery, Head, Result};
 
 /// The head is read again before a write if the known one is older than this.
@@ -164,16 +163,14 @@ impl Client {
             credential.sign_event(realm, draft.circle, position.basis, draft.action, draft.content)
         };
         let submissions: Vec<_> = drafts.into_iter().map(sign).collect();
-        let outcomes = match submissions.as_slice() {
-            [only] => vec![self.connection.submit_batched(position.station, only.clone()).await],
-            all => {
-                let station = Some(position.station);
-                self.connection.submit_to_station(station, all, Order::Kept, Instant::now()).await
-            }
-        };
+        if submissions.is_empty() {
+            return Vec::new();
+        }
+        let (outcomes, generation) = self.submit_signed(position.station, &submissions).await;
         let mut results = Vec::with_capacity(outcomes.len());
         for (submission, outcome) in submissions.into_iter().zip(outcomes) {
-            results.push(self.accept_outcome(submission, outcome, position.station).await);
+            results
+                .push(self.accept_outcome(submission, outcome, position.station, generation).await);
         }
         let codes = results.iter().filter_map(|result| match result.as_ref().err()? {
             ClientError::Unknown { reason, .. } => Some(reason.code),
@@ -190,6 +187,7 @@ impl Client {
         submission: Submission,
         outcome: Outcome,
         station: OrganizationId,
+        generation: Generation,
     ) -> Result<Committed> {
         let reason = match outcome {
             Outcome::Refused(reason) if is_closed_redaction(&submission, &reason) => reason,
@@ -199,7 +197,7 @@ impl Client {
             Outcome::Committed(receipt) => {
                 let event_id = submission.event.compute_id();
                 let realm = submission.event.get_target_realm(event_id);
-                match self.verify_receipt(realm, event_id, receipt, station).await {
+                match self.verify_receipt(realm, event_id, receipt, station, generation).await {
                     Ok(committed) => return Ok(committed),
                     Err(error) => error.to_rejection(),
                 }
@@ -214,15 +212,15 @@ impl Client {
         event_id: EventId,
         receipt: Box<Receipt>,
         station: OrganizationId,
+        generation: Generation,
     ) -> Result<Committed> {
         let header = receipt.header;
         if header.realm != realm || !receipt.includes_event(&event_id) {
             let message = format!("the receipt does not prove event {event_id} in realm {realm}");
             return Err(ClientError::InvalidResponse(message));
         }
-        self.verify_commit(&header, &receipt.certificate, station).await?;
-        let generation =
-            self.observe_receipt(&header, receipt.certificate.station_certificate).await?;
+        let signer = self.verify_commit(&header, &receipt.certificate, station).await?;
+        self.observe_receipt(&header, signer, generation);
         Ok(Committed {
             event_id,
             commit_number: generation.encode_commit(header.number),

@@ -27,6 +27,7 @@ from .protocol import (
 )
 from .realm_lists import complete_realm_list, fetch_realm_list
 from .realms import accept_invitation, resolve_realm
+from .receipts import observe_certificates
 from .renewal import renew_agent, run_renewal
 from .session import ZERO_BASIS, RealmSession
 from .signer import Signer
@@ -191,9 +192,11 @@ class Client:
         }
         draft = Draft(ZERO_HASH, action, create_descriptor(name))
         submission = sign_draft(credential, ZERO_HASH, ZERO_BASIS, draft)
-        (outcome,) = await submit_events(self.connection, station, [submission], time.monotonic())
+        outcomes = await submit_events(self.connection, station, [submission], time.monotonic())
         session, _ = self._get_realm(submission.event_id)
-        await session.accept_outcome(submission, outcome, station)
+        # Commit 0 has the same token in every generation.
+        generation = await observe_certificates(session, outcomes)
+        await session.accept_outcome(submission, outcomes[0], station, generation)
         return self.get_circle(submission.event_id)
 
     async def invite_member(

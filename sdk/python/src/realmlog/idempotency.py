@@ -6,6 +6,7 @@ import base64
 from .borsh import BOOL, BYTES, STRING, U64, define_option, define_struct, define_vector
 from .connection import Request
 from .errors import RealmlogError, UnknownOutcomeError, convert_parse_errors, name_operation
+from .generation import Generation
 from .names import encode_text
 from .protocol import EXPECTED, HASH, PERMISSION, RECEIPT, Domain, Fields, compute_hash
 from .session import RealmSession
@@ -105,8 +106,11 @@ async def fetch_first_transaction(
         message = "the idempotency key was used for other content"
         raise name_operation(RealmlogError("idempotency_conflict", message), 0)
     operations, station = [], response["head"]["station"]
+    generation = Generation.from_head(response["head"])
     for item in first["operations"]:
         with convert_parse_errors("a receipt"):
             receipt = RECEIPT.decode(base64.b64decode(item["receipt"]))
-        operations.append(await session.verify_receipt(item["event_id"], receipt, station))
+        operations.append(
+            await session.verify_receipt(item["event_id"], receipt, station, generation)
+        )
     return CommittedTransaction(first["id"], operations, is_repeated=True)

@@ -46,7 +46,7 @@ class RealmSession:
         # A subscription raises `min_commit`, but gives no basis.
         self._basis_token: int | None = None
         self.station = ZERO_HASH
-        self._generation = Generation()
+        self.generation = Generation()
         # A station certificate that was issued before the generation was read.
         self._certificate_id = ZERO_HASH
         self.seen_versions = SeenVersions()
@@ -64,7 +64,7 @@ class RealmSession:
         token = query.get("min_commit")
         if token is None:
             query["min_commit"] = self.min_commit
-        elif not self._generation.is_lost(token):
+        elif not self.generation.is_lost(token):
             query["min_commit"] = max(token, self.min_commit or 0)
         return Request(
             f"/v1/realms/{self.realm_id}{path}",
@@ -134,7 +134,7 @@ class RealmSession:
         token = get_expected_version(draft)
         if token is None:
             return draft
-        version = self._generation.decode_version(token, self._basis["commit_number"])
+        version = self.generation.decode_version(token, self._basis["commit_number"])
         if version // MAX_ENTRIES_PER_COMMIT > self._basis["commit_number"]:
             message = f"version {token} is of a commit that the realm does not have"
             raise RealmlogError("version_conflict", message)
@@ -145,10 +145,12 @@ class RealmSession:
         if error.code in LOST_POSITION_CODES:
             await self._refresh_generation()
 
-    async def _refresh_generation(self) -> None:
-        """Ignore a failure: an old token then gets an error, which leads here again."""
+    async def _refresh_generation(self) -> bool:
+        """Return whether the node has answered. Otherwise an old token's error leads here again."""
         with suppress(RealmlogError):
             await self.refresh_head()
+            return True
+        return False
 
     async def refresh_head(self) -> None:
         """Read the node's head without `min_commit`."""
@@ -157,21 +159,21 @@ class RealmSession:
 
     def observe_head(self, head: Head) -> None:
         generation = Generation.from_head(head)
-        if generation != self._generation:
-            self._generation, self._basis_token = generation, None
+        if generation != self.generation:
+            self.generation, self._basis_token = generation, None
+            self._certificate_id = ZERO_HASH
             if generation.is_replaced(self.min_commit or 0, head["commit_number"]):
                 self.min_commit = None
             self.seen_versions.observe_generation(generation)
         self.observe_commit(head["commit_number"], head["state_digest"], head["station"])
         self._commit_time = max(self._commit_time, head["timestamp"])
 
-    async def _observe_certificate(self, certificate_id: str) -> None:
+    async def observe_certificate(self, certificate_id: str) -> None:
         """A receipt names no generation. Only a recovery starts one, always under a new key."""
         if certificate_id != self._certificate_id:
             station = await self.connection.get_station(certificate_id)
-            if not station.is_first_key:
-                await self._refresh_generation()
-            self._certificate_id = certificate_id
+            if station.is_first_key or await self._refresh_generation():
+                self._certificate_id = certificate_id
 
     async def get_realm_time(self) -> int:
         """Holds are measured from this: the organization's time, or the newest commit's."""
@@ -184,7 +186,7 @@ class RealmSession:
         self.raise_min_commit(int(cursor.partition(".")[0]))
 
     def observe_commit(self, number: int, state_digest: str, station: str) -> None:
-        token = self._generation.encode_commit(number)
+        token = self.generation.encode_commit(number)
         self.raise_min_commit(token)
         if token >= (self._basis_token or 0):
             self._basis_token, self.station = token, station
@@ -210,7 +212,7 @@ class RealmSession:
 
     async def _find_transfer_target(self, number: int) -> str | None:
         """Return the station named by the last transfer before the commit with plain `number`."""
-        before = f"{self._generation.encode_commit(number)}.0"
+        before = f"{self.generation.encode_commit(number)}.0"
         page = await fetch_events(
             self, 1, newest_first=True, circle=self.realm_id, action="realm.transfer", before=before
         )
@@ -219,30 +221,38 @@ class RealmSession:
     async def _wait_for_commit_number(self, number: int) -> Head:
         """Wait for a commit whose `number` is plain, and whose generation may be unknown."""
         try:
-            return await self.get_head(self._generation.encode_commit(number))
+            return await self.get_head(self.generation.encode_commit(number))
         except RealmlogError as error:
             if error.code != "invalid_cursor":
                 raise
         # The failure has made this session read the generation.
-        return await self.get_head(self._generation.encode_commit(number))
+        return await self.get_head(self.generation.encode_commit(number))
 
     async def accept_outcome(
-        self, submission: Submission, outcome: Fields | Failure, known_station: str
+        self,
+        submission: Submission,
+        outcome: Fields | Failure,
+        known_station: str,
+        generation: Generation,
     ) -> Committed:
         """Verify a receipt, or raise the error that holds for all copies of `submission`."""
         if isinstance(outcome, Failure):
             raise await self._convert_failure(submission, outcome)
-        return await self.verify_receipt(submission.event_id, outcome, known_station)
+        return await self.verify_receipt(submission.event_id, outcome, known_station, generation)
 
     async def accept_transaction(
-        self, submission: Submission, outcome: Fields | Failure, known_station: str
+        self,
+        submission: Submission,
+        outcome: Fields | Failure,
+        known_station: str,
+        generation: Generation,
     ) -> CommittedTransaction:
         """Like `accept_outcome`, for the merged outcome of a transaction."""
         if isinstance(outcome, Failure):
             raise await self._convert_failure(submission, outcome)
         pairs = zip(submission.operations, outcome["receipts"], strict=True)
         operations = [
-            await self.verify_receipt(event_id, receipt, known_station)
+            await self.verify_receipt(event_id, receipt, known_station, generation)
             for (event_id, _), receipt in pairs
         ]
         return CommittedTransaction(submission.transaction_id, operations, is_repeated=False)
@@ -253,16 +263,18 @@ class RealmSession:
         await self.observe_failure(failure.error)
         return failure.error
 
-    async def verify_receipt(self, event_id: str, outcome: Fields, known_station: str) -> Committed:
+    async def verify_receipt(
+        self, event_id: str, outcome: Fields, known_station: str, generation: Generation
+    ) -> Committed:
         """Raise `UnknownOutcomeError` unless the receipt `outcome` proves `event_id`."""
         header = outcome["header"]
         try:
             verify_inclusion(outcome, event_id)
             station = await self.verify_commit(header, outcome["certificate"], known_station)
-            await self._observe_certificate(outcome["certificate"]["station_certificate"])
         except RealmlogError as error:
             raise UnknownOutcomeError(event_id, error) from error
-        number = self._generation.encode_commit(header["number"])
-        self.observe_commit(header["number"], header["state_digest"], station)
+        number = generation.encode_commit(header["number"])
+        if generation == self.generation:
+            self.observe_commit(header["number"], header["state_digest"], station)
         self._commit_time = max(self._commit_time, header["timestamp"])
         return Committed(event_id, number, f"{number}.{outcome['entry_index']}", outcome)

@@ -11,9 +11,10 @@ from .backlog import Backlog
 from .errors import RealmlogError
 from .flow import SendWindow, count_batch
 from .protocol import MAX_BODY_BYTES, Fields
+from .receipts import submit_signed
 from .session import RealmSession
 from .signer import GRANT_ERROR_CODES
-from .submission import Draft, Failure, Submission, extend_batch, sign_draft, submit_events
+from .submission import Draft, Failure, Submission, extend_batch, sign_draft
 from .types import Committed, CommittedTransaction
 
 MAX_BATCH_EVENTS = 256
@@ -130,8 +131,8 @@ class Writer:
                 write.set_result(RealmlogError("invalid_request", message))
         if not signed:
             return []
-        outcomes = await submit_events(
-            session.connection, station, [item for _, item in signed], batch[-1].queue_time
+        outcomes, generation = await submit_signed(
+            session, station, [item for _, item in signed], batch[-1].queue_time
         )
         codes = {outcome.error.code for outcome in outcomes if isinstance(outcome, Failure)}
         grant_error_code = max(codes & GRANT_ERROR_CODES, default="")
@@ -141,11 +142,9 @@ class Writer:
             if can_replace and needs_replacement(submission, outcome, was_renewed):
                 replaced.append(write)
                 continue
+            accept = session.accept_transaction if submission.operations else session.accept_outcome
             try:
-                if submission.operations:
-                    write.set_result(await session.accept_transaction(submission, outcome, station))
-                else:
-                    write.set_result(await session.accept_outcome(submission, outcome, station))
+                write.set_result(await accept(submission, outcome, station, generation))
             except RealmlogError as error:
                 write.set_result(error)
         return replaced

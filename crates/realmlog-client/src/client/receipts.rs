@@ -1,0 +1,86 @@
+//! Finds the generation of a submission's receipts.
+//!
+//! A receipt can arrive after a recovery has lost its commit. The generation that the client knows
+//! then would give it the token of another event. A generation therefore counts only if the client
+//! knew it both before the request and after the receipt.
+
+use realmlog_protocol::{Generation, OrganizationId, Outcome, RealmId, Submission, reject};
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::connection::Order;
+
+impl Client {
+    /// Submits the events of one realm, or one transaction. Returns their outcomes, and the
+    /// generation of the unverified receipts among them.
+    pub(super) async fn submit_signed(
+        &self,
+        station: OrganizationId,
+        submissions: &[Submission],
+    ) -> (Vec<Outcome>, Generation) {
+        let realm = match &submissions[0].event {
+            event if event.realm == RealmId::ZERO => event.get_target_realm(event.compute_id()),
+            event => event.realm,
+        };
+        let previous = self.get_generation(realm);
+        let (mut outcomes, generation) = self.submit_and_observe(realm, station, submissions).await;
+        let is_ambiguous = |outcome: &Outcome| {
+            generation != previous
+                && matches!(outcome, Outcome::Committed(receipt)
+                    if receipt.header.number >= generation.first_commit)
+        };
+        if !outcomes.iter().any(is_ambiguous) {
+            return (outcomes, generation);
+        }
+        // The station returns the same position if it has kept the commit.
+        let pairs = submissions.iter().zip(&mut outcomes).filter(|(_, it)| is_ambiguous(it));
+        let (repeated, targets): (Vec<_>, Vec<_>) =
+            pairs.map(|(submission, outcome)| (submission.clone(), outcome)).unzip();
+        let (new_outcomes, current) =
+            Box::pin(self.submit_and_observe(realm, station, &repeated)).await;
+        for (target, outcome) in targets.into_iter().zip(new_outcomes) {
+            *target = match outcome {
+                Outcome::Committed(_) if current == generation => outcome,
+                Outcome::Committed(_) => Outcome::Unknown(reject!(
+                    ReplicaBehind,
+                    "the generation of realm {realm} has changed during two submissions"
+                )),
+                Outcome::Refused(reason) | Outcome::Expired(reason) | Outcome::Unknown(reason) => {
+                    Outcome::Unknown(reason)
+                }
+            };
+        }
+        (outcomes, generation)
+    }
+
+    /// Returns the outcomes, and the generation that this client knows after their certificates.
+    async fn submit_and_observe(
+        &self,
+        realm: RealmId,
+        station: OrganizationId,
+        submissions: &[Submission],
+    ) -> (Vec<Outcome>, Generation) {
+        let connection = &self.connection;
+        let mut outcomes = match submissions {
+            [first, ..] if first.event.transaction.is_some() => {
+                connection.submit_batched_transaction(station, submissions).await
+            }
+            [only] => vec![connection.submit_batched(station, only.clone()).await],
+            all => {
+                connection.submit_to_station(Some(station), all, Order::Kept, Instant::now()).await
+            }
+        };
+        let mut observed_certificate = None;
+        for outcome in &mut outcomes {
+            let Outcome::Committed(receipt) = outcome else { continue };
+            let certificate = receipt.certificate.station_certificate;
+            if observed_certificate != Some(certificate) {
+                match self.observe_certificate(realm, certificate).await {
+                    Ok(()) => observed_certificate = Some(certificate),
+                    Err(error) => *outcome = Outcome::Unknown(error.to_rejection()),
+                }
+            }
+        }
+        (outcomes, self.get_generation(realm))
+    }
+}
