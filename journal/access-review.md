@@ -3,7 +3,16 @@
 Of commit 402b946f, by a model that did not write it, by reading only: **no sequence below was run**. Paths are in `crates/realmlog-access/src/` unless they start with `crates/` or `docs/`.
 I found no way for an unauthenticated caller to get a session, token or grant.
 
-Findings 1 to 3 are fixed, each with a test that failed before. The others are open.
+All 20 are fixed. Findings 12 and 18, the cached keys of 10, and the transferred realm of 8c have no test of their own. Where a fix differs from the proposal:
+
+| Finding | Fix |
+|---|---|
+| 5 | `realmlog login` has its own sign-in and cookie, which yields one code. A recent session was not enough, since a copy of its cookie would still work for minutes |
+| 6 | At `/mcp` the reservation ends once the body is parsed. The connection's backlog bounds the writes after that |
+| 7 | A deactivation searches live grants by name, with a new filter of `/v1/grants`. The address annotation names only the last person, and each sign-in overwrites it. A rename then needs no refusal |
+| 9 | A subject also claims the index of `externalId`, so the two cannot name different accounts, also after concurrent requests |
+| 12 | Every handler except MCP's outlives its request. That also closes the cancelled fetch of 10 |
+| 16 | The limit is per token, because the jobs of a CI matrix share a subject |
 
 ## High
 

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHmac } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -21,6 +22,58 @@ import {
   writeFile,
 } from "./support.js";
 
+/** Returns a credential of the service person, as a thief of `keys.json` derives it. */
+function deriveServiceCredential({ secret_key, service_bundle }) {
+  const hmac = createHmac("sha256", Buffer.from(secret_key, "hex"));
+  for (const text of ["realmlog access server", "service key", ""])
+    hmac.update(Buffer.of(text.length, 0, 0, 0)).update(text);
+  const credential = { version: 1, secret_key: hmac.digest("hex"), bundle: service_bundle };
+  return writeFile("service.json", JSON.stringify(credential));
+}
+
+const keys = JSON.parse(readFileSync(join(devDirectory, "keys.json")));
+const runRecordCommand = (command, user, ...rest) =>
+  runAs(
+    deriveServiceCredential(keys),
+    "record",
+    command,
+    keys.state_realm,
+    `account/${user.id}`,
+    ...rest,
+  );
+
+async function alterAccount(user, changes) {
+  const { value } = await runRecordCommand("get", user);
+  await runRecordCommand(
+    "put",
+    user,
+    JSON.stringify({ ...JSON.parse(value.text), ...changes }),
+    "--expect",
+    "any",
+  );
+}
+
+test("a link refuses an account that has been altered to name another person", async () => {
+  await runAs("admin@alpha", "grant", "issue", "victim@example.org", "--output", "victim.json");
+  const { enrolling_key, identity_nonce } = (await runAs("victim.json", "whoami")).chain.at(
+    -1,
+  ).grant;
+  const user = await provisionUser("thief");
+  await alterAccount(user, { enrolling_key, identity_nonce });
+  await assert.rejects(
+    runCommand(
+      "access-server",
+      "link",
+      user.userName,
+      "--config",
+      devDirectory,
+      "--root-key",
+      rootKey,
+    ),
+    /has been altered/,
+  );
+});
+
 test("one root command ends all that a stolen key has issued, and people keep their ids", async () => {
   const [user, leaver] = [await provisionUser("uma"), await provisionUser("vera")];
   const member = await createMember(scimUrl, "uma");
@@ -40,8 +93,14 @@ test("one root command ends all that a stolen key has issued, and people keep th
   );
   const linked = await logIn(scimUrl, "walt");
 
+  await alterAccount(await provisionUser("nameless"), { name: "" });
+  const erasedUser = await provisionUser("xena");
+  await alterAccount(erasedUser, { state: "inactive" });
+
   const stolenSince = new Date().toISOString();
-  const { secret_key, bundle } = JSON.parse(readFileSync(join(devDirectory, "keys.json")));
+  await alterAccount(erasedUser, { state: "active" });
+  await runRecordCommand("erase", erasedUser);
+  const { secret_key, bundle } = keys;
   const stolen = writeFile("stolen.json", JSON.stringify({ version: 1, secret_key, bundle }));
   await runAs(stolen, "grant", "issue", "intruder", "--output", "intruder.json");
   await setActive(leaver, true);
@@ -78,7 +137,8 @@ test("one root command ends all that a stolen key has issued, and people keep th
       .event_id,
   );
   await assert.rejects(logIn(url, "vera"), /deactivated/);
-  await assert.rejects(logIn(url, "accomplice"), /not provisioned/);
+  for (const subject of ["accomplice", "thief", "xena"])
+    await assert.rejects(logIn(url, subject), /not provisioned/, subject);
   assert.equal((await callScim("DELETE", `/Users/${user.id}`, undefined, url)).status, 204);
   await assert.rejects(runAs(login.credential, "whoami"), /grant_revoked/);
 });

@@ -178,6 +178,27 @@ describe("remote MCP", () => {
     assert.equal((await callTool(devUrl, token, "list")).status, 401);
   });
 
+  test("concurrent redemptions of a code leave no agent", async () => {
+    const { page, fields } = buildAuthorization(devUrl, await registerClient(devUrl));
+    const callback = await member.browser.giveConsent(page, { circle: member.circle });
+    const request = { ...fields, code: callback.searchParams.get("code") };
+    const results = await Promise.all([1, 2].map(() => postForm(`${devUrl}/token`, request)));
+    assert.ok(results.some(({ error }) => error === "invalid_grant"));
+    for (const { access_token: token } of results)
+      assert.equal((await callTool(devUrl, token, "list")).status, 401);
+  });
+
+  test("a client cannot hide its destination, or pass for a device", async () => {
+    const redirect_uri = "browser:https://host.example/callback";
+    const registration = { client_name: "console", redirect_uris: [redirect_uri, REDIRECT_URI] };
+    const { text } = await member.browser.postJson(`${devUrl}/register`, registration);
+    const clientId = JSON.parse(text).client_id;
+    const { page } = buildAuthorization(devUrl, clientId, { redirect_uri });
+    assert.match((await member.browser.openPage(page)).text, /opens browser:https:.*host\.example/);
+    await connectAgent(devUrl, member, clientId);
+    assert.match(JSON.stringify(await runAs("admin@alpha", "grant", "list")), /"mcp:console"/);
+  });
+
   test("a replaced refresh token, or a revocation, ends the agent", async () => {
     const first = await connectAgent(devUrl, member);
     const refresh = ({ refresh_token }) =>

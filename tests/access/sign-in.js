@@ -1,15 +1,22 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { request as sendRequest } from "node:http";
+import { get as getOverTls } from "node:https";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { decodeJwt, generateKeyPair, UnsecuredJWT } from "jose";
 import { CLIENT_SECRET } from "./provider.js";
 import {
   administratorCredential,
+  buildAuthorization,
   devDirectory,
   devUrl,
+  directory,
   findProgram,
   generatePublicKey,
   logIn,
+  OIDC_SETTINGS,
   provider,
   provisionUser,
   rootKey,
@@ -18,6 +25,7 @@ import {
   runProgram,
   scimUrl,
   setActive,
+  startHttpServer,
   startInstance,
   UserAgent,
   waitUntil,
@@ -104,6 +112,8 @@ test("a session gets one key, only for its own origin, and ends for every copy o
 
 test("a sign-in does not undo an administrator's offboarding", async () => {
   const { person, browser } = await logIn(devUrl, "ivan");
+  await browser.openPage(`${devUrl}/sign-in`);
+  assert.equal(await getSessionStatus(browser), 200);
   await runAs("admin@alpha", "grant", "revoke", "ivan@example.org");
   assert.equal(await getSessionStatus(browser), 401);
   await assert.rejects(logIn(devUrl, "ivan"), /offboarded/, person);
@@ -160,12 +170,81 @@ test("a link does not renew an expired person", async () => {
 
 test("unauthenticated requests are limited", async () => {
   const { url, stop } = await startInstance("unauthenticated_requests_per_second = 2\n");
-  const getStatus = async () => (await fetch(`${url}/ready`)).status;
-  await waitUntil(async () =>
-    (await Promise.all(Array.from({ length: 10 }, getStatus))).includes(429),
-  );
-  await waitUntil(async () => (await getStatus()) === 200);
+  const getStatuses = (path, length) =>
+    Promise.all(Array.from({ length }, async () => (await fetch(url + path)).status));
+  const path = "/.well-known/oauth-authorization-server";
+  await waitUntil(async () => (await getStatuses(path, 10)).includes(429));
+  await waitUntil(async () => (await getStatuses(path, 1)).includes(200));
+  await waitUntil(async () => (await getStatuses("/ready", 50)).every((status) => status === 200));
   await stop();
+});
+
+test("invented codes of one address reach the provider only up to a limit", async () => {
+  const { url, stop } = await startInstance(OIDC_SETTINGS.replace("100000", "3"));
+  const browser = new UserAgent();
+  const { location } = await browser.sendRequest(`${url}/sign-in`);
+  const state = new URL(location).searchParams.get("state");
+  let exchangeCount = 0;
+  await waitUntil(async () => {
+    const { text } = await browser.sendRequest(`${url}/callback?code=x&state=${state}`);
+    exchangeCount += /refused the code/.test(text);
+    return /failed sign-ins/.test(text);
+  });
+  assert.ok(exchangeCount >= 3 && exchangeCount <= 6, `${exchangeCount} exchanges`);
+  await stop();
+});
+
+test("a command line's key needs its own sign-in, which yields one", async () => {
+  const [browser, copy] = [new UserAgent("iris"), new UserAgent()];
+  const { page } = buildAuthorization(devUrl, "realmlog-login");
+  const form = { method: "POST", body: new URLSearchParams({ decision: "allow" }) };
+  await browser.openPage(`${devUrl}/sign-in`);
+  const session = browser.cookies.get("realmlog-session");
+  for (const name of ["realmlog-session", "realmlog-login"]) {
+    copy.cookies = new Map([[name, session]]);
+    assert.equal((await copy.sendRequest(page, form)).status, 401, name);
+  }
+  await browser.openPage(page);
+  copy.cookies = new Map(browser.cookies);
+  assert.match((await browser.sendRequest(page, form)).location, /\?code=/);
+  assert.match((await copy.sendRequest(page, form)).location, /\?error=/);
+  assert.equal(browser.cookies.get("realmlog-session"), session);
+});
+
+test("abandoned sign-ins leave few cookies, and two tabs can sign in", async () => {
+  const browser = new UserAgent("ines");
+  const { page } = buildAuthorization(devUrl, "realmlog-login", { state: "x".repeat(2_000) });
+  for (let index = 0; index < 4; index++) await browser.sendRequest(page);
+  assert.equal(browser.cookies.size, 1);
+  const tabs = [await browser.sendRequest(`${devUrl}/sign-in`)];
+  tabs.push(await browser.sendRequest(`${devUrl}/sign-in`));
+  for (const { location } of tabs) assert.equal((await browser.openPage(location)).status, 200);
+});
+
+test("one person's unfinished uploads do not block another's", async (context) => {
+  const [first, second] = [new UserAgent("ilse"), new UserAgent("igor")];
+  for (const browser of [first, second]) await browser.openPage(`${devUrl}/sign-in`);
+  const cookie = `realmlog-session=${first.cookies.get("realmlog-session")}`;
+  const headers = { cookie, origin: devUrl, "content-length": 8 << 20 };
+  const startUpload = () => {
+    const upload = sendRequest(`${devUrl}/v1/events`, { method: "POST", headers });
+    context.after(() => upload.destroy());
+    upload.on("error", () => {}).write("[");
+    return once(upload, "response");
+  };
+  const [refusal] = await Promise.any(Array.from({ length: 5 }, startUpload));
+  assert.equal(refusal.statusCode, 429);
+  assert.equal((await second.postJson(`${devUrl}/v1/events`, "x".repeat(8_000))).status, 400);
+});
+
+test("a login to a loopback address does not use the proxy", async () => {
+  const proxy = await startHttpServer((_, response) => response.writeHead(502).end());
+  const command = ["login", devUrl, "--token-file", writeFile("invalid-token", "text")];
+  const environment = { HTTP_PROXY: proxy.url, REALMLOG_HOME: directory };
+  await assert.rejects(
+    runProgram(process.env.REALMLOG_BINARY, command, environment),
+    /no workload rule/,
+  );
 });
 
 test("the server speaks TLS", {
@@ -182,5 +261,8 @@ test("the server speaks TLS", {
   const command = ["login", url, "--token-file", writeFile("invalid-token", "text")];
   await assert.rejects(runCommand(...command), /certificate/);
   await assert.rejects(runCommand(...command, "--ca-certificate", certificate), /no workload rule/);
+  const request = getOverTls(`${url}/ready`, { ca: readFileSync(certificate) });
+  const [response] = await once(request, "response");
+  assert.match(response.resume().headers["strict-transport-security"], /^max-age=/);
   await stop();
 });

@@ -239,6 +239,7 @@ export async function inviteToRealm(name, person) {
 /** Signs `subject` in and makes them a member of a new realm of that name. */
 export async function createMember(url, subject) {
   const login = await logIn(url, subject);
+  await login.browser.openPage(`${url}/sign-in`);
   const ids = await inviteToRealm(subject, login.person);
   await waitUntil(
     async () =>

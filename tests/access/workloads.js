@@ -10,6 +10,7 @@ import {
   RATE_SETTING,
   runAs,
   runCommand,
+  startHttpServer,
   startInstance,
   waitUntil,
   writeFile,
@@ -105,5 +106,18 @@ ${common}issuer = "https://cluster.invalid"\nsubject = "pod"\njwks_file = "${jwk
   ];
   for (const [index, invalidToken] of invalidTokens.entries())
     assert.equal(await exchangeToken(invalidToken), 400, `token ${index}`);
+  const reusedToken = await provider.signToken({ ...claims, jti: "reused" });
+  const statuses = await Promise.all(Array.from({ length: 21 }, () => exchangeToken(reusedToken)));
+  assert.deepEqual(new Set(statuses), new Set([200, 429]));
+
+  const failingIssuer = await startHttpServer((_, response) => response.writeHead(500).end());
+  const other = await startInstance(
+    describeRules(realm).replace(provider.issuer, failingIssuer.url),
+  );
+  for (const sub of [claims.sub, "without a rule"]) {
+    const token = provider.signToken({ ...claims, iss: failingIssuer.url, sub });
+    assert.equal(await exchangeToken(token, other.url), 503, sub);
+  }
+  await other.stop();
   await stop();
 });

@@ -72,6 +72,23 @@ impl AccountKey<'_> {
 }
 
 impl Account {
+    /// For tests and the fuzz target.
+    pub fn build_example() -> Self {
+        Self {
+            id: String::new(),
+            name: "a@example.org".to_owned(),
+            state: AccountState::Active,
+            is_workload: false,
+            has_created_person: true,
+            subject: None,
+            external_id: None,
+            profile: Map::new(),
+            person: PersonId::ZERO,
+            enrolling_key: None,
+            identity_nonce: [0; 16],
+        }
+    }
+
     pub fn is_active(&self) -> bool {
         matches!(self.state, AccountState::Active | AccountState::Restoring)
     }

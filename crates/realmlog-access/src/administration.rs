@@ -11,8 +11,8 @@ use realmlog_client::{
     get_current_time,
 };
 use realmlog_protocol::{
-    ControlAction, ErrorCode, EvidenceBundle, Grant, GrantId, GrantKind, Permission, PersonId,
-    SigningKey, Timestamp, reject,
+    Action, ControlAction, ErrorCode, EvidenceBundle, Grant, GrantId, GrantKind, PersonId,
+    RecordKey, SigningKey, Timestamp, reject,
 };
 use realmlog_tools::offboarding::{is_temporary_grant, restrict_request};
 use serde::Serialize;
@@ -102,6 +102,13 @@ pub async fn link_person(config: &Config, linker: &Linker, name: &str) -> Result
             account
         }
     };
+    ensure!(
+        directory.has_valid_identity(&account),
+        reject!(
+            Forbidden,
+            "the account {name:?} has been altered to name another person; run replace-key"
+        )
+    );
     // A deactivation after the read of the account raises the count, which fails a restoration.
     let status = enroller.get_person_status(account.person).await?;
     let is_active =
@@ -192,11 +199,7 @@ pub async fn replace_keys(
     let new = &Directory::load(connection, &next_path)?;
     let accounts = match read_accounts(&old, root_key, trusted_until).await {
         // A thief who has made the state unreadable must not be able to keep the grants live.
-        Err(error)
-            if error.downcast_ref().map(ClientError::code) == Some(ErrorCode::NotRealmMember) =>
-        {
-            Err(error)
-        }
+        Err(error) if error.downcast_ref().is_some_and(is_final_error) => Err(error),
         result => Ok(result.context(UNFINISHED_MESSAGE)?),
     };
 
@@ -236,6 +239,10 @@ pub async fn replace_keys(
     Ok(Replacement { kept_person_count, revoked_grant_count: views.len() + 1 })
 }
 
+fn is_final_error(error: &ClientError) -> bool {
+    matches!(error, ClientError::Refused(_)) && !error.is_retryable()
+}
+
 async fn revoke_single_grant(
     connection: &Connection,
     root_key: &SigningKey,
@@ -264,17 +271,25 @@ async fn read_accounts(
     )?);
     let mut query =
         EventQuery { circle: Some(old.store.realm.get_root_circle()), ..EventQuery::default() };
-    let mut accounts = BTreeMap::<String, Option<Account>>::new();
-    reader.get_station_head(old.store.realm).await?;
+    let mut accounts = BTreeMap::<RecordKey, Option<Account>>::new();
+    // If the thief has transferred the realm, its new station may never answer.
+    if reader.get_head(old.store.realm).await?.station == service.organization_id() {
+        reader.get_station_head(old.store.realm).await?;
+    }
     loop {
         let page = reader.list_events(old.store.realm, &query).await?;
         for event in page.events {
-            if let (Some(key), Some(content)) = (event.key, event.content)
-                && key.starts_with(ACCOUNT_PREFIX)
-                && event.action.get_permission() == Permission::RecordPut
-                && event.timestamp < trusted_until
-            {
-                accounts.insert(key, serde_json::from_slice(&content.0).unwrap_or_default());
+            let Action::RecordPut { key: record_key, .. } = event.action else { continue };
+            if event.timestamp >= trusted_until {
+                continue;
+            }
+            match event.key.zip(event.content) {
+                Some((key, content)) if key.starts_with(ACCOUNT_PREFIX) => {
+                    let account = serde_json::from_slice(&content.0).unwrap_or_default();
+                    accounts.insert(record_key, account);
+                }
+                // After the redaction of a value, the previous one is outdated.
+                _ => _ = accounts.remove(&record_key),
             }
         }
         if !page.has_more {
@@ -282,7 +297,7 @@ async fn read_accounts(
             return Ok(accounts
                 .into_values()
                 .flatten()
-                .filter(|it| it.state != AccountState::Deleted)
+                .filter(|it| it.state != AccountState::Deleted && old.has_valid_identity(it))
                 .collect());
         }
         query.after = Some(page.cursor);
@@ -308,10 +323,8 @@ async fn import_account(
         account.request_grant(new.secret.derive_hosting_key(account.person).public_key());
     copy_terms(&mut request, grant);
     match new.enroller.connection().issue_root_grants(root_key, vec![request]).await {
-        // The person has been offboarded, or their grant has expired, since the listing.
-        Err(error) if matches!(error.code(), ErrorCode::GrantRevoked | ErrorCode::GrantExpired) => {
-            Ok(None)
-        }
+        // Such as a person who has been offboarded since the listing, or an invalid name.
+        Err(error) if is_final_error(&error) => Ok(None),
         result => Ok(new
             .save_hosting_bundle(account.person, &result?[0])
             .await

@@ -4,8 +4,8 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use axum::body::{Body, Bytes};
-use axum::extract::{DefaultBodyLimit, Request};
+use axum::body::Body;
+use axum::extract::Request;
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::middleware::{self, Next};
@@ -24,8 +24,6 @@ use crate::oauth::{AgentTerms, build_scope};
 use crate::server::{Server, State};
 use crate::sessions::SESSION_COOKIE;
 
-/// A body of 1 MiB in JSON escapes.
-const MAX_EVENT_BYTES: usize = 8 << 20;
 /// The console gives up after 8 s.
 const NODE_TIMEOUT: Duration = Duration::from_secs(6);
 /// The first path segments after `/v1/` that the console reads.
@@ -33,8 +31,6 @@ const READ_ROUTES: [&str; 8] =
     ["chain", "denials", "grants", "node", "organizations", "realm-list", "realms", "status"];
 
 pub fn build_router(server: &'static Server) -> Router<&'static Server> {
-    let forward =
-        get(forward_request).post(forward_request).layer(DefaultBodyLimit::max(MAX_EVENT_BYTES));
     Router::new()
         .route("/access/session", get(describe_session))
         .route("/access/keys", post(grant_key))
@@ -42,7 +38,7 @@ pub fn build_router(server: &'static Server) -> Router<&'static Server> {
         .route("/access/acceptances", post(accept_realm))
         .route("/access/agents", post(issue_agent))
         .route("/access/revocations", post(revoke_grant))
-        .route("/v1/{*path}", forward)
+        .route("/v1/{*path}", get(forward_request).post(forward_request))
         .route_layer(middleware::from_fn_with_state(server, require_cookie))
 }
 
@@ -170,7 +166,7 @@ async fn forward_request(
     method: Method,
     uri: Uri,
     headers: HeaderMap,
-    body: Bytes,
+    body: Body,
 ) -> Result<Response> {
     if !is_console_route(&method, uri.path()) {
         return Err(AccessError::new(
@@ -179,6 +175,8 @@ async fn forward_request(
             "the console has no such route",
         ));
     }
+    let account_id = server.verify_session_cookie(&headers)?.account_id;
+    let (body, _reservation) = server.upload_budget.read_body(account_id, body).await?;
     let (endpoints, first_index) =
         (&server.config.endpoints, server.node_index.load(Ordering::Relaxed));
     let headers = [AUTHORIZATION, CONTENT_TYPE]

@@ -88,6 +88,14 @@ impl Directory {
         account.enrolling_key == Some(self.enroller.credential().key().public_key())
     }
 
+    /// Returns whether a grant that `account` requests is of its `person`. A thief of the enrolling
+    /// key can write other values, to have the root grant them another person's key.
+    pub fn has_valid_identity(&self, account: &Account) -> bool {
+        let organization = self.enroller.credential().organization_id();
+        let terms = account.request_grant(PublicKey::ZERO).terms;
+        Grant::new(organization, None, terms).person == account.person
+    }
+
     /// Returns an unsaved account whose person is new.
     pub fn build_account(&self, id: String, name: &str) -> Account {
         let credential = self.enroller.credential();

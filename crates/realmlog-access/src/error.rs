@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
 use realmlog_client::{ClientError, Problem};
 use realmlog_protocol::{ErrorCode, Rejection};
@@ -32,6 +33,10 @@ impl AccessError {
 
     pub fn unauthenticated(message: impl ToString) -> Self {
         Self::new(StatusCode::UNAUTHORIZED, "invalid_token", message)
+    }
+
+    pub fn over_limit(message: impl ToString) -> Self {
+        Self::new(StatusCode::TOO_MANY_REQUESTS, "temporarily_unavailable", message)
     }
 
     pub fn unavailable(message: impl ToString) -> Self {
@@ -79,6 +84,7 @@ impl From<Rejection> for AccessError {
 impl IntoResponse for AccessError {
     fn into_response(self) -> Response {
         let body = json!({ "error": self.code, "error_description": self.message });
-        (self.status, Json(body)).into_response()
+        let is_over_limit = self.status == StatusCode::TOO_MANY_REQUESTS;
+        (self.status, is_over_limit.then_some([(RETRY_AFTER, "1")]), Json(body)).into_response()
     }
 }

@@ -46,8 +46,10 @@ fn parse_certificates(pem: Option<&str>) -> Result<Vec<Certificate>> {
 }
 
 /// Returns a client that trusts the system's certificates and those of `ca_certificate_pem`.
-pub fn create_http_client(ca_certificate_pem: Option<&str>) -> Result<Client> {
-    Ok(configure_client().tls_certs_merge(parse_certificates(ca_certificate_pem)?).build()?)
+/// It uses the environment's proxy unless `url`, its main destination, is a loopback address.
+pub fn create_http_client(url: Option<&Url>, ca_certificate_pem: Option<&str>) -> Result<Client> {
+    let builder = configure_client().tls_certs_merge(parse_certificates(ca_certificate_pem)?);
+    Ok(if url.is_some_and(is_loopback_url) { builder.no_proxy() } else { builder }.build()?)
 }
 
 /// Like the SDK, it trusts only `ca_certificate_pem` if there is one.

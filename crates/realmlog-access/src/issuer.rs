@@ -68,18 +68,15 @@ pub struct Metadata {
     keys: CoreJsonWebKeySet,
 }
 
-#[derive(Default)]
-struct Cache {
-    metadata: Option<(Instant, Arc<Metadata>)>,
-    failed_at: Option<Instant>,
-}
-
 pub struct Issuer {
     pub url: IssuerUrl,
     client: reqwest::Client,
     /// Replaces discovery.
     static_metadata: Option<Arc<Metadata>>,
-    cache: tokio::sync::Mutex<Cache>,
+    /// With the time of its fetch.
+    metadata: parking_lot::Mutex<Option<(Instant, Arc<Metadata>)>>,
+    /// The time of the last fetch, unless it has succeeded. The lock is held during a fetch.
+    failed_at: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Issuer {
@@ -90,7 +87,8 @@ impl Issuer {
             url: IssuerUrl::new(url.to_owned())?,
             client,
             static_metadata: keys.map(|keys| Arc::new(Metadata { keys, ..Metadata::default() })),
-            cache: Default::default(),
+            metadata: Default::default(),
+            failed_at: Default::default(),
         })
     }
 
@@ -102,25 +100,29 @@ impl Issuer {
         if let Some(metadata) = &self.static_metadata {
             return Ok(metadata.clone());
         }
-        let mut cache = self.cache.lock().await;
-        if let Some((_, metadata)) =
-            cache.metadata.as_ref().filter(|(time, _)| time.elapsed() < max_age)
-        {
-            return Ok(metadata.clone());
-        }
-        let report = |cause: String| {
-            AccessError::unavailable(format!(
-                "cannot fetch the keys of issuer {}: {cause}",
-                *self.url
-            ))
+        let find_cached = || {
+            let cached = self.metadata.lock().clone();
+            cached.filter(|(time, _)| time.elapsed() < max_age).map(|(_, metadata)| metadata)
         };
-        if cache.failed_at.is_some_and(|time| time.elapsed() < MIN_FETCH_INTERVAL) {
-            return Err(report("the last attempt failed".to_owned()));
+        if let Some(metadata) = find_cached() {
+            return Ok(metadata);
+        }
+        let mut failed_at = self.failed_at.lock().await;
+        if let Some(metadata) = find_cached() {
+            return Ok(metadata);
+        }
+        // The cause stays in the log, because it would tell the caller about the server's network.
+        let report_failure =
+            || AccessError::unavailable(format!("cannot fetch the keys of issuer {}", *self.url));
+        if failed_at.is_some_and(|time| time.elapsed() < MIN_FETCH_INTERVAL) {
+            return Err(report_failure());
         }
         let result = self.fetch_metadata().await;
-        cache.failed_at = result.is_err().then(Instant::now);
-        let metadata = Arc::new(result.map_err(|error| report(format!("{error:#}")))?);
-        Ok(cache.metadata.insert((Instant::now(), metadata)).1.clone())
+        *failed_at = result.is_err().then(Instant::now);
+        let result = result.inspect_err(|error| tracing::warn!("issuer {}: {error:#}", *self.url));
+        let metadata = Arc::new(result.map_err(|_| report_failure())?);
+        *self.metadata.lock() = Some((Instant::now(), metadata.clone()));
+        Ok(metadata)
     }
 
     async fn fetch_metadata(&self) -> anyhow::Result<Metadata> {

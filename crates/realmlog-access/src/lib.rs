@@ -6,6 +6,8 @@ mod config;
 mod console;
 mod directory;
 mod error;
+#[doc(hidden)]
+pub mod fuzzing;
 mod http_client;
 mod issuer;
 mod keys;
@@ -21,6 +23,7 @@ mod server;
 mod sessions;
 mod sign_in;
 mod store;
+mod uploads;
 mod workload;
 
 pub use self::config::{CONFIG_FILE_NAME, Config};

@@ -16,6 +16,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 
 use crate::config::{Config, TlsConfig};
@@ -25,6 +26,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// It also ends an idle connection, and so exceeds the idle timeout of common load balancers.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(75);
 const MAX_HEADER_BYTES: usize = 64 << 10;
+const MAX_CONNECTIONS: usize = 32_768;
 const MAX_CONNECTIONS_PER_ADDRESS: usize = 4_096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -50,7 +52,9 @@ pub async fn serve_connections(config: &Config, router: Router) -> Result<()> {
         .with_context(|| format!("cannot listen on {}", config.listen))?;
     tracing::info!("serving {} on {}", config.public_url, config.listen);
     let connection_counts = Arc::new(Mutex::new(HashMap::<IpAddr, usize>::new()));
+    let connection_permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
+        let permit = connection_permits.clone().acquire_owned().await?;
         let (stream, peer) = match listener.accept().await {
             Ok(connection) => connection,
             Err(error) => {
@@ -67,6 +71,7 @@ pub async fn serve_connections(config: &Config, router: Router) -> Result<()> {
         }
         let (acceptor, router) = (acceptor.clone(), router.clone());
         tokio::spawn(async move {
+            let _permit = permit;
             let _ = stream.set_nodelay(true);
             match acceptor {
                 None => serve_connection(stream, peer, router).await,

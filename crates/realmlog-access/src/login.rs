@@ -40,7 +40,7 @@ pub struct LoginClient {
 impl LoginClient {
     pub fn new(url: &str, ca_certificate_pem: Option<&str>) -> Result<Self> {
         let url = parse_secure_url(url).map_err(|error| reject!(InvalidRequest, "{error:#}"))?;
-        Ok(Self { url, client: create_http_client(ca_certificate_pem)? })
+        Ok(Self { client: create_http_client(Some(&url), ca_certificate_pem)?, url })
     }
 
     /// Passes the sign-in page's URL to `open_page`, and waits for the browser on the loopback `port`.

@@ -22,11 +22,9 @@ use crate::directory::is_grant_live;
 use crate::error::{AccessError, Result};
 use crate::oauth::{AccessToken, RESOURCE_METADATA_PATH};
 use crate::server::{Server, State, find_bearer_token};
+use crate::uploads::MAX_UPLOAD_BYTES;
 
 pub const MCP_PATH: &str = "/mcp";
-/// A body of 1 MiB in JSON escapes.
-const MAX_REQUEST_BYTES: usize = 8 << 20;
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
 
 struct HostedAgent {
@@ -59,7 +57,7 @@ impl HostedAgents {
         let config = StreamableHttpServerConfig::default()
             .with_legacy_session_mode(false)
             .with_json_response(true)
-            .with_max_request_body_bytes(2 * MAX_REQUEST_BYTES)
+            .with_max_request_body_bytes(2 * MAX_UPLOAD_BYTES)
             .disable_allowed_hosts();
         let service = StreamableHttpService::new(move || Ok(tools.clone()), Arc::default(), config);
         let entry = (Arc::new(HostedAgent { client, service }), Instant::now());
@@ -93,14 +91,12 @@ async fn serve_request(server: &Server, request: Request) -> Result<Response> {
         server.check_origin(&parts.headers)?;
     }
     let agent = authenticate_agent(server, &parts.headers).await?;
-    let body =
-        tokio::time::timeout(UPLOAD_TIMEOUT, axum::body::to_bytes(body, MAX_REQUEST_BYTES)).await;
-    let body = body.ok().and_then(Result::ok).ok_or_else(|| {
-        let message = format!("the request is incomplete or exceeds {MAX_REQUEST_BYTES} bytes");
-        AccessError::new(StatusCode::PAYLOAD_TOO_LARGE, "invalid_request", message)
-    })?;
+    let person = agent.client.credential().grant().person.to_string();
+    let (body, reservation) = server.upload_budget.read_body(person, body).await?;
     parts.headers.remove(CONTENT_LENGTH);
     let request = Request::from_parts(parts, Body::from(rewrite_request(&body)));
+    // The connection's backlog bounds the writes that are in progress.
+    drop((body, reservation));
     Ok(agent.service.handle(request).await.map(Body::new))
 }
 

@@ -101,12 +101,33 @@ impl Directory {
         Ok(())
     }
 
+    /// Revokes the person of each due task that no attempt has reached.
+    pub async fn complete_revocations(&self) -> Result<()> {
+        self.run_due_tasks(|_, task| async move {
+            if task.attempt_count == 0 {
+                self.revoke_inactive_person(&task.account_id, task.person, false).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// Makes one attempt at each offboarding that is due.
     pub async fn continue_offboardings(&self, keep_memberships: bool) -> Result<()> {
-        let entries = self.store.list_entries::<Task>(TASK_PREFIX).await?;
-        let run_task = |entry: Entry<Task>| async move {
+        self.run_due_tasks(|entry, task| self.attempt_task(entry, task, keep_memberships)).await
+    }
+
+    async fn run_due_tasks<F: Future<Output = Result<()>>>(
+        &self,
+        attempt: impl Fn(Entry<Task>, Task) -> F,
+    ) -> Result<()> {
+        let (entries, now) = (self.store.list_entries(TASK_PREFIX).await?, get_current_time());
+        let attempt = &attempt;
+        let run_task = |mut entry: Entry<Task>| async move {
             let key = entry.key.clone();
-            if let Err(error) = self.attempt_task(entry, keep_memberships).await {
+            if let Some(task) = entry.value.take_if(|task| task.next_attempt_at <= now)
+                && let Err(error) = attempt(entry, task).await
+            {
                 tracing::warn!("{key} is unfinished and will be repeated: {error}");
             }
         };
@@ -114,11 +135,13 @@ impl Directory {
         Ok(())
     }
 
-    async fn attempt_task(&self, entry: Entry<Task>, keep_memberships: bool) -> Result<()> {
+    async fn attempt_task(
+        &self,
+        entry: Entry<Task>,
+        mut task: Task,
+        keep_memberships: bool,
+    ) -> Result<()> {
         let now = get_current_time();
-        let Some(mut task) = entry.value.filter(|task| task.next_attempt_at <= now) else {
-            return Ok(());
-        };
         // Until the revocation is in force, every pass repeats it without a delay.
         let Some(account) =
             self.revoke_inactive_person(&task.account_id, task.person, false).await?

@@ -1,23 +1,28 @@
 //! Limits the unauthenticated requests of each client address.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use axum::extract::{ConnectInfo, Request};
-use axum::http::StatusCode;
-use axum::http::header::RETRY_AFTER;
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use parking_lot::Mutex;
 
-use crate::error::AccessError;
+use crate::error::{AccessError, Result};
 use crate::server::State;
 
-const WINDOW: Duration = Duration::from_secs(1);
+/// The truncated address of a request's client.
+#[derive(Clone, Copy)]
+pub struct ClientAddress(pub IpAddr);
 
-/// Counts requests in fixed windows, so that its memory is bounded by one window's requests.
-pub struct RateLimiter(Mutex<(Instant, HashMap<IpAddr, u32>)>);
+/// Counts attempts in fixed windows, so that its memory is bounded by one window's attempts.
+pub struct RateLimiter<K> {
+    window: Duration,
+    max_count: u32,
+    counts: Mutex<(Instant, HashMap<K, u32>)>,
+}
 
 /// One client can use any address of its IPv6 /64.
 pub fn truncate_address(address: IpAddr) -> IpAddr {
@@ -29,42 +34,55 @@ pub fn truncate_address(address: IpAddr) -> IpAddr {
     }
 }
 
-impl RateLimiter {
-    pub fn new() -> Self {
-        Self(Mutex::new((Instant::now(), HashMap::new())))
+impl<K: Eq + Hash> RateLimiter<K> {
+    pub fn new(max_count: u32, window: Duration) -> Self {
+        Self { window, max_count, counts: Mutex::new((Instant::now(), HashMap::new())) }
     }
 
-    /// Returns the number of requests of `address` in the window of `now`, this one included.
-    fn count_request(&self, address: IpAddr, now: Instant) -> u32 {
-        let (start, counts) = &mut *self.0.lock();
-        if now.saturating_duration_since(*start) >= WINDOW {
+    /// Counts an attempt of `key`, unless it has reached the limit in the window of `now`.
+    pub fn count_attempt(&self, key: K, now: Instant, description: &str) -> Result<()> {
+        let (start, counts) = &mut *self.counts.lock();
+        if now.saturating_duration_since(*start) >= self.window {
             (*start, *counts) = (now, HashMap::new());
         }
-        *counts.entry(truncate_address(address)).and_modify(|count| *count += 1).or_insert(1)
+        let count = counts.entry(key).or_default();
+        if *count >= self.max_count {
+            return Err(AccessError::over_limit(format!(
+                "the limit of {} {description} in {:?} is reached",
+                self.max_count, self.window
+            )));
+        }
+        *count += 1;
+        Ok(())
     }
+
+    /// Reverts one [`Self::count_attempt`] of `key`.
+    pub fn refund_attempt(&self, key: &K) {
+        if let Some(count) = self.counts.lock().1.get_mut(key) {
+            *count = count.saturating_sub(1);
+        }
+    }
+}
+
+/// Returns the last address of an `X-Forwarded-For` line. Some proxies append the port.
+fn parse_forwarded_address(line: &str) -> Option<IpAddr> {
+    let text = line.rsplit(',').next()?.trim();
+    text.parse().or_else(|_| text.parse().map(|address: SocketAddr| address.ip())).ok()
 }
 
 pub async fn limit_requests(
     server: State,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
-    request: Request,
+    mut request: Request,
     next: Next,
-) -> Response {
-    let forwarded_address = || {
-        let line =
-            request.headers().get_all("x-forwarded-for").iter().next_back()?.to_str().ok()?;
-        line.rsplit(',').next()?.trim().parse().ok()
-    };
+) -> Result<Response> {
     let is_proxy = server.config.trusted_proxies.contains(&peer.ip().to_canonical());
-    let address = is_proxy.then(forwarded_address).flatten().unwrap_or(peer.ip());
-    let limit = server.config.unauthenticated_requests_per_second;
-    if server.rate_limiter.count_request(address, Instant::now()) > limit {
-        let message = format!("address {address} has exceeded {limit} requests per second");
-        let error =
-            AccessError::new(StatusCode::TOO_MANY_REQUESTS, "temporarily_unavailable", message);
-        return ([(RETRY_AFTER, "1")], error).into_response();
-    }
-    next.run(request).await
+    let line = request.headers().get_all("x-forwarded-for").iter().next_back().filter(|_| is_proxy);
+    let forwarded_address = line.and_then(|line| parse_forwarded_address(line.to_str().ok()?));
+    let address = truncate_address(forwarded_address.unwrap_or(peer.ip()));
+    server.request_limiter.count_attempt(address, Instant::now(), "requests of one address")?;
+    request.extensions_mut().insert(ClientAddress(address));
+    Ok(next.run(request).await)
 }
 
 #[cfg(test)]
@@ -72,12 +90,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn requests_count_per_window_and_network() {
-        let (limiter, start) = (RateLimiter::new(), Instant::now() + WINDOW);
-        let count = |address: &str, time| limiter.count_request(address.parse().unwrap(), time);
-        let addresses =
-            ["2001:db8::1", "2001:db8::2", "2001:db8:0:1::1", "192.0.2.1", "::ffff:192.0.2.1"];
-        assert_eq!(addresses.map(|address| count(address, start)), [1, 2, 1, 1, 2]);
-        assert_eq!(count("192.0.2.1", start + WINDOW), 1);
+    fn attempts_count_per_window_and_network() {
+        let window = Duration::from_secs(1);
+        let (limiter, start) = (RateLimiter::new(1, window), Instant::now() + window);
+        let parse_key = |line: &str| truncate_address(parse_forwarded_address(line).unwrap());
+        let is_allowed = |line, time| limiter.count_attempt(parse_key(line), time, "").is_ok();
+        for (line, expected) in [
+            ("2001:db8::1", true),
+            ("[2001:db8::2]:443", false),
+            ("2001:db8:0:1::1", true),
+            ("192.0.2.9, 192.0.2.1:5000", true),
+            ("::ffff:192.0.2.1", false),
+        ] {
+            assert_eq!(is_allowed(line, start), expected, "{line}");
+        }
+        limiter.refund_attempt(&parse_key("192.0.2.1"));
+        assert!(is_allowed("192.0.2.1", start) && !is_allowed("192.0.2.1", start));
+        assert!(is_allowed("192.0.2.1", start + window));
     }
 }

@@ -1,13 +1,16 @@
 //! Assembles one instance: its state, routes and background work.
 
+use std::net::IpAddr;
 use std::sync::atomic::AtomicUsize;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request};
-use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::header::{
+    AUTHORIZATION, CACHE_CONTROL, STRICT_TRANSPORT_SECURITY, X_CONTENT_TYPE_OPTIONS,
+};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -23,11 +26,15 @@ use crate::keys::KEYS_FILE_NAME;
 use crate::mcp::HostedAgents;
 use crate::rate_limit::{RateLimiter, limit_requests};
 use crate::sign_in::{self, Provider};
+use crate::uploads::UploadBudget;
 use crate::{console, listener, mcp, oauth, scim, workload};
 
 const MAX_BODY_BYTES: usize = 64 << 10;
 /// It bounds a slow upload too. MCP calls are exempt.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// In one minute, at each instance.
+const MAX_GRANTS_PER_TOKEN: u32 = 10;
+const MAX_READINESS_AGE: Duration = Duration::from_secs(1);
 const OFFBOARDING_INTERVAL: Duration = Duration::from_secs(1);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(10 * 60);
 
@@ -50,18 +57,28 @@ pub struct Server {
     pub node_client: reqwest::Client,
     /// Of the endpoint that gets the console's next request.
     pub node_index: AtomicUsize,
-    pub rate_limiter: RateLimiter,
+    pub request_limiter: RateLimiter<IpAddr>,
+    /// Of code exchanges that the provider has refused or not yet answered.
+    pub exchange_limiter: RateLimiter<IpAddr>,
+    /// By the hash of the workload's token.
+    pub workload_limiter: RateLimiter<String>,
+    pub upload_budget: UploadBudget,
+    /// The time and result of the last check.
+    readiness: tokio::sync::Mutex<Option<(Instant, bool)>>,
     pub user_listing: UserListing,
     pub hosted_agents: HostedAgents,
 }
 
 impl Server {
     fn new(config: Config) -> Result<Self> {
-        let http_client = create_http_client(
-            config.read_optional_file(&config.issuer_ca_certificate)?.as_deref(),
-        )?;
+        let ca_certificate = config.read_optional_file(&config.issuer_ca_certificate)?;
+        let create_client = |url: Option<&str>| {
+            let url = url.and_then(|url| url.parse().ok());
+            create_http_client(url.as_ref(), ca_certificate.as_deref())
+        };
+        let http_client = create_client(config.oidc.as_ref().map(|oidc| &*oidc.issuer))?;
         let create_issuer = |url: &str, jwks_file| {
-            Issuer::new(url, config.read_optional_file(jwks_file)?, http_client.clone())
+            Issuer::new(url, config.read_optional_file(jwks_file)?, create_client(Some(url))?)
                 .with_context(|| format!("issuer {url:?}"))
         };
         let provider = config.oidc.as_ref().map(|oidc| {
@@ -83,7 +100,17 @@ impl Server {
             public_client: PublicClient::new()?,
             node_client: create_node_client(node_ca_certificate.as_deref())?,
             node_index: AtomicUsize::new(0),
-            rate_limiter: RateLimiter::new(),
+            request_limiter: RateLimiter::new(
+                config.unauthenticated_requests_per_second,
+                Duration::from_secs(1),
+            ),
+            exchange_limiter: RateLimiter::new(
+                config.unauthenticated_requests_per_second,
+                Duration::from_secs(60),
+            ),
+            workload_limiter: RateLimiter::new(MAX_GRANTS_PER_TOKEN, Duration::from_secs(60)),
+            upload_budget: UploadBudget::default(),
+            readiness: Default::default(),
             user_listing: UserListing::default(),
             hosted_agents: HostedAgents::default(),
             node_ca_certificate,
@@ -99,6 +126,10 @@ pub async fn run_server(config: Config) -> Result<()> {
     server.directory.enroller.get_own_chain().await.context("cannot use the enrolling key")?;
     workload::enrol_workloads(server).await?;
     let keep_memberships = server.config.scim.as_ref().is_some_and(|scim| scim.keep_memberships);
+    // An unreachable partner delays the end of memberships, and must not delay revocations.
+    let complete_revocations = repeat_task("revocation", OFFBOARDING_INTERVAL, async || {
+        server.directory.complete_revocations().await
+    });
     let continue_offboardings = repeat_task("offboarding", OFFBOARDING_INTERVAL, async || {
         server.directory.continue_offboardings(keep_memberships).await
     });
@@ -108,7 +139,7 @@ pub async fn run_server(config: Config) -> Result<()> {
     });
     tokio::select! {
         result = listener::serve_connections(&server.config, build_router(server)) => result,
-        _ = futures::future::join(continue_offboardings, delete_expired_state) => Ok(()),
+        _ = futures::future::join3(complete_revocations, continue_offboardings, delete_expired_state) => Ok(()),
     }
 }
 
@@ -129,10 +160,10 @@ fn build_router(server: &'static Server) -> Router {
     let unauthenticated = Router::new()
         .route("/sign-in", get(sign_in::start_console_sign_in))
         .route(sign_in::CALLBACK_PATH, get(sign_in::finish_sign_in))
-        .route("/ready", get(check_readiness))
         .merge(oauth::build_router())
         .route_layer(middleware::from_fn_with_state(server, limit_requests));
     let mut router = unauthenticated
+        .route("/ready", get(check_readiness))
         .merge(console::build_router(server))
         .merge(scim::build_router(server))
         .layer(middleware::from_fn(limit_duration));
@@ -143,21 +174,37 @@ fn build_router(server: &'static Server) -> Router {
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(server)
         .merge(realmlog_console::build_router(true))
-        .layer(middleware::map_response(add_headers))
+        .layer(middleware::map_response_with_state(server, add_headers))
 }
 
-async fn check_readiness(server: State) -> crate::error::Result<&'static str> {
-    let result = server.directory.enroller.get_own_chain().await;
-    result.map(|_| "ready\n").map_err(AccessError::unavailable)
+/// It has no rate limit, since a load balancer may share its address with clients.
+async fn check_readiness(server: State) -> (StatusCode, &'static str) {
+    let mut last_check = server.readiness.lock().await;
+    if last_check.is_none_or(|(time, _)| time.elapsed() >= MAX_READINESS_AGE) {
+        let result = server.directory.enroller.get_own_chain().await;
+        let result = result.inspect_err(|error| tracing::warn!("not ready: {error}"));
+        *last_check = Some((Instant::now(), result.is_ok()));
+    }
+    match *last_check {
+        Some((_, true)) => (StatusCode::OK, "ready\n"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    }
 }
 
+/// The handler continues after a timeout or a disconnect, so that it records each grant that it issues.
 async fn limit_duration(request: Request, next: Next) -> Response {
-    let response = tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await;
-    response
-        .unwrap_or_else(|_| AccessError::unavailable("the request has timed out").into_response())
+    match tokio::time::timeout(REQUEST_TIMEOUT, tokio::spawn(next.run(request))).await {
+        Ok(Ok(response)) => response,
+        Ok(Err(error)) => AccessError::unavailable(error).into_response(),
+        Err(_) => AccessError::unavailable("the request has timed out").into_response(),
+    }
 }
 
-async fn add_headers(mut response: Response) -> Response {
+async fn add_headers(server: State, mut response: Response) -> Response {
+    if server.config.public_url.starts_with("https:") {
+        let policy = HeaderValue::from_static("max-age=31536000");
+        response.headers_mut().insert(STRICT_TRANSPORT_SECURITY, policy);
+    }
     response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
     response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response

@@ -18,6 +18,7 @@ use crate::server::Server;
 use crate::store::build_temporary_key;
 
 pub const SESSION_COOKIE: &str = "realmlog-session";
+pub const LOGIN_COOKIE: &str = "realmlog-login";
 
 #[derive(Serialize, Deserialize)]
 pub struct Session {
@@ -33,6 +34,19 @@ impl Claims for Session {
 
     fn get_expiry(&self) -> Timestamp {
         self.expires_at
+    }
+}
+
+/// A sign-in that allows one consent to `realmlog login`, and nothing else. A [`Session`] does not
+/// allow that consent, since a copy of its cookie would yield keys that outlive it.
+#[derive(Serialize, Deserialize)]
+pub struct LoginSession(pub Session);
+
+impl Claims for LoginSession {
+    const PURPOSE: &str = "login session";
+
+    fn get_expiry(&self) -> Timestamp {
+        self.0.expires_at
     }
 }
 
@@ -95,12 +109,30 @@ impl Server {
         )
     }
 
-    pub fn verify_cookie<T: Claims>(&self, headers: &HeaderMap, name: &str) -> Option<T> {
-        let (name, _) = self.qualify_cookie(name);
+    /// Returns the unqualified names and the values of this server's cookies, the oldest first.
+    pub fn list_cookies<'a>(&self, headers: &'a HeaderMap) -> Vec<(&'a str, &'a str)> {
+        let (prefix, _) = self.qualify_cookie("");
         let lines = headers.get_all(COOKIE).iter().filter_map(|line| line.to_str().ok());
-        let mut cookies =
-            lines.flat_map(|line| line.split(';')).filter_map(|text| text.trim().split_once('='));
-        self.directory.secret.verify_token(cookies.find(|(actual, _)| *actual == name)?.1)
+        let cookies = lines.flat_map(|line| line.split(';'));
+        cookies.filter_map(|text| text.trim().strip_prefix(&prefix)?.split_once('=')).collect()
+    }
+
+    pub fn verify_cookie<T: Claims>(&self, headers: &HeaderMap, name: &str) -> Option<T> {
+        let cookie = self.list_cookies(headers).into_iter().find(|cookie| cookie.0 == name)?;
+        self.directory.secret.verify_token(cookie.1)
+    }
+
+    pub async fn authenticate_login(&self, headers: &HeaderMap) -> Result<SignedInPerson> {
+        let session = self.verify_cookie::<LoginSession>(headers, LOGIN_COOKIE);
+        self.load_signed_in_person(session.ok_or_else(report_ended_session)?.0).await
+    }
+
+    async fn load_signed_in_person(&self, session: Session) -> Result<SignedInPerson> {
+        let (account, host) = self
+            .load_unrevoked_host(&session.account_id, session.revocation_count)
+            .await
+            .map_err(|error| error.convert_refusal(AccessError::unauthenticated))?;
+        Ok(SignedInPerson { session, account, host })
     }
 
     /// Refuses a request that another site has made the browser send.
@@ -117,15 +149,12 @@ impl Server {
     }
 
     pub async fn authenticate_person(&self, headers: &HeaderMap) -> Result<SignedInPerson> {
-        let (session, directory) = (self.verify_session_cookie(headers)?, &self.directory);
-        let (account, host) = self
-            .load_unrevoked_host(&session.account_id, session.revocation_count)
-            .await
-            .map_err(|error| error.convert_refusal(AccessError::unauthenticated))?;
+        let person = self.load_signed_in_person(self.verify_session_cookie(headers)?).await?;
+        let (SignedInPerson { session, account, host }, directory) = (&person, &self.directory);
         let is_live = match directory.store.read_entry(session.build_record_key()).await?.value {
             None | Some(SessionRecord::Pending) => true,
             Some(SessionRecord::Granted(id)) => {
-                let kind = if directory.is_enroller_of(&account) {
+                let kind = if directory.is_enroller_of(account) {
                     GrantKind::Person
                 } else {
                     GrantKind::Agent
@@ -139,9 +168,7 @@ impl Server {
             }
             Some(SessionRecord::Ended) => false,
         };
-        is_live
-            .then_some(SignedInPerson { session, account, host })
-            .ok_or_else(report_ended_session)
+        is_live.then_some(person).ok_or_else(report_ended_session)
     }
 
     /// Fails if the person has been revoked since they had `revocation_count` revocations.

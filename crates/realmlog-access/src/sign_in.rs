@@ -1,7 +1,8 @@
 //! Signs a browser in at the OpenID Connect provider, and finds the person's account.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use axum::Extension;
 use axum::extract::Query;
 use axum::http::{self, HeaderMap};
 use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
@@ -24,14 +25,18 @@ use crate::http_client::read_body;
 use crate::issuer::{Issuer, MAX_ISSUER_RESPONSE_BYTES};
 use crate::keys::{Claims, generate_id};
 use crate::pages::PageError;
+use crate::rate_limit::ClientAddress;
 use crate::server::{Server, State};
-use crate::sessions::{SESSION_COOKIE, Session};
+use crate::sessions::{LOGIN_COOKIE, LoginSession, SESSION_COOKIE, Session};
 
 pub const CALLBACK_PATH: &str = "/callback";
 const CONSOLE_PATH: &str = "/console/";
 const ATTEMPT_LIFETIME: Duration = Duration::from_secs(10 * 60);
 /// A browser keeps cookies of up to 4,096 bytes.
 const MAX_TARGET_BYTES: usize = 2_800;
+/// Of the cookies of all attempts. Some proxies refuse 8 KiB of headers.
+const MAX_ATTEMPT_COOKIE_BYTES: usize = 4_096;
+const ATTEMPT_COOKIE_PREFIX: &str = "realmlog-sign-in-";
 
 pub struct Provider {
     pub issuer: Issuer,
@@ -45,6 +50,8 @@ struct Attempt {
     id: String,
     /// A path of this server.
     target: String,
+    /// Whether it creates a [`LoginSession`] instead of a [`Session`].
+    is_for_login: bool,
     expires_at: Timestamp,
 }
 
@@ -66,19 +73,23 @@ pub struct CallbackQuery {
 
 /// Each attempt has its own cookie, so that two tabs can sign in at once.
 fn build_cookie_name(attempt_id: &str) -> String {
-    format!("realmlog-sign-in-{attempt_id}")
+    format!("{ATTEMPT_COOKIE_PREFIX}{attempt_id}")
 }
 
 fn report_provider_failure(error: impl Into<anyhow::Error>) -> AccessError {
     AccessError::unavailable(format!("the identity provider failed: {:#}", error.into()))
 }
 
-pub async fn start_console_sign_in(server: State) -> Result<Response, PageError> {
-    Ok(server.start_sign_in(CONSOLE_PATH).await?)
+pub async fn start_console_sign_in(
+    server: State,
+    headers: HeaderMap,
+) -> Result<Response, PageError> {
+    Ok(server.start_sign_in(&headers, CONSOLE_PATH, false).await?)
 }
 
 pub async fn finish_sign_in(
     server: State,
+    Extension(ClientAddress(address)): Extension<ClientAddress>,
     headers: HeaderMap,
     Query(query): Query<CallbackQuery>,
 ) -> Result<Response, PageError> {
@@ -97,7 +108,11 @@ pub async fn finish_sign_in(
             query.error.unwrap_or_default()
         ))
     })?;
+    // Invented codes must not use up the provider's rate limit for this server.
+    let limiter = &server.exchange_limiter;
+    limiter.count_attempt(address, Instant::now(), "failed sign-ins of one address")?;
     let (id_token, access_token) = server.exchange_code(&attempt.id, code).await?;
+    limiter.refund_attempt(&address);
     let nonce = server.derive_attempt_secret("nonce", &attempt.id);
     let claims = provider.issuer.verify_token(&id_token, &config.client_id, Some(&nonce)).await?;
     let account_id = server.identify_account(&claims, &access_token).await?;
@@ -113,19 +128,21 @@ pub async fn finish_sign_in(
     }
     server.directory.load_host(&account).await?;
     tracing::info!("{:?} signed in as person {}", account.name, account.person);
+    let lifetime = if attempt.is_for_login { ATTEMPT_LIFETIME } else { config.session_lifetime };
     let session = Session {
         id: generate_id(),
         account_id,
         revocation_count: status.revocation_count,
-        expires_at: get_time_after(config.session_lifetime),
+        expires_at: get_time_after(lifetime),
+    };
+    let secret = &server.directory.secret;
+    let (name, token) = match attempt.is_for_login {
+        true => (LOGIN_COOKIE, secret.sign_token(&LoginSession(session))),
+        false => (SESSION_COOKIE, secret.sign_token(&session)),
     };
     let cookies = AppendHeaders([
         server.build_cookie(&cookie_name, "", Duration::ZERO),
-        server.build_cookie(
-            SESSION_COOKIE,
-            &server.directory.secret.sign_token(&session),
-            config.session_lifetime,
-        ),
+        server.build_cookie(name, &token, lifetime),
     ]);
     Ok((cookies, Redirect::to(&server.config.build_url(&attempt.target))).into_response())
 }
@@ -162,7 +179,12 @@ impl Server {
     }
 
     /// Redirects to the provider, which returns the browser to `target`, a path of this server.
-    pub async fn start_sign_in(&self, target: &str) -> Result<Response> {
+    pub async fn start_sign_in(
+        &self,
+        headers: &HeaderMap,
+        target: &str,
+        is_for_login: bool,
+    ) -> Result<Response> {
         if target.len() > MAX_TARGET_BYTES {
             return Err(AccessError::invalid(
                 "invalid_request",
@@ -174,6 +196,7 @@ impl Server {
         let attempt = Attempt {
             id: generate_id(),
             target: target.to_owned(),
+            is_for_login,
             expires_at: get_time_after(ATTEMPT_LIFETIME),
         };
         let (state, nonce) = (attempt.id.clone(), self.derive_attempt_secret("nonce", &attempt.id));
@@ -192,8 +215,17 @@ impl Server {
             ))
             .url();
         let token = self.directory.secret.sign_token(&attempt);
-        let cookie = self.build_cookie(&build_cookie_name(&attempt.id), &token, ATTEMPT_LIFETIME);
-        Ok(([cookie], Redirect::to(url.as_str())).into_response())
+        let name = build_cookie_name(&attempt.id);
+        let mut cookies = vec![self.build_cookie(&name, &token, ATTEMPT_LIFETIME)];
+        let mut byte_count = name.len() + token.len();
+        let earlier_cookies = self.list_cookies(headers).into_iter().rev();
+        for (name, value) in earlier_cookies.filter(|it| it.0.starts_with(ATTEMPT_COOKIE_PREFIX)) {
+            byte_count += name.len() + value.len();
+            if byte_count > MAX_ATTEMPT_COOKIE_BYTES {
+                cookies.push(self.build_cookie(name, "", Duration::ZERO));
+            }
+        }
+        Ok((AppendHeaders(cookies), Redirect::to(url.as_str())).into_response())
     }
 
     /// Returns the unverified ID token and the access token.

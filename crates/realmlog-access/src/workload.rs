@@ -1,5 +1,7 @@
 //! Gives a CI job or a pod a short agent grant for the token of its platform.
 
+use std::time::Instant;
+
 use anyhow::{Context, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -11,6 +13,7 @@ use crate::accounts::{Account, AccountKey};
 use crate::config::WorkloadRule;
 use crate::directory::{MAX_WRITE_ATTEMPTS, check_name, issue_grant, report_contention};
 use crate::error::{AccessError, Result};
+use crate::keys::hash_text;
 use crate::oauth::build_scope;
 use crate::server::Server;
 
@@ -23,12 +26,11 @@ fn matches_pattern(pattern: &str, value: &Value) -> bool {
     })
 }
 
-/// Does not check the audience, which the verification does.
+/// Does not check the issuer and the audience, which the verification does.
 fn matches_rule(rule: &WorkloadRule, claims: &Value) -> bool {
     let get_claim =
         |name: &str| if name.starts_with('/') { claims.pointer(name) } else { claims.get(name) };
-    claims["iss"] == *rule.issuer
-        && matches_pattern(&rule.subject, &claims["sub"])
+    matches_pattern(&rule.subject, &claims["sub"])
         && rule.claims.iter().all(|(name, pattern)| {
             get_claim(name).is_some_and(|value| matches_pattern(pattern, value))
         })
@@ -79,16 +81,20 @@ impl Server {
     ) -> Result<(String, EvidenceBundle)> {
         let unverified_claims = decode_unverified_claims(token).unwrap_or_default();
         for (rule, issuer) in self.config.workloads.iter().zip(&self.workload_issuers) {
-            if !matches_rule(rule, &unverified_claims) {
+            // The subject is matched after the verification, whose failure must not depend on it.
+            if unverified_claims["iss"] != *rule.issuer {
                 continue;
             }
             match issuer.verify_token(token, &rule.audience, None).await {
                 Ok(claims) if matches_rule(rule, &claims) => {
                     let subject = claims["sub"].as_str().unwrap_or_default();
-                    return Ok((
-                        rule.name.clone(),
-                        self.issue_workload_agent(rule, subject, key).await?,
-                    ));
+                    // Without the signature, of which one token can have several encodings.
+                    let token_hash = hash_text(&claims.to_string());
+                    let (limiter, now) = (&self.workload_limiter, Instant::now());
+                    limiter.count_attempt(token_hash.clone(), now, "grants for one token")?;
+                    let result = self.issue_workload_agent(rule, subject, key).await;
+                    let bundle = result.inspect_err(|_| limiter.refund_attempt(&token_hash))?;
+                    return Ok((rule.name.clone(), bundle));
                 }
                 Err(error) if error.status.is_server_error() => return Err(error),
                 result => tracing::info!(

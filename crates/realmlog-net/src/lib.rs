@@ -6,4 +6,6 @@ mod racing;
 mod resolver;
 mod route;
 
+#[doc(hidden)]
+pub use self::proxy::decode_proxy_input;
 pub use self::route::Route;

@@ -130,6 +130,19 @@ async fn read_status(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<u16> {
     Err(io::Error::other("CONNECT got no valid HTTP response"))
 }
 
+/// The entry point of the fuzz target `proxy`.
+pub fn decode_proxy_input(destination: &str, url: &str, exclusions: &str, mut response: &[u8]) {
+    let read_variable = |name: &str| match name {
+        "HTTPS_PROXY" => Some(url.to_owned()),
+        "NO_PROXY" => Some(exclusions.to_owned()),
+        _ => None,
+    };
+    if let Ok(Some(proxy)) = select_proxy(destination, read_variable) {
+        assert!(!destination.contains(['\r', '\n', ' ']) && !proxy.host_and_port.contains('@'));
+    }
+    assert!(futures::FutureExt::now_or_never(read_status(&mut response)).is_some());
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

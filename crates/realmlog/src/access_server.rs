@@ -59,9 +59,9 @@ enum Command {
         /// The organization's root key
         #[arg(long, value_name = "FILE")]
         root_key: PathBuf,
-        /// Discard the account changes from this time on: 2027-01-31T09:00:00Z, or an age such as 2d
+        /// Discard the account changes from this time on: 2027-01-31T09:00:00Z, or an age such as 2d; 0s keeps all
         #[arg(long, value_name = "TIME", value_parser = parse_time)]
-        stolen_since: Option<Timestamp>,
+        stolen_since: Timestamp,
     },
 }
 
@@ -107,8 +107,7 @@ async fn run_command(command: Command, config: &Config, output: Output) -> Resul
             Ok(())
         }
         Command::ReplaceKey { root_key, stolen_since } => {
-            let trusted_until = stolen_since.unwrap_or(Timestamp::MAX);
-            let result = replace_keys(config, &load_offline_key(&root_key)?, trusted_until).await?;
+            let result = replace_keys(config, &load_offline_key(&root_key)?, stolen_since).await?;
             let text = format!(
                 "revoked {} grants and kept {} persons; copy {} to each instance and restart it",
                 result.revoked_grant_count,

@@ -19,6 +19,7 @@ use crate::http_client::is_loopback_url;
 use crate::keys::generate_id;
 use crate::pages::{PageError, escape_html, render_page};
 use crate::server::{Server, State};
+use crate::sessions::{LOGIN_COOKIE, SignedInPerson};
 use crate::store::build_temporary_key;
 
 const CODE_LIFETIME: Duration = Duration::from_secs(5 * 60);
@@ -61,6 +62,18 @@ impl Server {
         })?;
         Ok((client.format_name(), url))
     }
+
+    async fn authenticate_consent(
+        &self,
+        headers: &HeaderMap,
+        request: &AuthorizationRequest,
+    ) -> Result<SignedInPerson> {
+        if request.client_id != LOGIN_CLIENT_ID {
+            return self.authenticate_person(headers).await;
+        }
+        self.check_request(request).await?;
+        self.authenticate_login(headers).await
+    }
 }
 
 pub async fn show_request(
@@ -69,11 +82,11 @@ pub async fn show_request(
     headers: HeaderMap,
     Query(request): Query<AuthorizationRequest>,
 ) -> Result<Response, PageError> {
-    let person = match server.authenticate_person(&headers).await {
+    let is_for_login = request.client_id == LOGIN_CLIENT_ID;
+    let person = match server.authenticate_consent(&headers, &request).await {
         Err(error) if error.status == StatusCode::UNAUTHORIZED => {
-            return Ok(server
-                .start_sign_in(uri.path_and_query().map_or("/", |target| target.as_str()))
-                .await?);
+            let target = uri.path_and_query().map_or("/", |target| target.as_str());
+            return Ok(server.start_sign_in(&headers, target, is_for_login).await?);
         }
         result => result?,
     };
@@ -81,9 +94,10 @@ pub async fn show_request(
     let destination = match url.scheme() {
         "http" | "https" if is_loopback_url(&url) => "a program on this computer".to_owned(),
         "https" => escape_html(url.host_str().unwrap_or_default()),
-        scheme => format!("the application that opens {} links", escape_html(scheme)),
+        // Such a scheme can pass the code to a host that the rest of the URL names.
+        _ => format!("the application that opens {}", escape_html(url.as_str())),
     };
-    let (title, fields) = match request.client_id == LOGIN_CLIENT_ID {
+    let (title, fields) = match is_for_login {
         true => (
             "Sign in on the command line?".to_owned(),
             "<p>It will be able to do all that you can. Continue only if you have just run <code>realmlog login</code>.</p>".to_owned(),
@@ -160,13 +174,12 @@ pub async fn submit_decision(
     Form(fields): Form<Vec<(String, String)>>,
 ) -> Result<Response, PageError> {
     server.check_origin(&headers)?;
-    let session = server.authenticate_person(&headers).await?.session;
+    let session = server.authenticate_consent(&headers, &request).await?.session;
+    let is_for_login = request.client_id == LOGIN_CLIENT_ID;
     let (client_name, mut url) = server.check_request(&request).await?;
     let result = if fields.iter().any(|(name, value)| name == "decision" && value == "allow") {
         let consent = Consent {
-            agent: (request.client_id != LOGIN_CLIENT_ID)
-                .then(|| parse_agent_terms(&fields))
-                .transpose()?,
+            agent: (!is_for_login).then(|| parse_agent_terms(&fields)).transpose()?,
             client_id: request.client_id,
             client_name,
             redirect_uri: request.redirect_uri,
@@ -174,18 +187,23 @@ pub async fn submit_decision(
             account_id: session.account_id,
             revocation_count: session.revocation_count,
             is_redeemed: false,
+            is_replayed: false,
             grant: None,
         };
-        let code =
-            AuthorizationCode { id: generate_id(), expires_at: get_time_after(CODE_LIFETIME) };
+        // A login's code derives from its sign-in, so that the sign-in yields only one.
+        let code = match is_for_login {
+            true => AuthorizationCode { id: session.id, expires_at: session.expires_at },
+            false => {
+                AuthorizationCode { id: generate_id(), expires_at: get_time_after(CODE_LIFETIME) }
+            }
+        };
         let key = build_temporary_key(code.expires_at, &code.id);
-        server
-            .directory
-            .store
-            .write_value(&key, ExpectedVersion::Absent, &consent)
-            .await
-            .map_err(AccessError::from)?;
-        ("code", server.directory.secret.sign_token(&code))
+        let write = server.directory.store.write_value(&key, ExpectedVersion::Absent, &consent);
+        if write.await.map_err(AccessError::from)? {
+            ("code", server.directory.secret.sign_token(&code))
+        } else {
+            ("error", "access_denied".to_owned())
+        }
     } else {
         ("error", "access_denied".to_owned())
     };
@@ -193,5 +211,6 @@ pub async fn submit_decision(
     url.query_pairs_mut()
         .extend_pairs([result, ("iss", server.config.public_url.clone())])
         .extend_pairs(state);
-    Ok(Redirect::to(url.as_str()).into_response())
+    let cookie = is_for_login.then(|| [server.build_cookie(LOGIN_COOKIE, "", Duration::ZERO)]);
+    Ok((cookie, Redirect::to(url.as_str())).into_response())
 }

@@ -81,6 +81,8 @@ struct Consent {
     /// `None` for `realmlog login`.
     agent: Option<AgentTerms>,
     is_redeemed: bool,
+    /// Whether a second redemption has been attempted.
+    is_replayed: bool,
     /// The grant that the redemption has issued.
     grant: Option<realmlog_protocol::GrantId>,
 }

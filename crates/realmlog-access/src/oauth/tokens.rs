@@ -155,15 +155,16 @@ impl Server {
         let mut consent = consent.ok_or_else(|| {
             refuse_grant("client_id, redirect_uri or code_verifier does not match the code")
         })?;
-        if let Some(grant_id) = consent.grant {
-            self.revoke_grant(grant_id).await?;
+        if consent.is_redeemed {
+            return Err(self.refuse_replay(key).await?);
         }
         let (account, host) =
             self.load_unrevoked_host(&consent.account_id, consent.revocation_count).await?;
         let (issuer, grant, connection_key) = match consent.agent.clone() {
             Some(terms) => {
-                let mut grant =
-                    terms.apply_to(GrantRequest::agent(&consent.client_name, PublicKey::ZERO));
+                // The prefix keeps a client from passing for one of the person's devices.
+                let name = format!("mcp:{}", consent.client_name);
+                let mut grant = terms.apply_to(GrantRequest::agent(name, PublicKey::ZERO));
                 let connection_key =
                     build_temporary_key(grant.terms.expires_at.unwrap_or_default(), &code.id);
                 grant.terms.subject_key =
@@ -184,14 +185,15 @@ impl Server {
                 (issuer, grant, None)
             }
         };
-        if std::mem::replace(&mut consent.is_redeemed, true)
-            || !store.write_value(&key, version, &consent).await?
-        {
-            return Err(refuse_grant("the code has been used"));
+        consent.is_redeemed = true;
+        if !store.write_value(&key, version, &consent).await? {
+            return Err(self.refuse_replay(key).await?);
         }
         let bundle = issue_grant(&issuer, grant).await?;
-        consent.grant = Some(get_last_grant(&bundle)?.compute_id());
-        store.write_value(&key, ExpectedVersion::Any, &consent).await?;
+        let grant_id = get_last_grant(&bundle)?.compute_id();
+        if self.update_consent(&key, |consent| consent.grant = Some(grant_id)).await?.is_replayed {
+            return Err(self.refuse_replay(key).await?);
+        }
         let Some(connection_key) = connection_key else {
             return Ok(self.describe_grant(account.name, &bundle));
         };
@@ -204,6 +206,29 @@ impl Server {
         store.write_value(&connection_key, ExpectedVersion::Absent, &connection).await?;
         let expires_at = bundle.find_expiry().unwrap_or(Timestamp::MAX);
         Ok(self.describe_tokens(RefreshToken { connection_key, generation: 0, expires_at }))
+    }
+
+    /// Revokes the grant of a code that is used twice, or has its first redemption revoke it.
+    async fn refuse_replay(&self, key: String) -> Result<AccessError> {
+        let consent = self.update_consent(&key, |consent| consent.is_replayed = true).await?;
+        if let Some(grant_id) = consent.grant {
+            self.revoke_grant(grant_id).await?;
+        }
+        Ok(refuse_grant("the code has been used"))
+    }
+
+    /// Returns the consent that it has stored.
+    async fn update_consent(&self, key: &str, change: impl Fn(&mut Consent)) -> Result<Consent> {
+        let store = &self.directory.store;
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            let entry = store.read_entry(key.to_owned()).await?;
+            let mut consent = entry.value.ok_or_else(|| refuse_grant("the code has expired"))?;
+            change(&mut consent);
+            if store.write_value(key, entry.version, &consent).await? {
+                return Ok(consent);
+            }
+        }
+        Err(report_contention())
     }
 
     /// Replaces a refresh token. The use of a replaced one shows that it was copied, and revokes the agent.

@@ -1,7 +1,7 @@
 //! The SCIM 2.0 endpoints for users (RFC 7644).
 
 mod discovery;
-mod user;
+pub mod user;
 
 use axum::body::Bytes;
 use axum::extract::{Path, Query, Request};

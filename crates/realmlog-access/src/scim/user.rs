@@ -308,19 +308,7 @@ mod tests {
     use super::*;
 
     fn patch_account(operation: &Value) -> Result<Account> {
-        let mut account = Account {
-            id: String::new(),
-            name: "a@example.org".to_owned(),
-            state: AccountState::Active,
-            is_workload: false,
-            has_created_person: true,
-            subject: None,
-            external_id: None,
-            profile: Object::new(),
-            person: realmlog_protocol::PersonId::ZERO,
-            enrolling_key: None,
-            identity_nonce: [0; 16],
-        };
+        let mut account = Account::build_example();
         apply_patch(&mut account, &json!({ "Operations": [operation] })).map(|()| account)
     }
 

@@ -61,7 +61,7 @@ pub async fn forward_events(arguments: Arguments, session: &Session) -> Result<(
     let ca_certificate =
         arguments.webhook_ca_certificate.as_deref().map(read_text_file).transpose()?;
     let (http_client, client) =
-        (create_http_client(ca_certificate.as_deref())?, session.create_client()?);
+        (create_http_client(Some(&url), ca_certificate.as_deref())?, session.create_client()?);
     // A second process would deliver out of order, so it waits as a standby.
     let lock_file = std::fs::File::create(arguments.cursor_file.with_added_extension("lock"))?;
     let (sender, receiver) = tokio::sync::oneshot::channel();
