@@ -25,6 +25,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [A saturated station](station-throughput.md)
 - [The cost of a Raft round](raft-round-cost.md)
 - [Why a Raft batch keeps its second fsync](raft-batch-sync.md)
+- [Why `sparse.toml` misses its commit limit on one machine](commit-latency.md)
 - [Tuning openraft, or a library without I/O](raft-library.md)
 - [The order of a repeated batch](batch-order.md)
 - [Failover after a leader's process ends](failover.md)
