@@ -31,6 +31,19 @@ pub(crate) fn compute_erasure_margin(disk: &Disk) -> u64 {
     (limit_to_budget(disk, SEGMENT_BYTES) + SEGMENT_BYTES.start() / 2) as u64
 }
 
+/// Reserves room for a log segment of `preferred_bytes`, or else for one of `min_bytes`, which the
+/// admission of its entries has covered. Returns the capacity with the reservation.
+pub(crate) fn reserve_segment_room(
+    disk: &Disk,
+    preferred_bytes: usize,
+    min_bytes: usize,
+) -> (usize, RoomReservation) {
+    let budget = disk.get_budget();
+    let has_room = budget.has_room(WriteClass::Replication, preferred_bytes as u64);
+    let capacity = if has_room { preferred_bytes.max(min_bytes) } else { min_bytes };
+    (capacity, budget.reserve_room(capacity as u64))
+}
+
 /// The room that the state machine will need for the log's unapplied entries, by their indexes.
 #[derive(Default)]
 pub(crate) struct UnappliedRoom(Mutex<VecDeque<(u64, RoomReservation)>>);

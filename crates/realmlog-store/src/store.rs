@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 
-use crate::disk::Disk;
+use crate::disk::{Disk, RoomReservation};
 use crate::error::Result;
 use crate::files::StoreDirectory;
 use crate::index::{IndexLevels, KeyHasher, Memtable, Run};
@@ -22,6 +22,9 @@ use crate::write_thread::WriteThread;
 
 /// The length at which a log continues in a new segment file.
 pub const DEFAULT_SEGMENT_BYTES: u64 = 64 * 1024 * 1024;
+
+/// Buffered bytes are reserved in multiples of this, so that few appends change the shared counter.
+const BUFFER_ROOM_UNIT_BYTES: u64 = 16 << 10;
 
 pub(crate) const LOG_COUNT: usize = 3;
 pub(crate) const RECORD_LOG: usize = 0;
@@ -85,6 +88,8 @@ pub(crate) struct StoreState {
     /// The record location of the last seal.
     pub span_start: u64,
     write_thread: WriteThread,
+    /// The room of the appended bytes that are in no file yet.
+    buffer_room: RoomReservation,
 }
 
 impl StoreState {
@@ -115,7 +120,15 @@ impl StoreState {
         self.record_flush_result(result)
     }
 
+    /// Makes the disk budget count the bytes that the next flush will write.
+    pub fn update_buffer_room(&mut self) {
+        let logs = self.logs.iter();
+        let byte_count: u64 = logs.map(|log| log.get_end() - log.get_written_extent().end).sum();
+        self.buffer_room.resize(byte_count - byte_count % BUFFER_ROOM_UNIT_BYTES);
+    }
+
     fn record_flush_result(&mut self, result: Result<()>) -> Result<()> {
+        self.update_buffer_room();
         self.is_disk_full = result.as_ref().is_err_and(|error| error.is_disk_full());
         result
     }
@@ -192,6 +205,7 @@ impl Store {
             seals: manifest.seals.clone(),
             span_start: 0,
             write_thread: WriteThread::default(),
+            buffer_room: directory.disk.get_budget().reserve_room(0),
         };
         state.apply_last_seal();
         let last_compacted = manifest.seals.iter().rfind(|seal| seal.is_compacted);

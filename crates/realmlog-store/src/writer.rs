@@ -52,6 +52,12 @@ impl Store {
     }
 }
 
+impl Drop for StoreWriter<'_> {
+    fn drop(&mut self) {
+        self.state.update_buffer_room();
+    }
+}
+
 impl StoreWriter<'_> {
     /// Returns the location of the next record.
     #[inline]

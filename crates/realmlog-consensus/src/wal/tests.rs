@@ -17,8 +17,12 @@ fn load_log(directory: &TempDir) -> LoadedLog {
 }
 
 fn open_wal(directory: &TempDir, log: LoadedLog) -> Wal {
+    open_wal_on_disk(directory, log, Disk::new())
+}
+
+fn open_wal_on_disk(directory: &TempDir, log: LoadedLog, disk: Disk) -> Wal {
     let options = WalOptions {
-        disk: Disk::new(),
+        disk,
         peers: Arc::default(),
         witness: Witness::default(),
         max_segment_age: Duration::from_secs(600),
@@ -364,4 +368,35 @@ fn flush_callback_can_drop_the_last_reference() {
     wal.append_entries([entry], Box::new(callback));
     wal_sender.send(wal).unwrap();
     done_receiver.recv().unwrap();
+}
+
+#[tokio::test]
+async fn log_near_the_end_of_the_budget_allocates_little_more_than_its_batches() {
+    const BUDGET_BYTES: u64 = 32 << 20;
+    const ENTRY_BYTES: usize = 20_000;
+    let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::new());
+    let wal = open_wal_on_disk(&directory, LoadedLog::default(), disk.clone());
+    let budget = disk.get_budget();
+    budget.update_usage(Some(BUDGET_BYTES), || Ok((0, u64::MAX))).unwrap();
+    budget.set_usage(BUDGET_BYTES * 98 / 100, BUDGET_BYTES);
+    // The first two segments were allocated without a budget.
+    for _ in 0..2 {
+        wal.rotate_segment().await.unwrap();
+    }
+
+    let mut entries = Vec::new();
+    for payload_bytes in [ENTRY_BYTES, 4 * ENTRY_BYTES, ENTRY_BYTES] {
+        entries.push(append_entry(&wal, 1, vec![1; payload_bytes]));
+        wal.rotate_segment().await.unwrap();
+    }
+    drop(wal);
+
+    let numbers = segment::list_segments(directory.path()).unwrap().into_iter();
+    let paths = numbers
+        .filter(|number| *number >= 2)
+        .map(|number| segment::get_path(directory.path(), number));
+    let byte_count: u64 = paths.map(|path| path.metadata().unwrap().len()).sum();
+    assert!(byte_count < *SEGMENT_BYTES.start() as u64, "the segments have {byte_count} bytes");
+    let wal = open_wal(&directory, load_log(&directory));
+    assert_eq!(wal.read_entries(0..3, usize::MAX).unwrap(), entries);
 }

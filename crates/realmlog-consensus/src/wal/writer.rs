@@ -19,7 +19,7 @@ use super::segment::{self, Allocation, Segment};
 use super::skipped_counters::SkippedCounters;
 use super::state_file::StateFile;
 use super::{HardState, Queue, Shared, WalOptions};
-use crate::disk_room::limit_to_budget;
+use crate::disk_room::{limit_to_budget, reserve_segment_room};
 use crate::peers::PeerTable;
 use crate::records::get_next_index;
 
@@ -256,20 +256,22 @@ impl Writer {
         match self.allocation_thread.take().map(join_thread) {
             Some(Ok(segment)) if segment.capacity >= min_capacity => Ok(segment),
             // A failed allocation held no entry, and its cause may have ended long ago.
-            _ => Segment::create(
-                &self.disk,
-                &self.directory,
-                self.segment.number + 1,
-                min_capacity.max(MIN_SEGMENT_BYTES),
-                Allocation::Reserve,
-            ),
+            _ => {
+                let (disk, number) = (&self.disk, self.segment.number + 1);
+                let (capacity, _room) = reserve_segment_room(disk, MIN_SEGMENT_BYTES, min_capacity);
+                Segment::create(disk, &self.directory, number, capacity, Allocation::Reserve)
+            }
         }
     }
 
     fn start_allocation(&mut self, capacity: usize, allocation: Allocation) -> io::Result<()> {
         let (disk, directory, number) =
             (self.disk.clone(), self.directory.clone(), self.segment.number + 1);
-        let allocate = move || Segment::create(&disk, &directory, number, capacity, allocation);
+        let (capacity, room) = reserve_segment_room(&disk, capacity, SECTOR_BYTES);
+        let allocate = move || {
+            let _room = room;
+            Segment::create(&disk, &directory, number, capacity, allocation)
+        };
         self.allocation_thread = Some(spawn_thread("raft-wal-create", allocate)?);
         Ok(())
     }

@@ -112,6 +112,17 @@ pub struct RoomReservation {
     is_deferred: bool,
 }
 
+impl RoomReservation {
+    /// Changes the reserved room to `byte_count`, without asking whether it fits.
+    pub(crate) fn resize(&mut self, byte_count: u64) {
+        if byte_count != self.byte_count {
+            let difference = byte_count.wrapping_sub(self.byte_count);
+            self.budget.select_counter(self.is_deferred).fetch_add(difference, Relaxed);
+            self.byte_count = byte_count;
+        }
+    }
+}
+
 impl Drop for RoomReservation {
     fn drop(&mut self) {
         self.budget.select_counter(self.is_deferred).fetch_sub(self.byte_count, Relaxed);

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::ErrorKind;
 
 use realmlog_store::disk::{BudgetLevel, Disk, DiskFaults, WriteClass};
-use realmlog_store::{SnapshotWriter, Store};
+use realmlog_store::{BodyLog, SnapshotWriter, Store};
 
 #[test]
 fn power_loss_undoes_only_unsynced_changes() {
@@ -100,6 +100,26 @@ fn write_in_progress_does_not_count_twice_toward_exhaustion() {
     assert!(!budget.is_exhausted());
     let _unapplied_room = budget.reserve_deferred_room(700);
     assert!(budget.is_exhausted());
+}
+
+#[test]
+fn buffered_bytes_count_once_against_the_budget() {
+    const BODY_BYTES: u64 = 1 << 20;
+    let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+    let store = Store::open(directory.path(), disk.clone(), 1 << 20).unwrap();
+    let budget = disk.get_budget();
+    budget.update_usage(Some(100 << 20), || Ok((80 << 20, 1 << 30))).unwrap();
+    // A write of content may end at 95 MiB.
+    let list_admissions = || {
+        [13, 14].map(|count| budget.has_room(WriteClass::Content, count * BODY_BYTES + (1 << 16)))
+    };
+    assert_eq!(list_admissions(), [true, true]);
+
+    store.lock_writer().append_body(BodyLog::Messages, &[&vec![1; BODY_BYTES as usize]]);
+
+    assert_eq!(list_admissions(), [true, false]);
+    store.flush().unwrap();
+    assert_eq!(list_admissions(), [true, false]);
 }
 
 #[test]
