@@ -54,6 +54,12 @@ impl Span {
         self.seal.is_compacted
     }
 
+    /// Returns the span that consists of this one and the adjacent `next`. Both must be compacted, or neither.
+    pub fn join_next(&self, next: &Span) -> Span {
+        assert_eq!((self.seal.ends, self.is_compacted()), (next.starts, next.is_compacted()));
+        Span { starts: self.starts, stored_bytes: self.stored_bytes + next.stored_bytes, ..*next }
+    }
+
     fn get_locations(&self, log: usize) -> Range<u64> {
         self.starts[log]..self.seal.ends[log]
     }
@@ -238,7 +244,7 @@ impl Store {
         let Some([older, newer]) = spans.array_windows().find(is_mergeable) else {
             return Ok(false);
         };
-        let (span, mut kept) = (Span { starts: older.starts, ..*newer }, KeptItems::default());
+        let (span, mut kept) = (older.join_next(newer), KeptItems::default());
         for log in 0..LOG_COUNT {
             self.visit_stored_ranges(log, span.get_locations(log), |locations, kind| {
                 kept.keep_range(log, locations, kind)

@@ -8,6 +8,7 @@ mod collection;
 mod dropped_realms;
 mod dropping;
 mod fetching;
+mod joined_release;
 mod prefix;
 mod reading;
 mod release;

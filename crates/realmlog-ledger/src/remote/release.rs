@@ -78,7 +78,7 @@ pub(super) struct SpanPlan<'a> {
     min_local_history_ms: u64,
     /// The node's clock, less `min_local_history_ms`.
     cutoff_time: u64,
-    seal_time: u64,
+    pub seal_time: u64,
     is_span_compacted: bool,
     /// Whether a commit that must stay for now is kept, instead of ending the scan.
     pub keeps_blocking_commits: bool,
@@ -153,10 +153,19 @@ impl Shared {
     ) -> Result<bool> {
         let spans = content.store.list_spans();
         let get_start = |span: &Span| span.get_record_locations().start;
-        let is_next = |span: &&Span| {
-            !span.is_compacted() && !progress.damaged_spans.contains(&get_start(span))
+        let is_excluded =
+            |span: &Span| span.is_compacted() || progress.damaged_spans.contains(&get_start(span));
+        let Some(spans) = spans.split(is_excluded).find(|spans| !spans.is_empty()) else {
+            return Ok(false);
         };
-        let Some(span) = spans.iter().find(is_next) else { return Ok(false) };
+        // A release that has just failed is first repeated alone, which costs no scan.
+        if progress.blocking_commit.is_none()
+            && progress.unverified_commits.is_empty()
+            && self.release_joined_spans(content, spans, now)?
+        {
+            return Ok(true);
+        }
+        let span = &spans[0];
         let Some(mut plan) = self.create_plan(content, span, now)? else { return Ok(false) };
         // Until then the span waits for a repair, after which it leaves a smaller pack.
         if self.disk.get_budget().get_level() >= BudgetLevel::Warning {
@@ -315,7 +324,7 @@ impl Content {
 
 impl SpanPlan<'_> {
     /// Returns whether the commit of `header` must stay for now, and with it the whole span.
-    fn is_blocked_by(&self, header: &ChunkHeader) -> bool {
+    pub fn is_blocked_by(&self, header: &ChunkHeader) -> bool {
         let Some(realm) = self.realms.get(&header.realm_start) else { return false };
         let age_ms = realm.view.head.timestamp.saturating_sub(header.summary.timestamp);
         let is_releasable = match self.content.kind {

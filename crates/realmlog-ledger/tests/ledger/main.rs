@@ -10,6 +10,7 @@ mod erasure;
 mod failures;
 mod fixture;
 mod groups;
+mod joined_release;
 mod mirror_damage;
 mod missing_bodies;
 mod reads;
