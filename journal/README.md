@@ -53,6 +53,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Outbound-only members and HTTP proxies](firewalls.md)
 - [Push once, pull what is missing](federation-streams.md)
 - [One state machine for catching up](catch-up-machine.md)
+- [The mirror's intake as a state machine](mirror-intake.md)
 - [What a gateway copies to its siblings](sibling-copies.md)
 - [Relays for wide realms](relays.md)
 - [A leader change without a storm of pulls](pull-storm.md)

@@ -20,7 +20,7 @@ use realmlog_transport::{Link, NodeId, Transport};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::evidence::Urgency;
-use crate::intake::IntakeQueue;
+use crate::intake::Input;
 use crate::key_epochs::KeyEpochs;
 use crate::wire::{CommitReference, EvidenceRequest, MisbehaviourProof};
 use crate::workers::WorkerPool;
@@ -122,10 +122,8 @@ impl Federation {
             inbound: Default::default(),
             initial_heads: Default::default(),
             outbound: Default::default(),
-            intake_queue: IntakeQueue::default(),
+            intake: Default::default(),
             siblings: Default::default(),
-            live_runs: Default::default(),
-            reorder_buffer: Default::default(),
             catch_up: Default::default(),
             page_budgets: Default::default(),
             refusals: Default::default(),
@@ -188,14 +186,14 @@ impl Federation {
     /// Ends all tasks.
     pub fn shutdown(&self) {
         self.0.shutdown.cancel();
-        self.0.intake_queue.close();
+        self.0.close_intake();
     }
 
     /// Returns once the mirror holds every commit that the gateway has copied to this node. A busy
     /// follower applies copies only once per second, so call this before serving a client's read.
     pub async fn prepare_for_read(&self) {
-        self.0.report_reader();
-        self.0.intake_queue.apply_received_copies().await;
+        self.0.send_intake_input(Input::Read);
+        self.0.apply_received_copies().await;
     }
 
     /// Waits until a restarted node has caught up in `realm`, or in all realms if it is `None`.
@@ -206,7 +204,7 @@ impl Federation {
 
     /// Makes a follower apply copies at once while `has_waiting_readers` returns true.
     pub fn set_reader_probe(&self, has_waiting_readers: impl Fn() -> bool + Send + Sync + 'static) {
-        let _ = self.0.intake_queue.reader_probe.set(Box::new(has_waiting_readers));
+        let _ = self.0.intake.subscriber_probe.set(Box::new(has_waiting_readers));
     }
 
     /// Pushes the evidence of admitted events to the station and members of their realms, once per

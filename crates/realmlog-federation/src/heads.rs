@@ -29,7 +29,7 @@ impl Context {
                 let is_pushed = match kind {
                     HeadsKind::Relayed | HeadsKind::Comparison => true,
                     // The station has a new gateway. Its relays pull, and forward what they apply.
-                    HeadsKind::Complete => is_station && self.live_runs.is_relayed(&head.realm),
+                    HeadsKind::Complete => is_station && self.intake.is_relayed(&head.realm),
                     HeadsKind::Changed => false,
                 };
                 if is_pushed {

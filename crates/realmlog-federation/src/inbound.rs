@@ -197,11 +197,8 @@ impl Context {
         } else {
             self.handle_message(session.link(), payload)?
         };
-        let byte_count = payload.len() + QUEUED_FRAME_OVERHEAD_BYTES;
-        if data.is_some_and(|data| !self.intake_queue.push_frame(session, data, byte_count)) {
-            tracing::warn!(peer = %session.peer(), "closing a session because the intake queue is full");
-            self.inbound.forget_cursor(session.link());
-            session.close();
+        if let Some(data) = data {
+            self.queue_frame(session, data, payload.len() + QUEUED_FRAME_OVERHEAD_BYTES);
         }
         Ok(())
     }
@@ -270,7 +267,7 @@ impl Context {
                         )
                         .await?;
                     // The verdict depends on the head, which pending copies may advance.
-                    context.intake_queue.apply_received_copies().await;
+                    context.apply_received_copies().await;
                     context.receive_resume(*resume).await
                 })
             }
@@ -360,7 +357,7 @@ impl Context {
         if request == Request::MirroredHeads && !self.prepare_report(caller).await {
             return encode(&Response::Unavailable);
         }
-        self.intake_queue.apply_received_copies().await;
+        self.apply_received_copies().await;
         if let Request::Evidence(requests) = &request {
             if self.declines_probe(requests) {
                 return encode(&Response::Unavailable);

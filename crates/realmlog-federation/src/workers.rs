@@ -19,10 +19,10 @@ impl Context {
     /// waits for its live commits, so those have the priority of deliveries.
     pub fn select_workers(&self, commit: Option<CommitReference>) -> &WorkerPool {
         let is_relayed = |CommitReference { realm, number }| {
-            self.intake_queue.has_relayed_station()
+            self.intake.has_relayed_station()
                 && self.ledgers.mirror.get_head(&realm).is_some_and(|head| {
                     head.number.abs_diff(number) <= MAX_LIVE_COMMIT_DISTANCE
-                        && self.intake_queue.is_relayed_station(Link::Organization(head.station))
+                        && self.intake.is_relayed_station(Link::Organization(head.station))
                 })
         };
         if commit.is_some_and(is_relayed) { &self.relay_workers } else { &self.workers }

@@ -24,7 +24,6 @@ mod handshake;
 mod io_threads;
 mod link;
 mod liveness;
-mod pacer;
 mod peer_limits;
 mod reachability;
 mod records;
@@ -48,7 +47,6 @@ pub use framing::{Channel, MAX_FRAME_BYTES, Priority};
 pub use handler::{Frame, Handler, create_call_handler, create_frame_handler};
 pub use io_threads::IoThreads;
 pub use link::{Link, NodeId, NodeIndex};
-pub use pacer::Pacer;
 pub use reachability::BOTH_UNREACHABLE_MESSAGE;
 pub use records::{
     AddressRecord, ConsortiumMembership, ConsortiumRoot, DirectoryEntry, MemberList, NodeAddress,

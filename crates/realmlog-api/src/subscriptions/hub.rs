@@ -8,10 +8,10 @@ use foldhash::{HashMap, HashSet};
 use futures::future::try_join;
 use parking_lot::Mutex;
 use realmlog_client::{HEARTBEAT_INTERVAL, StaleReason};
+use realmlog_engine::pacer::Pacer;
 use realmlog_ledger::{AppliedBatch, Ledgers};
 use realmlog_protocol::{Grant, RealmId, Rejection, require};
 use realmlog_station::{AuthorityView, Station};
-use realmlog_transport::Pacer;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, broadcast, watch};
 

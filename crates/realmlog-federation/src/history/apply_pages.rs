@@ -74,7 +74,7 @@ impl Context {
             true => self.page_budgets.small_page_writers.acquire().await.ok(),
             false => None,
         };
-        self.reorder_buffer.acquire_writer(realm).await;
+        self.intake.acquire_writer(realm).await;
         run_by_size(is_large || permit.is_some(), write)
             .await
             .ok_or(FederationError::ShuttingDown)?
@@ -97,7 +97,7 @@ impl Context {
             };
             let next_room =
                 self.try_reserve_history_room(next_page.delivery.estimate_stored_bytes());
-            match next_room.filter(|_| self.reorder_buffer.try_acquire_writer(realm)) {
+            match next_room.filter(|_| self.intake.try_acquire_writer(realm)) {
                 Some(next_room) => (page, room) = (next_page, next_room),
                 None => return Ok(Some(next_page)),
             }

@@ -1,15 +1,15 @@
 //! Stage 2 for verified runs: applies them to the mirror, or turns them into proofs.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use foldhash::{HashSet, HashSetExt};
 use realmlog_core::{CommitError, Pending, SignaturePolicy, VerifiedCommit};
+use realmlog_engine::mirror_intake::Run;
 use realmlog_ledger::{ApplyOutcome, LedgerBatch, RunInput};
 use realmlog_protocol::{Action, OrganizationId, RealmId};
 use realmlog_transport::Link;
 
-use super::{MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery};
+use super::{Input, MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery};
 use crate::RealmCondition;
 use crate::context::Context;
 use crate::error::Result;
@@ -264,7 +264,7 @@ impl Context {
     ) -> Result<()> {
         let realm = delivery.get_realm();
         if !matches!(failure, CommitError::Pending(_)) && delivery.origin.route == Route::Log {
-            self.live_runs.isolate_link(delivery.origin.link, Instant::now());
+            self.send_intake_input(Input::InvalidCommit(delivery.origin.link));
         }
         match failure {
             CommitError::Invalid { .. } => {

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use realmlog_ledger::{CopiedRun, CopyDecoder, CopyFrame};
 use realmlog_protocol::CommitHeader;
-use realmlog_transport::Link;
+use realmlog_transport::{Link, Session};
 
-use super::VerifiedDelivery;
-use super::queue::{Backlog, PushedData};
+use super::{Input, PushedData, VerifiedDelivery};
 use crate::context::Context;
 use crate::wire::{AnnouncedHead, HeadsKind};
 
@@ -35,9 +34,13 @@ impl Context {
     }
 
     /// Applies evidence, then runs, then late bodies.
-    pub(super) fn process_copies(self: &Arc<Self>, decoders: &mut CopyDecoders, backlog: Backlog) {
+    pub(super) fn process_copies(
+        self: &Arc<Self>,
+        decoders: &mut CopyDecoders,
+        frames: impl Iterator<Item = (Session, PushedData)>,
+    ) {
         let (mut evidence, mut payloads, mut late_bodies) = (Vec::new(), Vec::new(), Vec::new());
-        for (session, data) in backlog.frames {
+        for (session, data) in frames {
             match data {
                 PushedData::Evidence(objects) => evidence.extend(objects),
                 PushedData::CopiedRuns(payload) => payloads.push((session, payload)),
@@ -72,11 +75,12 @@ impl Context {
         frame: &CopyFrame,
         has_room: bool,
     ) {
-        let realms = self.reorder_buffer.acquire_free_realms(frame.list_realms());
+        let (realms, busy_realms) =
+            self.intake.access_machine(|machine, _| machine.acquire_writers(frame.list_realms()));
         let is_accepted = |run: &CopiedRun| {
             let realm = run.get_last_header().realm;
             has_room
-                && realms.contains(&realm)
+                && !busy_realms.contains(&realm)
                 && self.is_accepting_commits(&realm, link.into())
                 && run.genesis_station.is_none_or(|station| {
                     self.get_next_number(&realm) > 0 || self.admit_new_realm(realm, &station)
@@ -93,7 +97,7 @@ impl Context {
         let mut batch = mirror.begin_batch();
         let unapplied = batch.apply_copies(decoder, frame, is_accepted, has_evidence);
         self.finish_mirror_batch(batch, false);
-        self.write_and_release(Vec::new(), realms);
+        self.send_intake_input(Input::Applied { realms, early_runs: Vec::new() });
         let to_head = |CommitHeader { realm, number, state_digest, .. }| AnnouncedHead {
             realm,
             number,

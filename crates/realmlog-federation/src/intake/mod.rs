@@ -1,32 +1,40 @@
 //! The one path by which commits enter the mirror, whether live, relayed, fetched or in a proof.
 //!
-//! [`verify`] runs stage 1 on any thread, [`reorder`] gives each realm one writer and holds runs
-//! that arrive early, and [`apply`] runs stage 2. Pushed runs get there through [`queue`],
-//! [`thread`] and [`live`]. Only [`copies`] of what a sibling has applied skip both stages.
+//! The machine that [`driver`] runs decides what happens when. [`batches`] decodes pushed frames,
+//! [`verify`] runs stage 1 on any thread, and [`apply`] runs stage 2. Only [`copies`] of what a
+//! sibling has applied skip both stages.
 
 mod apply;
+mod batches;
 mod copies;
-mod live;
-mod queue;
-mod reorder;
-mod thread;
-mod verified_commits;
+mod driver;
 mod verify;
 
-pub(crate) use live::LiveRuns;
-pub(crate) use queue::{IntakeQueue, PushedData};
+use bytes::Bytes;
+pub(crate) use driver::{Input, Intake};
 use realmlog_core::{UnverifiedRun, VerifiedRun};
-use realmlog_protocol::{Body, KeyEpoch, RealmId};
+use realmlog_engine::mirror_intake::{self, Run, RunRange};
+use realmlog_protocol::{Body, Cursor, KeyEpoch, OrganizationId, RealmId};
 use realmlog_transport::Link;
-pub(crate) use reorder::ReorderBuffer;
 
 use crate::evidence::SharedObject;
-use crate::wire::RunWithBodies;
+use crate::wire::{AnnouncedHead, EvidenceRequest, HeadsKind, RunWithBodies};
 
 /// Work on more entries than this is moved off the runtime's threads.
 pub(crate) const MAX_INLINE_ENTRIES: usize = 256;
 /// The approximate memory of one decoded commit or entry.
 const BYTES_PER_ITEM: usize = 768;
+
+/// The content of a frame that waits for a batch.
+pub(crate) enum PushedData {
+    Runs(Vec<RunWithBodies>),
+    CompactRuns(Bytes),
+    CopiedRuns(Bytes),
+    /// Heads whose commits are expected by push. Comparing them takes the realms' locks.
+    Heads(HeadsKind, Vec<AnnouncedHead>),
+    Evidence(Vec<SharedObject>),
+    Bodies(RealmId, Vec<(Cursor, Body)>),
+}
 
 /// Where a run came from.
 #[derive(Clone, Copy, Debug)]
@@ -82,10 +90,38 @@ impl Delivery {
         let run = &self.run.certified.run;
         run.first_number.saturating_add(run.commits.len().saturating_sub(1) as u64)
     }
+}
+
+impl Run<Link> for Delivery {
+    fn get_range(&self) -> RunRange<Link> {
+        let (realm, first_number) = (self.get_realm(), self.run.certified.run.first_number);
+        RunRange {
+            realm,
+            link: self.origin.link,
+            first_number,
+            last_number: self.get_last_number(),
+        }
+    }
 
     fn estimate_bytes(&self) -> usize {
         let item_count = self.run.certified.run.commits.len() + self.run.count_entries();
         estimate_bytes(item_count, &self.run.bodies)
+    }
+}
+
+/// A run whose stage 1 has lacked the evidence of `requests`.
+pub(crate) struct IncompleteDelivery {
+    delivery: Box<Delivery>,
+    requests: Vec<EvidenceRequest>,
+}
+
+impl Run<Link> for IncompleteDelivery {
+    fn get_range(&self) -> RunRange<Link> {
+        self.delivery.get_range()
+    }
+
+    fn estimate_bytes(&self) -> usize {
+        self.delivery.estimate_bytes()
     }
 }
 
@@ -131,9 +167,30 @@ impl VerifiedDelivery {
         output.push(self);
         output[first_index..].reverse();
     }
+}
+
+impl Run<Link> for VerifiedDelivery {
+    fn get_range(&self) -> RunRange<Link> {
+        let (first_number, last_number) = (self.get_first_number(), self.get_last_number());
+        RunRange { realm: self.get_realm(), link: self.origin.link, first_number, last_number }
+    }
 
     fn estimate_bytes(&self) -> usize {
         estimate_bytes(self.run.commits.len() + self.bodies.len(), &self.bodies)
+    }
+}
+
+impl mirror_intake::VerifiedRun<Link> for VerifiedDelivery {
+    fn get_certifier(&self) -> OrganizationId {
+        self.run.certifier.organization
+    }
+
+    fn has_defect(&self) -> bool {
+        self.run.original.is_some()
+    }
+
+    fn is_relayed(&self) -> bool {
+        self.origin.link != Link::Organization(self.get_certifier())
     }
 }
 

@@ -6,12 +6,15 @@ use foldhash::HashSet;
 use realmlog_core::{
     EvidencePin, RunError, SignaturePolicy, VerifiedCommit, VerifiedRun, Verifier,
 };
-use realmlog_protocol::{Body, CertifiedRun, EvidenceId, Hash, Rejection};
+use realmlog_engine::mirror_intake::{self, CommitRange, Run};
+use realmlog_protocol::{Body, CertifiedRun, EvidenceId, Hash};
 use realmlog_store::disk::RoomReservation;
 use realmlog_transport::Link;
 
-use super::verified_commits::CommitRange;
-use super::{Delivery, MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery};
+use super::driver::NodeTypes;
+use super::{
+    Delivery, IncompleteDelivery, Input, MAX_INLINE_ENTRIES, Origin, Route, VerifiedDelivery,
+};
 use crate::context::Context;
 use crate::dropping::estimate_evidence_bytes;
 use crate::error::{FederationError, Result};
@@ -21,11 +24,7 @@ use crate::wire::{CommitReference, EvidenceRequest, RunWithBodies};
 /// Covers the certificate's evidence, the entries' evidence, and one eviction from the cache.
 const MAX_EVIDENCE_ROUNDS: usize = 3;
 
-pub(super) enum VerifyFailure {
-    /// The certificate does not cover the bytes, which is the sender's fault.
-    Uncertified(Rejection),
-    MissingEvidence(Box<Delivery>, Vec<EvidenceRequest>),
-}
+type VerifyFailure = mirror_intake::VerifyFailure<NodeTypes>;
 
 impl Context {
     /// Signatures are skipped only for runs that a node of the own organization has verified.
@@ -39,12 +38,18 @@ impl Context {
         }
     }
 
-    /// Verifies `deliveries` in one signature batch and returns one result for each, in order.
-    pub(super) fn verify_deliveries(
+    /// Runs stage 1 for `deliveries`, which peers have pushed, and returns the machine's input.
+    pub(super) fn verify_pushed_runs(&self, deliveries: Vec<Delivery>) -> Input {
+        let (runs, failures) = self.verify_deliveries(deliveries, SignaturePolicy::Verify);
+        Input::Verified { runs, failures }
+    }
+
+    /// Verifies `deliveries` in one signature batch.
+    fn verify_deliveries(
         &self,
         deliveries: Vec<Delivery>,
         policy: SignaturePolicy,
-    ) -> Vec<Result<VerifiedDelivery, VerifyFailure>> {
+    ) -> (Vec<VerifiedDelivery>, Vec<VerifyFailure>) {
         let known_ranges = self.list_verified_ranges(&deliveries, policy);
         let split = |Delivery { origin, run, invalid_evidence }| {
             (run.certified, (origin, run.bodies, invalid_evidence))
@@ -65,49 +70,62 @@ impl Context {
             self.counters.events_verified.add(count.saturating_sub(run.known_entry_count));
         }
         let evidence_epoch = self.ledgers.mirror.get_evidence_epoch();
-        let mut outcomes = Vec::with_capacity(results.len());
+        let (mut verified, mut failures) = (Vec::with_capacity(results.len()), Vec::new());
         for (result, (origin, bodies, invalid_evidence)) in results.into_iter().zip(remainders) {
-            let (certified, is_certified, missing_ids) = match result {
+            let (certified, error) = match result {
                 Ok(run)
                     if !invalid_evidence.is_empty()
                         || self.has_stored_evidence(&run, evidence_epoch) =>
                 {
-                    outcomes.push(Ok(VerifiedDelivery {
+                    verified.push(VerifiedDelivery {
                         origin,
                         run,
                         bodies,
                         invalid_evidence,
                         evidence_epoch,
-                    }));
+                    });
                     continue;
                 }
-                Ok(run) => (run.to_certified_run().into(), true, Vec::new()),
-                Err(unverified) => match unverified.error {
-                    RunError::MissingEvidence { is_certified, ids } => {
-                        (unverified.input, is_certified, ids)
-                    }
-                    RunError::Uncertified(rejection) => {
-                        self.counters.runs_discarded.add(1);
-                        outcomes.push(Err(VerifyFailure::Uncertified(rejection)));
-                        continue;
-                    }
-                },
+                Ok(run) => {
+                    let error = RunError::MissingEvidence { is_certified: true, ids: Vec::new() };
+                    (run.to_certified_run().into(), error)
+                }
+                Err(unverified) => (unverified.input, unverified.error),
             };
-            let is_available = |id: &EvidenceId| {
-                missing_ids.binary_search(id).is_err()
-                    && self.ensure_mirror_evidence(id, evidence_epoch)
-            };
-            let requests = list_evidence_requests(&certified, is_certified, is_available);
-            if is_certified && is_large_request(&requests) && self.names_current_station(&certified)
-            {
-                self.evidence_fetcher.large_resolutions.record_miss(certified.run.realm);
-            }
             let delivery =
                 Delivery { origin, run: RunWithBodies { certified, bodies }, invalid_evidence };
-            outcomes.push(Err(VerifyFailure::MissingEvidence(Box::new(delivery), requests)));
+            failures.push(self.build_failure(delivery, error, evidence_epoch));
         }
-        self.check_bodies(outcomes.iter_mut().flatten().collect(), policy);
-        outcomes
+        self.check_bodies(&mut verified, policy);
+        (verified, failures)
+    }
+
+    fn build_failure(
+        &self,
+        delivery: Delivery,
+        error: RunError,
+        evidence_epoch: u64,
+    ) -> VerifyFailure {
+        let (is_certified, missing_ids) = match error {
+            RunError::MissingEvidence { is_certified, ids } => (is_certified, ids),
+            RunError::Uncertified(rejection) => {
+                self.counters.runs_discarded.add(1);
+                return VerifyFailure::Uncertified(delivery.get_range(), rejection);
+            }
+        };
+        let certified = &delivery.run.certified;
+        let is_available = |id: &EvidenceId| {
+            missing_ids.binary_search(id).is_err()
+                && self.ensure_mirror_evidence(id, evidence_epoch)
+        };
+        let requests = list_evidence_requests(certified, is_certified, is_available);
+        if is_certified && is_large_request(&requests) && self.names_current_station(certified) {
+            self.evidence_fetcher.large_resolutions.record_miss(certified.run.realm);
+        }
+        VerifyFailure::MissingEvidence(IncompleteDelivery {
+            delivery: Box::new(delivery),
+            requests,
+        })
     }
 
     /// Returns what has been verified of each run, or `None` if its realm does not lag. The result is
@@ -121,10 +139,12 @@ impl Context {
             return Vec::new();
         }
         let list_ranges = |delivery: &Delivery| {
-            let (run, commits) =
-                (&delivery.run.certified.run, &self.reorder_buffer.verified_commits);
-            self.catch_up.is_lagging(&run.realm).then(|| {
-                commits.lock().list_ranges(&run.realm, run.first_number, delivery.get_last_number())
+            let range = delivery.get_range();
+            self.catch_up.is_lagging(&range.realm).then(|| {
+                self.intake.access_machine(|machine, _| {
+                    let commits = machine.get_verified_commits();
+                    commits.list_ranges(&range.realm, range.first_number, range.last_number)
+                })
             })
         };
         deliveries.iter().map(list_ranges).collect()
@@ -136,11 +156,9 @@ impl Context {
                 (run.commits[0].get_header(), run.commits.iter().map(VerifiedCommit::get_hash));
             let range = CommitRange { first_number: first.number, hashes: hashes.collect() };
             let next_number = self.get_next_number(&first.realm);
-            self.reorder_buffer.verified_commits.lock().insert_range(
-                first.realm,
-                range,
-                next_number,
-            );
+            self.intake.access_machine(|machine, _| {
+                machine.get_verified_commits().insert_range(first.realm, range, next_number)
+            });
         }
     }
 
@@ -197,11 +215,12 @@ impl Context {
                 self.clone(),
                 delivery.run.count_entries() > MAX_INLINE_ENTRIES / 4 || self.catch_up.is_busy(),
             );
-            let verify = move || context.verify_deliveries(vec![delivery], policy).remove(0);
-            let (unverified, requests) = match workers.run_job(is_large, verify).await {
-                Ok(verified) => return Ok(verified),
-                Err(VerifyFailure::Uncertified(rejection)) => return Err(rejection.into()),
-                Err(VerifyFailure::MissingEvidence(delivery, requests)) => (delivery, requests),
+            let verify = move || context.verify_deliveries(vec![delivery], policy);
+            let (mut verified, mut failures) = workers.run_job(is_large, verify).await;
+            let IncompleteDelivery { delivery: unverified, requests } = match failures.pop() {
+                None => return Ok(verified.remove(0)),
+                Some(VerifyFailure::Uncertified(_, rejection)) => return Err(rejection.into()),
+                Some(VerifyFailure::MissingEvidence(incomplete)) => incomplete,
             };
             if round_count == MAX_EVIDENCE_ROUNDS {
                 return Err(FederationError::EvidenceUnavailable(requests[0].id));
@@ -279,8 +298,8 @@ impl Context {
     }
 
     /// Leaves one item per entry. A body that does not match its event becomes `None`.
-    fn check_bodies(&self, deliveries: Vec<&mut VerifiedDelivery>, policy: SignaturePolicy) {
-        let mut unchecked = Vec::new();
+    fn check_bodies(&self, deliveries: &mut [VerifiedDelivery], policy: SignaturePolicy) {
+        let mut unchecked = Vec::with_capacity(deliveries.len());
         for VerifiedDelivery { run, bodies, .. } in deliveries {
             let entries = run.commits.iter().flat_map(|commit| commit.get_entries());
             bodies.resize(entries.clone().count(), None);

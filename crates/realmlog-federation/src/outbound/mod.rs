@@ -6,7 +6,6 @@ mod publisher;
 mod relay;
 mod relay_duties;
 mod relay_plan;
-mod sibling_readers;
 mod siblings;
 mod streams;
 

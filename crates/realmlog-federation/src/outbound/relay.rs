@@ -137,7 +137,7 @@ impl Context {
     pub fn is_in_relay_tree(&self, realm: &RealmId) -> bool {
         let has_duty =
             |station| self.outbound.state.lock().duties.list_targets(&station, realm).is_some();
-        self.live_runs.is_relayed(realm) || self.get_mirrored_station(realm).is_some_and(has_duty)
+        self.intake.is_relayed(realm) || self.get_mirrored_station(realm).is_some_and(has_duty)
     }
 
     /// Returns whether `organization` receives `realm` from this node as part of a relay tree.
@@ -161,7 +161,7 @@ impl Context {
         }
         if state.duties.has_station(&member) {
             state.duties.withdraw_station(&member, self.get_received_position());
-            self.intake_queue.request_batch();
+            self.intake.request_batch();
         }
         // If both ends dial at once, one session replaces the other.
         if !is_reconnecting(state.first_session_at) {
@@ -262,15 +262,12 @@ impl Context {
         targets.retain(|target| self.transport.directory().get_organization(target).is_some());
         let mut state = self.outbound.state.lock();
         state.duties.assign_targets(sender, realm, targets, self.get_received_position());
-        self.intake_queue.set_relayed_station(Link::Organization(sender), true);
-        self.intake_queue.request_batch();
+        self.intake.set_relayed_station(Link::Organization(sender), true);
+        self.intake.request_batch();
     }
 
     fn get_received_position(&self) -> IntakePosition {
-        IntakePosition {
-            push_count: self.intake_queue.count_received_pushes(),
-            time: Instant::now(),
-        }
+        IntakePosition { push_count: self.intake.count_received_pushes(), time: Instant::now() }
     }
 
     /// Stops relaying to withdrawn targets, now that the intake has processed `push_count` frames.
@@ -280,7 +277,7 @@ impl Context {
             |station, realm: &RealmId| self.has_unmet_claim(realm, Link::Organization(station));
         let mut state = self.outbound.state.lock();
         for station in state.duties.complete_withdrawals(processed, is_pending) {
-            self.intake_queue.set_relayed_station(Link::Organization(station), false);
+            self.intake.set_relayed_station(Link::Organization(station), false);
         }
     }
 

@@ -6,12 +6,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use realmlog_ledger::{AppliedBatch, LedgerBatch};
 use realmlog_protocol::encode;
+use realmlog_transport::{Channel, Link, Priority, create_frame_handler};
 
-use super::sibling_readers::SiblingReaders;
 use crate::context::Context;
 use crate::evidence::SharedObject;
+use crate::intake::Input;
 use crate::wire::{AnnouncedHead, ByteMessage, HeadsKind, Message, MessageBuffer};
 
+/// An empty frame from a follower that has readers.
+const READER_CHANNEL: Channel = Channel::new(34, Priority::High);
 /// A frame of this size stays in the CPU's cache until it is encrypted.
 const FRAME_TARGET_BYTES: usize = 192 << 10;
 const MAX_OBJECTS_PER_MESSAGE: usize = 512;
@@ -26,12 +29,26 @@ struct PendingCopies {
 #[derive(Default)]
 pub(crate) struct SiblingOutbox {
     pending: Mutex<PendingCopies>,
-    pub readers: SiblingReaders,
     /// Whether the mirror has commits from one sibling that the others have not been told of.
     has_unannounced_commits: AtomicBool,
 }
 
 impl Context {
+    pub fn register_reader_handler(self: &Arc<Self>) {
+        let handler = create_frame_handler(self, |context, session, _| {
+            context.send_intake_input(Input::ReaderReport(session.link()));
+            session.start_flush();
+        });
+        self.transport.register_internal(READER_CHANNEL, handler);
+    }
+
+    /// Asks the gateway to send its copies without delay for the next seconds.
+    pub fn report_reader(&self) {
+        if let Some(gateway) = self.transport.gateway().filter(|_| !self.is_gateway()) {
+            let _ = self.transport.send(Link::Sibling(gateway), READER_CHANNEL, &[]);
+        }
+    }
+
     /// Queues `objects` for the next copy of runs, or the next maintenance interval.
     pub fn copy_evidence_to_siblings(&self, objects: impl Iterator<Item = SharedObject>) {
         if !self.list_sibling_links().is_empty() {
@@ -70,7 +87,7 @@ impl Context {
 
     /// Sends what was applied outside the intake to siblings and relay targets, on the next tick.
     pub fn request_forwarding(&self) {
-        self.intake_queue.request_batch();
+        self.intake.request_batch();
     }
 
     pub fn flush_sibling_outbox(self: &Arc<Self>) {
@@ -94,7 +111,8 @@ impl Context {
 
     fn send_to_siblings(self: &Arc<Self>, payload: &[u8]) {
         for link in self.list_sibling_links() {
-            let delay = self.siblings.readers.get_copy_delay(link);
+            let delay =
+                self.intake.access_machine(|machine, now| machine.get_copy_delay(link, now));
             if let Some(stream) = self.outbound.state.lock().streams.get_mut(&link) {
                 stream.send_payload_lazily(payload, delay);
                 self.detect_overflow(stream);

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use realmlog_engine::pacer::Pacer;
 use realmlog_ledger::RedactionChainHash;
 use realmlog_protocol::{RealmId, Rejection, reject};
-use realmlog_transport::Pacer;
 
 use super::floor_file::{FloorFile, FloorRecord, Header};
 use crate::node::Node;

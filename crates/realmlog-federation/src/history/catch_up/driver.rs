@@ -13,6 +13,7 @@ use tokio::time::sleep_until;
 use super::machine::{Action, FailureKind, Input, Observation, PullFailure, PullRoute};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
+use crate::intake;
 use crate::wire::{HeadsKind, Message, Request, Response};
 
 /// How long pushed runs may wait for evidence before their commits are pulled as well.
@@ -42,9 +43,9 @@ impl Context {
             }
             let mut buffered_number = None;
             if pull.is_none() {
-                self.intake_queue.apply_received_copies().await;
-                self.intake_queue.wait_for_received_pushes().await;
-                buffered_number = self.reorder_buffer.wait_for_gap_end(&realm).await;
+                self.apply_received_copies().await;
+                self.wait_for_received_pushes().await;
+                buffered_number = self.intake.wait_for_gap_end(&realm).await;
             }
             let observe = || self.observe_realm(&realm, buffered_number);
             let (actions, is_idle) = self.catch_up.send_observation(&realm, observe);
@@ -62,7 +63,9 @@ impl Context {
                         self.send_message(station, &Message::BypassRelay(realm));
                     }
                     Action::RequestHeads(source) => self.inbound.forget_cursor(source),
-                    Action::DiscardBufferedRuns => self.discard_unclaimed_runs(&realm),
+                    Action::DiscardBufferedRuns => {
+                        self.send_intake_input(intake::Input::CatchUpEnded(realm))
+                    }
                     Action::ObserveAt(_) | Action::ReleaseSource(_) => {}
                 }
             }
@@ -79,7 +82,7 @@ impl Context {
             false => EVIDENCE_TIMEOUT,
         };
         // Read before the head, so that a run that has got its evidence is seen in one of them.
-        let waiting_number = self.live_runs.get_first_waiting_number(realm);
+        let waiting_number = self.intake.get_first_waiting_number(realm);
         let head = self.ledgers.mirror.get_head(realm);
         let next_number = head.map_or(0, |head| head.number + 1);
         let is_waiting_for_evidence = waiting_number.is_some_and(|number| number <= next_number);
@@ -96,7 +99,7 @@ impl Context {
             members,
             governed_number: governed_head.map(|head| head.number),
             buffered_number: buffered_number.into_iter().chain(waiting_number).min(),
-            pulled_number: self.reorder_buffer.get_last_pulled_number(realm),
+            pulled_number: self.intake.get_last_pulled_number(realm),
             evidence_timeout: is_waiting_for_evidence.then_some(evidence_timeout),
             is_relay_delay_expected: large_resolutions.has_recent_miss(realm),
             is_stopped: self.get_stop_condition(realm).is_some(),

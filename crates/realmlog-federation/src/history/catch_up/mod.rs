@@ -269,7 +269,7 @@ impl Context {
         if !self.catch_up.list_claimants(realm).into_iter().any(is_credible) {
             return None;
         }
-        let is_waiting_for_evidence = self.live_runs.is_waiting_for_evidence(realm);
+        let is_waiting_for_evidence = self.intake.get_first_waiting_number(realm).is_some();
         let applied_commit_count = head.map_or(0, |head| head.number + 1);
         let event_count = head.map_or(0, |head| head.event_count);
         let state = self.catch_up.0.lock();

@@ -15,7 +15,7 @@ const MAX_COMMITS_BEHIND: u64 = 4_096;
 
 /// The hashes of consecutive commits.
 #[derive(Clone)]
-pub(super) struct CommitRange {
+pub struct CommitRange {
     pub first_number: u64,
     pub hashes: Arc<[Hash]>,
 }
@@ -32,7 +32,7 @@ impl CommitRange {
 }
 
 #[derive(Default)]
-pub(super) struct VerifiedCommits {
+pub struct VerifiedCommits {
     ranges: HashMap<RealmId, Vec<CommitRange>>,
     commit_count: usize,
 }

@@ -8,8 +8,8 @@ const BURST_BUDGET: Duration = Duration::from_millis(50);
 /// A token bucket. Once it is empty, each batch delays the next by its cost, up to a maximum.
 #[derive(Clone, Copy, Debug)]
 pub struct Pacer {
-    /// The instant at which the bucket is full again.
-    refilled_at: Instant,
+    /// The instant at which the bucket is full again. `None` before the first batch.
+    refilled_at: Option<Instant>,
     unit_cost: Duration,
     max_interval: Duration,
 }
@@ -17,23 +17,24 @@ pub struct Pacer {
 impl Pacer {
     /// Creates a pacer that sustains one unit of work per `unit_cost` without delay.
     pub fn new(unit_cost: Duration, max_interval: Duration) -> Self {
-        Self { refilled_at: Instant::now(), unit_cost, max_interval }
+        Self { refilled_at: None, unit_cost, max_interval }
     }
 
     /// Returns how long after `now` the next batch is due.
     pub fn compute_delay(&self, now: Instant) -> Duration {
-        self.refilled_at.saturating_duration_since(now + BURST_BUDGET)
+        self.refilled_at.unwrap_or(now).saturating_duration_since(now + BURST_BUDGET)
     }
 
     /// Charges a batch of `unit_count` units that started at `now`, plus one for the batch itself.
     pub fn charge_batch(&mut self, now: Instant, unit_count: usize) {
         let cost = self.unit_cost * (unit_count.min(1 << 20) as u32 + 1);
         let limit = now + BURST_BUDGET + self.max_interval;
-        self.refilled_at = (self.refilled_at.max(now) + cost).min(limit);
+        self.refilled_at = Some((self.refilled_at.unwrap_or(now).max(now) + cost).min(limit));
     }
 }
 
 #[cfg(test)]
+#[expect(clippy::disallowed_methods, reason = "an Instant has no other constructor")]
 mod tests {
     use super::*;
 
