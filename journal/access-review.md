@@ -14,6 +14,9 @@ All 20 are fixed. Findings 12 and 18, the cached keys of 10, and the transferred
 | 12 | Every handler except MCP's outlives its request. That also closes the cancelled fetch of 10 |
 | 16 | The limit is per token, because the jobs of a CI matrix share a subject |
 
+A second review, also by reading, found four smaller faults in those fixes, which are fixed without tests of their own: `/ready` could queue tasks without a bound, a failed search for
+other persons left the user's own person live, `replace-key` skipped accounts without naming them, and any agent could start the search by name.
+
 ## High
 
 ### 1. Enrolment codes of the stolen key survive `replace-key`, and can take over any manually enrolled person

@@ -315,7 +315,10 @@ async fn import_account(
     let entry = new.store.read_account(&account.id).await?;
     match new.store.save_account(account, entry.value.as_ref(), entry.version).await {
         // Only a thief writes two accounts with one name or subject. That must not stop the revocation.
-        Err(error) if !error.status.is_server_error() => return Ok(None),
+        Err(error) if !error.status.is_server_error() => {
+            eprintln!("account {:?} is not copied: {error}", account.name);
+            return Ok(None);
+        }
         result => ensure!(result?, "account {} has changed", account.id),
     }
     let Some(grant) = grant.filter(|_| account.is_active()) else { return Ok(None) };
@@ -324,7 +327,10 @@ async fn import_account(
     copy_terms(&mut request, grant);
     match new.enroller.connection().issue_root_grants(root_key, vec![request]).await {
         // Such as a person who has been offboarded since the listing, or an invalid name.
-        Err(error) if is_final_error(&error) => Ok(None),
+        Err(error) if is_final_error(&error) => {
+            eprintln!("account {:?} gets no new key: {error}", account.name);
+            Ok(None)
+        }
         result => Ok(new
             .save_hosting_bundle(account.person, &result?[0])
             .await

@@ -78,9 +78,10 @@ impl Directory {
 
     /// Revokes each live person who has one of `addresses` as their name and has no account.
     /// An administrator has enrolled such a person beside the user's own.
-    pub async fn revoke_persons_without_account(&self, addresses: &[String]) -> Result<()> {
+    pub async fn revoke_persons_without_account(&self, addresses: Vec<String>) -> Result<()> {
+        let addresses = BTreeSet::from_iter(addresses);
         let mut persons = BTreeSet::new();
-        for address in addresses {
+        for address in &addresses {
             let (kind, name) = (Some(GrantKind::Person), Some(address.clone()));
             let query = GrantQuery { kind, name, ..GrantQuery::default() };
             let views = self.enroller.list_grants(query).await?.into_iter();

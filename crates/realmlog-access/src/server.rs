@@ -163,10 +163,10 @@ fn build_router(server: &'static Server) -> Router {
         .merge(oauth::build_router())
         .route_layer(middleware::from_fn_with_state(server, limit_requests));
     let mut router = unauthenticated
-        .route("/ready", get(check_readiness))
         .merge(console::build_router(server))
         .merge(scim::build_router(server))
-        .layer(middleware::from_fn(limit_duration));
+        .layer(middleware::from_fn(limit_duration))
+        .route("/ready", get(check_readiness));
     if server.config.mcp.is_some() {
         router = router.merge(mcp::build_router());
     }

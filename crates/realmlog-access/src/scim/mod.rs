@@ -169,12 +169,14 @@ async fn create_user(
     directory.adopt_enrolled_person(&mut account).await?;
     if !account.is_active() {
         directory.schedule_offboarding(&account).await?;
-        directory.revoke_persons_without_account(&account.list_addresses()).await?;
     }
     for _ in 0..MAX_WRITE_ATTEMPTS {
         let version = directory.store.read_account(&account.id).await?.version;
         if directory.store.save_account(&account, None, version).await? {
             server.apply_account(&account, true).await?;
+            if !account.is_active() {
+                directory.revoke_persons_without_account(account.list_addresses()).await?;
+            }
             let body = build_response(server.format_user(&account, &projection));
             return Ok((StatusCode::CREATED, [(LOCATION, server.build_user_url(&account))], body)
                 .into_response());
@@ -206,6 +208,12 @@ async fn patch_user(
 }
 
 async fn delete_user(server: State, Path(id): Path<String>) -> Result<StatusCode> {
+    // The deactivation needs the addresses that the deletion removes, also when it is repeated.
+    let deactivate = |account: &mut Account| {
+        account.state = AccountState::Inactive;
+        Ok(())
+    };
+    server.update_user(&id, deactivate).await?;
     let delete = |account: &mut Account| {
         (account.state, account.subject, account.external_id) = (AccountState::Deleted, None, None);
         account.profile.clear();
@@ -250,17 +258,14 @@ impl Server {
                 }
                 _ => {}
             }
-            if !account.is_active() {
-                // This precedes the write, because a deletion removes the addresses.
-                let mut addresses = [previous.list_addresses(), account.list_addresses()].concat();
-                addresses.sort();
-                addresses.dedup();
-                directory.revoke_persons_without_account(&addresses).await?;
-            }
             if account == previous
                 || directory.store.save_account(&account, Some(&previous), entry.version).await?
             {
                 self.apply_account(&account, account.name != previous.name).await?;
+                if account.state == AccountState::Inactive {
+                    let addresses = [previous.list_addresses(), account.list_addresses()].concat();
+                    directory.revoke_persons_without_account(addresses).await?;
+                }
                 return Ok(account);
             }
         }

@@ -221,6 +221,8 @@ async fn list_grants(
 ) -> Result<Json<GrantPage>> {
     let limit = resolve_limit(query.limit)?;
     let time = reader.authorize(&state).await?.get_time();
+    let can_search = query.name.is_none() || reader.is_administrator();
+    require!(can_search, Forbidden, "only an administrator can search grants by name");
     let candidate_limit = if query.name.is_some() { usize::MAX } else { limit };
     let (basis, mut grants) = state.station.read_control_state(|control| {
         (get_basis(control), select_grants(control, &reader, &query, time, candidate_limit))

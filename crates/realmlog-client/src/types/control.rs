@@ -198,7 +198,7 @@ pub struct GrantQuery {
     /// Only this person's grants and those of their agents.
     #[param(value_type = Option<String>)]
     pub person: Option<PersonId>,
-    /// Only the grants with this name, ignoring ASCII case.
+    /// Only the grants with this name, ignoring ASCII case. Needs an administrator.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
     /// The `next` value of the previous page.
