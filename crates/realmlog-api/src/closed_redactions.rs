@@ -66,7 +66,7 @@ impl RealmSource<'_> {
     /// Fails with `invalid_cursor` if `cursor` is a redaction's cursor and the realm is not closed.
     pub fn check_redaction_cursor(&self, cursor: Option<Cursor>) -> Result<()> {
         let Some(cursor) = cursor.filter(is_redaction_cursor) else { return Ok(()) };
-        let is_closed = self.ledger.read_membership(&self.realm, |state| state.is_closed());
+        let is_closed = self.ledger.is_closed(&self.realm);
         require!(is_closed == Some(true), InvalidCursor, "cursor {cursor} is out of range");
         Ok(())
     }

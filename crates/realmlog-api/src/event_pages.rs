@@ -98,7 +98,7 @@ impl RealmSource<'_> {
         circles: &HashSet<CircleId>,
     ) -> Result<()> {
         let last_commit = page.head.commit_number;
-        let is_closed = self.ledger.read_membership(&self.realm, |state| state.is_closed());
+        let is_closed = self.ledger.is_closed(&self.realm);
         if is_closed != Some(true) || self.ledger.get_commit_count(&self.realm) != last_commit + 1 {
             return Ok(());
         }

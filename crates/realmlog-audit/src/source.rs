@@ -156,9 +156,9 @@ impl AuditSource<'_> {
     /// Signs commit `number` if this node's station committed it, or else reads its certificate.
     fn obtain_certificate(&self, number: u64, hash: Hash) -> Result<CommitCertificate, Rejection> {
         let governed = &self.ledgers.governed;
-        let station = governed.read_state(&self.realm, |state| state.find_station_at(number));
+        let station = governed.find_station_at(&self.realm, number);
         let header = governed.read_commit_header(&self.realm, number).map_err(reject_storage)?;
-        let is_own = station.flatten() == Some(self.organization)
+        let is_own = station == Some(self.organization)
             && header.is_some_and(|header| header.compute_hash() == hash);
         let certificate = match is_own {
             true => (self.certify)(hash),

@@ -49,8 +49,7 @@ impl Context {
         self.ledgers.select_ledger(&realm).is_some_and(|ledger| {
             ledger.get_head(&realm).is_some_and(|head| head.number > number)
                 && ledger.get_last_visible_commit(&realm, caller) >= Some(number)
-                && ledger.read_membership(&realm, |state| state.find_station_at(number))
-                    == Some(Some(*caller))
+                && ledger.find_station_at(&realm, number) == Some(*caller)
                 && has_transfer()
         })
     }
@@ -69,8 +68,7 @@ impl Context {
 
     fn is_final_transfer(&self, ledger: &Ledger, head: &RealmHead) -> bool {
         !ledger.has_current_organization(&head.realm, &self.organization)
-            && ledger.read_membership(&head.realm, |state| state.find_station_at(head.number))
-                == Some(Some(self.organization))
+            && ledger.find_station_at(&head.realm, head.number) == Some(self.organization)
     }
 
     fn has_mirrored_bodies(&self, realm: &RealmId) -> bool {

@@ -128,7 +128,7 @@ impl Context {
                 // The governed ledger never gets ahead in a closed realm.
                 let is_final = || {
                     head.number == mirrored.number
-                        && self.ledgers.governed.read_state(&head.realm, |state| state.is_closed()) == Some(true)
+                        && self.ledgers.governed.is_closed(&head.realm) == Some(true)
                 };
                 let is_obsolete = || match self.is_collecting_claims(&head.realm) {
                     Some(true) => false,

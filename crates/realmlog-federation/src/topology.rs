@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_ledger::AppliedBatch;
-use realmlog_protocol::{OrganizationId, RealmId, RealmSettings};
+use realmlog_ledger::{AppliedBatch, RealmOrganizations};
+use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_transport::Link;
 
 use crate::context::Context;
@@ -171,20 +171,14 @@ impl Context {
         // Held throughout, so that an older state never overwrites a newer one.
         let mut audiences = self.topology.audiences.lock();
         let Some(ledger) = self.ledgers.select_ledger(realm) else { return };
-        let members = ledger.read_membership(realm, |state| {
-            let RealmSettings { station, tenure_start, .. } = *state.get_settings()?;
-            Some((
-                station,
-                tenure_start,
-                state.list_organizations().copied().chain([station]).collect::<Vec<_>>(),
-            ))
-        });
-        let Some((station, tenure_start, mut organizations)) = members.flatten() else { return };
+        let Some(RealmOrganizations { station, tenure_start, mut organizations }) =
+            ledger.get_organizations(realm)
+        else {
+            return;
+        };
         let mut indexes = PeerSet::default();
         organizations
             .retain(|id| self.register_peer(*id).map(|index| indexes.insert(index)).is_some());
-        organizations.sort_unstable();
-        organizations.dedup();
         audiences
             .insert(*realm, Arc::new(Audience { station, tenure_start, organizations, indexes }));
     }

@@ -227,7 +227,9 @@ impl Content {
         if realm.get_loaded_state().is_none() {
             let state = read_snapshot(&self.store, &(REALM_STATE_NAMESPACE, *id.as_bytes()))?;
             let build_error = || self.build_corruption_error(format!("realm {id} has no state"));
-            realm.state = ResidentState::Loaded(state.ok_or_else(build_error)?);
+            let state: Box<RealmState> = state.ok_or_else(build_error)?;
+            realm.summary.is_closed = Some(state.is_closed());
+            realm.state = ResidentState::Loaded(state);
         }
         if let ResidentState::Loaded(state) = &mut realm.state
             && let Err(rejection) = state.apply_delta(&realm.state_delta)

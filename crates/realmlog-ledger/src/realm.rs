@@ -105,10 +105,13 @@ pub(crate) struct RealmSummary {
     /// That of the state, which need not be loaded for it. [`SavedSummary`] holds it.
     #[borsh(skip)]
     pub generation: Generation,
+    /// Likewise. `None` in a summary of 0.3.0 or earlier, until the state is loaded.
+    #[borsh(skip)]
+    pub is_closed: Option<bool>,
 }
 
-/// A realm's summary and member fingerprints in a checkpoint. A generation follows them unless it is
-/// the original one.
+/// A realm's summary and member fingerprints in a checkpoint. Since 0.4.0, its generation and
+/// `is_closed` follow them.
 pub(crate) struct SavedSummary {
     pub summary: RealmSummary,
     pub members: Vec<u64>,
@@ -119,7 +122,7 @@ impl BorshDeserialize for SavedSummary {
         let (mut summary, members) = <(RealmSummary, _)>::deserialize_reader(reader)?;
         let mut suffix = Vec::new();
         if reader.read_to_end(&mut suffix)? > 0 {
-            summary.generation = borsh::from_slice(&suffix)?;
+            (summary.generation, summary.is_closed) = borsh::from_slice(&suffix)?;
         }
         Ok(Self { summary, members })
     }
@@ -242,6 +245,7 @@ impl Realm {
             && let ResidentState::Loaded(state) = &mut self.state
         {
             self.summary.generation = state.get_generation();
+            self.summary.is_closed = Some(state.is_closed());
             if state.take_organization_change()
                 && let Some(settings) = state.get_settings()
             {
@@ -274,10 +278,7 @@ impl Realm {
 impl RealmSummary {
     /// Returns the encoding of a [`SavedSummary`].
     pub fn encode_with_members(&self, members: &[u64]) -> Vec<u8> {
-        match self.generation.is_original() {
-            true => encode(&(self, members)),
-            false => encode(&(self, members, self.generation)),
-        }
+        encode(&(self, members, self.generation, self.is_closed))
     }
 
     fn copy_organizations(&mut self, state: &RealmState) {

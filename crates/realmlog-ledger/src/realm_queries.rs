@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use realmlog_core::RealmState;
 use realmlog_protocol::{
-    BatchSignature, CommitCertificate, EvidenceId, Generation, Hash, Identity, OrganizationId,
-    RealmId, Signature, StateKey, StateProof,
+    BatchSignature, CommitCertificate, EvidenceId, Hash, Identity, OrganizationId, RealmId,
+    Signature, StateKey, StateProof,
 };
 
 use crate::changes::ChangeCursor;
@@ -13,7 +13,7 @@ use crate::error::{LedgerError, Result};
 use crate::history::LedgerHistory;
 use crate::keys::hash_identity;
 use crate::ledger::Ledger;
-use crate::realm::{Realm, RealmHead, RealmUsage, ResidentState};
+use crate::realm::{Realm, RealmHead, ResidentState, SharedRealm};
 
 impl Ledger {
     /// Returns the head of `realm`, or `None` if the ledger has no commit of it. It does not wait
@@ -25,18 +25,6 @@ impl Ledger {
     /// Returns the number of the next commit of `realm`, which is 0 if this ledger lacks it.
     pub fn get_commit_count(&self, realm: &RealmId) -> u64 {
         self.get_head(realm).map_or(0, |head| head.number + 1)
-    }
-
-    /// Returns the generation of the last succession in the log of `realm`. It loads no state.
-    pub fn get_generation(&self, realm: &RealmId) -> Option<Generation> {
-        let generation =
-            self.shared.lock_content().inspect_realm(realm, |realm| realm.summary.generation);
-        generation.filter(|generation| !generation.is_original())
-    }
-
-    /// Returns the log bytes of `realm`.
-    pub fn get_realm_usage(&self, realm: &RealmId) -> Option<RealmUsage> {
-        self.shared.lock_content().inspect_realm(realm, |realm| realm.summary.usage)
     }
 
     /// Calls `read` with the state of `realm`, which blocks the realm's writer meanwhile. `read`
@@ -102,6 +90,16 @@ impl Ledger {
     /// Returns the number of realms.
     pub fn get_realm_count(&self) -> usize {
         self.shared.lock_content().realms.read().len()
+    }
+
+    /// Returns the number of realms whose state is in memory.
+    pub fn count_loaded_states(&self) -> usize {
+        let realms = self.shared.lock_content().list_realms();
+        // A realm that is locked has a writer, which needs its state.
+        let is_loaded = |realm: &&SharedRealm| {
+            realm.try_read().is_none_or(|realm| realm.get_loaded_state().is_some())
+        };
+        realms.iter().filter(is_loaded).count()
     }
 
     /// Lists the heads of all realms, in no particular order.

@@ -87,6 +87,7 @@ impl Metrics {
         let federation_gauges = json!({
             "governed_realms": node.ledgers.governed.get_realm_count(),
             "mirrored_realms": node.ledgers.mirror.get_realm_count(),
+            "loaded_realm_states": node.ledgers.governed.count_loaded_states() + node.ledgers.mirror.count_loaded_states(),
             "stopped_realms": federation.stopped_realm_count,
             "stalled_realms": node.stalls.count_realms(),
             "refused_histories": federation.refused_histories.len(),

@@ -236,8 +236,7 @@ impl AllRealmsStream {
 
     fn is_closed(&self, realm: &RealmId) -> bool {
         let ledger = self.api.ledgers.select_ledger(realm);
-        ledger.and_then(|ledger| ledger.read_membership(realm, |state| state.is_closed()))
-            == Some(true)
+        ledger.and_then(|ledger| ledger.is_closed(realm)) == Some(true)
     }
 
     fn may_read_closed_realm(&self) -> bool {

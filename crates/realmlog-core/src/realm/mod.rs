@@ -61,6 +61,15 @@ struct Candidate<'a> {
     timestamp: Timestamp,
 }
 
+/// Returns the station of the one of `tenures`, oldest first, that includes `commit_number`.
+pub fn find_tenure_station(
+    tenures: &[(u64, OrganizationId)],
+    commit_number: u64,
+) -> Option<OrganizationId> {
+    let started_count = tenures.partition_point(|(start, _)| *start <= commit_number);
+    tenures[..started_count].last().map(|(_, station)| *station)
+}
+
 impl RealmState {
     /// Returns the state before commit 0.
     pub fn new(realm: RealmId) -> Self {
@@ -108,8 +117,7 @@ impl RealmState {
 
     /// Returns the station whose certificates count for `commit_number`, as far as this log shows.
     pub fn find_station_at(&self, commit_number: u64) -> Option<OrganizationId> {
-        let started_count = self.tenures.partition_point(|(start, _)| *start <= commit_number);
-        self.tenures[..started_count].last().map(|(_, station)| *station)
+        find_tenure_station(&self.tenures, commit_number)
     }
 
     /// Returns the number of the last commit that changed settings, circles, members or the generation.

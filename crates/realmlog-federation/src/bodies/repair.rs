@@ -198,7 +198,7 @@ impl Context {
     /// Returns the station of commit `number`, which holds every body through it that is not gone.
     /// Its successor does only once it has certified a commit.
     fn find_body_authority(&self, realm: &RealmId, number: u64) -> Option<OrganizationId> {
-        self.ledgers.mirror.read_membership(realm, |state| state.find_station_at(number))?
+        self.ledgers.mirror.find_station_at(realm, number)
     }
 
     /// Fetches the bodies of `plan` from `station`, and marks those that it lacks as gone.

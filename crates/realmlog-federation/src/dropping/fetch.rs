@@ -357,9 +357,8 @@ impl Context {
         self.resolve_certificates(link, realm, &[certificate.station_certificate], &[]).await?;
         let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
         let certifier = verifier.verify_certificate(commit_hash, certificate).ok();
-        let station =
-            self.ledgers.mirror.read_membership(&realm, |state| state.find_station_at(number));
-        match certifier.filter(|key| Some(key.organization) == station.flatten()) {
+        let station = self.ledgers.mirror.find_station_at(&realm, number);
+        match certifier.filter(|key| Some(key.organization) == station) {
             Some(key) => Ok(!self.key_epochs.is_conflicting(&key)),
             None => Err(FederationError::InvalidResponse(format!(
                 "commit {number} has an invalid certificate"

@@ -129,7 +129,7 @@ impl Context {
         }
         let mirror = &self.ledgers.mirror;
         let is_incomplete = || mirror.get_closed_redactions(&realm).count < expected.count;
-        if mirror.read_membership(&realm, |state| state.is_closed()) != Some(true) {
+        if mirror.is_closed(&realm) != Some(true) {
             return;
         }
         for link in [self.list_sibling_links(), self.list_fallback_sources(&realm)].concat() {
@@ -196,7 +196,7 @@ impl Context {
         realm: RealmId,
         first_index: u64,
     ) -> Result<u64> {
-        let is_closed = self.ledgers.mirror.read_membership(&realm, |state| state.is_closed());
+        let is_closed = self.ledgers.mirror.is_closed(&realm);
         if is_closed != Some(true) {
             return Err(FederationError::Unavailable);
         }

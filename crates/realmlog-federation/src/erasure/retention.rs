@@ -79,7 +79,7 @@ impl Context {
     /// messages, each until the end of its tenure.
     pub fn find_expiry_cutoff(&self, realm: &RealmId) -> Timestamp {
         let mirror = &self.ledgers.mirror;
-        let tenures = mirror.read_membership(realm, |state| state.list_tenures().to_vec());
+        let tenures = mirror.list_tenures(realm);
         let tenures = tenures.unwrap_or_default();
         let cutoffs = tenures.iter().enumerate().map(|(index, (_, station))| {
             let end_time = tenures.get(index + 1).map_or(Timestamp::MAX, |(next_start, _)| {

@@ -46,8 +46,7 @@ impl Context {
         let find_station = || {
             let number = self.get_last_visible_commit(realm, caller)?;
             let ledger = self.ledgers.select_ledger(realm)?;
-            let station =
-                ledger.read_membership(realm, |state| state.find_station_at(number))??;
+            let station = ledger.find_station_at(realm, number)?;
             (station != self.organization && !ledger.has_current_organization(realm, caller))
                 .then_some(station)
         };
@@ -177,10 +176,8 @@ impl Context {
         // A removed organization needs a certificate of exactly its removal, which nobody may have
         // stored. Only the station of that commit can make one, also after it has released the realm.
         let mirror = &self.ledgers.mirror;
-        let station = mirror.read_membership(realm, |state| state.find_station_at(last_visible));
-        if last_visible + 1 < self.get_next_number(realm)
-            && station == Some(Some(self.organization))
-        {
+        let station = mirror.find_station_at(realm, last_visible);
+        if last_visible + 1 < self.get_next_number(realm) && station == Some(self.organization) {
             return Ok(mirror.read_page_to_certify(realm, &extended, oversized_run)?);
         }
         Ok(None)

@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
-use realmlog_core::RealmState;
 use realmlog_ledger::{AppliedBatch, AppliedRun, RealmHead};
 use realmlog_protocol::{KeyEpoch, OrganizationId, RealmId, Rejection, Transfer, reject};
 use tokio::sync::Notify;
@@ -145,9 +144,8 @@ impl Node {
         if known_tenure.is_some() && known_tenure == self.find_last_tenure(&realm) {
             return Ok(());
         }
-        let list_tenures = |state: &RealmState| state.list_tenures().to_vec();
         let ledger = self.ledgers.select_ledger(&realm);
-        let tenures = ledger.and_then(|ledger| ledger.read_membership(&realm, list_tenures));
+        let tenures = ledger.and_then(|ledger| ledger.list_tenures(&realm));
         let tenures = tenures.unwrap_or_else(|| vec![(0, station)]);
         self.observe_tenure(realm, tenures.last().map_or(0, |(start, _)| *start));
         let later_tenures = tenures
@@ -175,7 +173,7 @@ impl Node {
 
     fn find_last_tenure(&self, realm: &RealmId) -> Option<(u64, OrganizationId)> {
         let ledger = self.ledgers.select_ledger(realm)?;
-        ledger.read_membership(realm, |state| state.list_tenures().last().copied())?
+        ledger.list_tenures(realm)?.pop()
     }
 
     /// Returns whether reads of the realm of `head` wait for its station's answer.
@@ -213,8 +211,7 @@ impl Node {
     /// governs it without one and may have accepted it under a build that stores none. Such a build
     /// does not record its acceptance either.
     fn find_generation_source(&self, realm: &RealmId) -> Option<OrganizationId> {
-        let read_tenures = |state: &RealmState| state.list_tenures().to_vec();
-        let tenures = self.ledgers.select_ledger(realm)?.read_membership(realm, read_tenures)?;
+        let tenures = self.ledgers.select_ledger(realm)?.list_tenures(realm)?;
         let ((_, station), former_tenures) = tenures.split_last()?;
         let former_stations = former_tenures.iter().map(|(_, station)| *station);
         let source = former_stations.rev().find(|id| {

@@ -190,9 +190,9 @@ impl Machine {
     ) -> Result<(), LedgerError> {
         let CommitHeader { realm, number, .. } = *header;
         self.put_generations(batch, vec![(realm, generation)])?;
-        let station = self.ledger.read_membership(&realm, |state| state.find_station_at(number));
+        let station = self.ledger.find_station_at(&realm, number);
         let mut headers = read_succession_headers(&self.ledger, realm)?;
-        if station.flatten() != Some(self.organization) || headers.contains(header) {
+        if station != Some(self.organization) || headers.contains(header) {
             return Ok(());
         }
         headers.push(*header);

@@ -16,7 +16,6 @@ use foldhash::HashSet;
 use parking_lot::Mutex;
 use realmlog_archive::{ArchiveError, Catalog, DamageSkip, LaterVolume, Recoverer, SkippedErrors};
 use realmlog_consensus::Priority;
-use realmlog_core::RealmState;
 use realmlog_protocol::{
     AuthorityCheckpoint, Entry, ErrorCode, EvidenceId, EvidenceObject, GrantId, KeyEpoch, RealmId,
     Rejection, decode, encode, reject, require,
@@ -445,7 +444,7 @@ impl Node {
         entries.retain(|entry| governed.get_head(&entry.event.realm).is_some());
         for entry in entries {
             let (realm, ids) = (entry.event.realm, Vec::from_iter(entry.list_evidence_ids()));
-            if governed.read_membership(&realm, RealmState::is_closed) == Some(true)
+            if governed.is_closed(&realm) == Some(true)
                 && governed.list_missing_evidence(&ids).map_err(convert_ledger_error)?.is_empty()
             {
                 selected.push(entry);

@@ -13,7 +13,7 @@ use crate::node::Node;
 
 /// Returns the first commit number and the station of each tenure.
 pub(super) fn list_tenures(ledger: &Ledger, realm: &RealmId) -> Vec<(u64, OrganizationId)> {
-    ledger.read_membership(realm, |state| state.list_tenures().to_vec()).unwrap_or_default()
+    ledger.list_tenures(realm).unwrap_or_default()
 }
 
 impl Node {

@@ -2,7 +2,6 @@
 
 use foldhash::HashSet;
 use realmlog_consensus::Priority;
-use realmlog_core::RealmState;
 use realmlog_protocol::{RealmId, Rejection, reject};
 use realmlog_transport::NodeId;
 
@@ -21,7 +20,7 @@ impl Node {
         let (governed, peers) = (&self.ledgers.governed, self.get_peers()?);
         if !self.is_governed_by_own_station(&realm)
             || !governed.has_current_organization(&realm, &node.organization)
-            || governed.read_membership(&realm, RealmState::is_closed) != Some(true)
+            || governed.is_closed(&realm) != Some(true)
         {
             return Ok(());
         }
