@@ -48,3 +48,8 @@ The rows of the first part are from the tick's policy, not measured one by one.
 
 So a pass on one such disk needs both at most about 5,000 fsyncs per second and less write-back. The disk also accounts for 28% of the servers' CPU time.
 Runs of 16 organizations show neither limit. Nodes with disks of their own meet neither, and have 30 ms to spare.
+
+## The question for many machines
+
+At the full size, commit p99 was 303 ms, against 119 on one machine without a disk. One machine cannot show whether 12 nodes that share a virtual disk, steal time, or the network between hosts adds that.
+The test is [100 organizations at the full size's rate for each](experiments/scale/consortium-100-same-rate.toml) on 24 servers of 8 cores, which is the same density, once on disk and once on tmpfs, with [a probe of each delay](experiments/commit-latency/probe_host.py) on every host.
