@@ -53,3 +53,16 @@ Runs of 16 organizations show neither limit. Nodes with disks of their own meet 
 
 At the full size, commit p99 was 303 ms, against 119 on one machine without a disk. One machine cannot show whether 12 nodes that share a virtual disk, steal time, or the network between hosts adds that.
 The test is [100 organizations at the full size's rate for each](experiments/scale/consortium-100-same-rate.toml) on 24 servers of 8 cores, which is the same density, once on disk and once on tmpfs, with [a probe of each delay](experiments/commit-latency/probe_host.py) on every host.
+
+The build is `63058801` without link-time optimization. One run each, with no violation. Neither passed.
+
+| Data on | Steal, cores: all; worst host | Deliveries per CPU-second | Commit p50; p99, ms | Delivery p99, ms | `fdatasync` p50; p99 | Wake-up delay p99 | Round trip between hosts p50; p99 |
+|---|---|---|---|---|---|---|---|
+| Disk | 21; 2.0 | 3,314 | 84; **161** | 196 | 0.5; 7 | 3.6 | 2.5; 22 |
+| tmpfs | 20; 3.6, on a generator | 3,694 | 92; **289** | 301 | 0.05; 0.2 | 4.4 | 2.4; 33 |
+
+**It is steal time, through the network between hosts, and not the disk.** Each second's commit p99 follows the worst host's steal time, with correlations of 0.72 and 0.76.
+A round trip's p99 was 6 to 25 ms on the hosts with the least steal time, and up to 132 ms on the one with the most. A commit makes four such round trips in series: to the signer's node, its barrier, to the station, and its Raft round.
+The hosts forward packets in user space, so a descheduled CPU delays all their traffic. The disk costs 10% of the servers' CPU time here.
+
+So a longer interval between proposals, which one shared disk needs, must depend on the fsync's latency: these hosts have no time to spare for it. Only fewer round trips in series, or asking both followers at once, can shorten this tail.
