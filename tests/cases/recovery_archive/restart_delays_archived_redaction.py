@@ -3,8 +3,6 @@
 No realm has a member in another organization, and the backup has the texts. `--control` does not restart or close.
 """
 
-from pathlib import Path
-
 from harness import (
     IS_CONTROL,
     create_archive_table,
@@ -21,15 +19,17 @@ from harness import (
 )
 
 
-def redact_and_wait_for_volume(realm, event_id, after_redaction=lambda: None):
-    manifests = set(Path("archive").rglob("*.manifest"))
-    run_cli("message", "redact", realm, event_id, "-c", "alpha")
+def is_redaction_archived(post_id):
+    """Only a redaction names its post. It is in a volume's commits, or for a closed realm in a manifest."""
+    paths = find_files_with("archive", bytes.fromhex(post_id))
+    return any(path.suffix in (".commits", ".manifest") and path.with_suffix(".manifest").exists() for path in paths)
+
+
+def redact_and_wait_for_volume(realm, post_id, after_redaction=lambda: None):
+    assert not is_redaction_archived(post_id)
+    run_cli("message", "redact", realm, post_id, "-c", "alpha")
     after_redaction()
-    wait_until(lambda: set(Path("archive").rglob("*.manifest")) - manifests, 60)
-
-
-def is_named_in_manifest(event_id):
-    return any(path.suffix == ".manifest" for path in find_files_with("archive", bytes.fromhex(event_id)))
+    wait_until(lambda: is_redaction_archived(post_id), 60)
 
 
 def run_scenario():
@@ -45,13 +45,7 @@ def run_scenario():
     redact_and_wait_for_volume(
         realms["restarted"], posts["restarted"], (lambda: None) if IS_CONTROL else node.restart_server
     )
-    if IS_CONTROL:
-        redact_and_wait_for_volume(realms["closed"], posts["closed"])
-    else:
-        # A round writes two manifests, so the next new one can be of the previous step.
-        assert not is_named_in_manifest(posts["closed"])
-        run_cli("message", "redact", realms["closed"], posts["closed"], "-c", "alpha")
-        wait_until(lambda: is_named_in_manifest(posts["closed"]), 60)
+    redact_and_wait_for_volume(realms["closed"], posts["closed"])
 
     restore_backup(node, "before.backup")
     recover_station(node, "alpha")

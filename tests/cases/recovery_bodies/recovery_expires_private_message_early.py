@@ -20,7 +20,7 @@ from harness import (
     run_json,
 )
 
-RETENTION_SECONDS = 40
+RETENTION_SECONDS = 120
 STORAGE_TABLE = f'[storage]\ncheckpoint_interval_seconds = 1\nmessage_retention = "{RETENTION_SECONDS}s"\n'
 
 

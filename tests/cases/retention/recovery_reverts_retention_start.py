@@ -22,7 +22,7 @@ from harness import (
     wait_until,
 )
 
-RETENTION_SECONDS = 60
+RETENTION_SECONDS = 120
 
 
 def run_scenario():
@@ -33,7 +33,7 @@ def run_scenario():
     event_id = run_json("post", realm, "an old message", "-c", "alpha")["event_id"]
     node.run_command("station", "backup", "early.backup")
     node.restart_server(table)
-    time.sleep(RETENTION_SECONDS + 5)
+    time.sleep(RETENTION_SECONDS + 10)
     start_time = time.monotonic()
     node.restart_server(retention_table)
     retry_cli("post", realm, "AFTER-THE-CHANGES", "-c", "alpha")

@@ -52,7 +52,8 @@ def recover_with_failing_archive(removes_store):
     recover_station(node, "alpha", "--skip-archive", "--wait", 3, check=False)
     paths = wait_until(lambda: set(Path("archive").rglob("*.commits")) - old_paths, 60, "a new volume")
     if removes_store and not IS_CONTROL:
-        shutil.rmtree(next(Path("archive").iterdir()))
+        # The node is writing there, so only a rename removes all objects at once.
+        next(Path("archive").iterdir()).rename("lost-store")
     elif not IS_CONTROL:
         for path in paths:
             path.unlink()
