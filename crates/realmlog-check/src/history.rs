@@ -349,8 +349,10 @@ impl Recorder {
         self.add_record(Record::Failure { message });
     }
 
+    /// Ignores a closed standard error, at which `eprintln!` would panic in the middle of a fault.
     pub fn print_progress(&self, message: &str) {
-        eprintln!("{:7.2} s  {message}", self.started_at.elapsed().as_secs_f64());
+        let seconds = self.started_at.elapsed().as_secs_f64();
+        _ = std::io::stderr().write_all(format!("{seconds:7.2} s  {message}\n").as_bytes());
     }
 
     pub fn take_records(&self) -> Vec<Record> {

@@ -1,6 +1,6 @@
 //! Reports a failed command, with the stable exit statuses that `docs/cli.md` lists.
 
-use std::io;
+use std::io::{self, Write};
 
 use realmlog_client::{ClientError, Problem};
 use realmlog_protocol::{ErrorCode, Rejection, reject};
@@ -42,17 +42,19 @@ pub fn report_error(error: &anyhow::Error, secrets: &ArgumentSecrets, json: bool
         return ExitStatus::Failure as u8;
     }
     let message = secrets.redact_message(&format!("{error:#}"));
-    if json {
+    let line = if json {
         // The code is null for a local failure that has none.
         let code = find_rejection(error).map(|rejection| rejection.code);
         let mut document = json!({ "error": { "code": code, "message": message } });
         if let Some(index) = find_operation_index(error) {
             document["error"]["operation_index"] = index.into();
         }
-        eprintln!("{}", escape_json(&document.to_string()));
+        format!("{}\n", escape_json(&document.to_string()))
     } else {
-        eprintln!("error: {}", escape_lines(&message));
-    }
+        format!("error: {}\n", escape_lines(&message))
+    };
+    // `eprintln!` would panic at a closed standard error, and replace the exit status.
+    _ = io::stderr().write_all(line.as_bytes());
     let status = match error.downcast_ref() {
         Some(ClientError::InvalidResponse(_)) => ExitStatus::Failure,
         _ => find_rejection(error).map_or(ExitStatus::Failure, classify_rejection),

@@ -212,6 +212,11 @@ impl Kernel {
     }
 
     fn end_process(&mut self, id: ProcessId, wait_status: i32) {
+        if id == LAUNCHER_PROCESS {
+            // It has aborted, and no other thread can end the real process.
+            // SAFETY: `_exit` has no precondition.
+            unsafe { libc::_exit(128 + libc::WTERMSIG(wait_status)) };
+        }
         let process = self.processes.get_process(id);
         process.wait_status = Some(wait_status);
         for object in std::mem::take(&mut process.pid_descriptors) {

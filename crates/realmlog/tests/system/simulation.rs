@@ -1,11 +1,14 @@
 //! `realmlog check simulate`: one trace per seed, and no violation.
 
+use std::time::Duration;
+
 use futures::{StreamExt, stream};
 use serde_json::Value;
 
 use crate::support::Cli;
 
 const CONCURRENT_RUN_COUNT: usize = 2;
+const EXIT_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Runs the simulation, which fails on any violation, and returns its report.
 async fn run_simulation(cli: &Cli, arguments: &str) -> Value {
@@ -95,6 +98,17 @@ async fn repeated_restores_lose_only_commits_that_nobody_else_held() {
 #[tokio::test]
 async fn skipped_holder_keeps_its_commits_after_a_reopening() {
     run_own_episode("skipped_holder", &["lost_commits", "diverged_realms"]).await;
+}
+
+#[tokio::test]
+async fn simulation_exits_after_its_output_is_closed() {
+    let (cli, (reader, pipe)) = (Cli::new(), std::io::pipe().unwrap());
+    drop(reader);
+    let mut command =
+        cli.build_command("check simulate --organizations 3 --duration 1 --kinds kill");
+    let exit = command.stdout(pipe.try_clone().unwrap()).stderr(pipe).status();
+    let status = tokio::time::timeout(EXIT_TIMEOUT, exit).await.unwrap().unwrap();
+    assert_eq!(status.code(), Some(1));
 }
 
 #[tokio::test]
