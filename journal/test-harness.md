@@ -72,3 +72,15 @@ Three of 651 cases failed in one run, and I took them for timeouts. Two were bug
 once the harness reported the command's error, and [a log segment that used the room of removals](bugs/segment-uses-removal-room.md). The third started its clients inside the lifetime of an 8 s grant.
 
 Runs beside other builds say little: at a load of 160 to 500, with hundreds of processes waiting for the disk, about 20 tests failed, nearly all by a timeout.
+
+Five cases had races of their own. None of them showed a bug of the product.
+
+| Case | Race | Replacement |
+|---|---|---|
+| `restart_delays_archived_redaction` | Any new manifest ended a wait, and a round writes two | It waits for a complete volume that names its own post |
+| `store_lost_after_import_blocks_report` | It deleted a directory in which the node was writing. No other case deletes a running node's archive | One rename |
+| `old_basis_stalls_mirror` | 300,000 posts had to end before the CLI renewed its basis, after 60 s | It signs the event itself. The member fetches 203 dropped blocks, against 216 before |
+| `recovery_expires_private_message_early`, `recovery_reverts_retention_start` | A recovery of about 25 and 45 s had to end within a retention of 40 and 60 s | Both periods are 120 s, and the message is still older than one period |
+
+`check simulate` once ran for 25 minutes after its parent had been killed. Reporting the closed pipe panicked, the hook of a simulated node aborted the launcher, and the simulated kernel then looked for a runnable thread without end.
+I first blamed the progress lines, which panicked too, and changing only those left the loop.
