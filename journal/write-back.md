@@ -38,3 +38,19 @@ Applying, reads and intake take none of them, and a stall in two runs at once po
 | A shutdown, which fails after 20 s | A checkpoint in progress, then its own | 60 s |
 
 The sync after a proof stays paced. The verdict takes effect and spreads without it, and a dishonest station could otherwise force a burst every 5 s.
+
+## The sync before an erasure
+
+The erasure pass synced a whole mirror every 10 s once a redaction was queued, so that no power loss could leave an erased body without its redaction.
+With 1% of redactions that is every pass on every node, and on one shared disk it [raised commit p99](commit-latency.md) from about 125 to 250 ms.
+
+| Option | Verdict |
+|---|---|
+| Erase without the sync | After a power loss the body would read as `gone` until the redaction is fetched again, which the history checker counts as a wrong answer |
+| The same, and a mirror reports every erased body as `redacted` | Wrong: retention also erases single bodies, and its cutoff is unknown just after a start |
+| Erase only what a checkpoint covers | An erasure could take 100 s instead of 10 |
+| **List the bodies in a small synced file** | Chosen. It costs two fsyncs per pass, and only explains erasures, so a stale or damaged list cannot destroy a body |
+
+A mirror with at most 2 MiB since its checkpoint still syncs, as does one that erases a record value: the power loss could make that value current again.
+
+**This moves the write-back and does not reduce it.** The same bytes reach the disk at the next checkpoint, within 60 s, so a run that is shorter than that shows more of a gain than a long one.

@@ -62,6 +62,9 @@ impl RealmReader<'_> {
                 return Ok(None);
             }
             match filter_local(self.reader.read_body(&location)) {
+                Ok(Some(None)) | Err(_) if self.content.store.has_lost_redaction(&location) => {
+                    return Ok(Some(BodyStatus::Redacted));
+                }
                 Ok(Some(bytes)) => {
                     return Ok(bytes.as_ref().and_then(parse_body).map(BodyStatus::Present));
                 }
@@ -117,7 +120,7 @@ impl RealmReader<'_> {
     /// Judges the `body` of `event`, which reads as erased. Only a redaction explains a partial erasure,
     /// so that is damage without one.
     pub fn is_erased_without_redaction(&self, event: &Event, body: &BodyLocation) -> Result<bool> {
-        if self.content.store.is_body_expired(body) {
+        if self.content.store.is_body_expired(body) || self.content.store.has_lost_redaction(body) {
             return Ok(false);
         }
         // In this order, because an erasure can begin at any time.
@@ -239,7 +242,7 @@ impl Content {
         self.index_late_body(realm, position, &body, location);
         // The scan for expired bodies may have passed its commit.
         if self.expiry_cutoffs.is_expired(event, entry.timestamp) {
-            self.state.lock().erasures.queue_body(body);
+            self.state.lock().erasures.queue_expired_body(body);
         }
         Ok(true)
     }

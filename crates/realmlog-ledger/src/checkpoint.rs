@@ -76,9 +76,7 @@ impl Ledger {
 
     /// Returns the bytes appended after the last durable checkpoint.
     pub fn get_bytes_since_checkpoint(&self) -> u64 {
-        let content = self.shared.lock_content();
-        let checkpoint_bytes = content.store.get_checkpoint_ends().get_total_bytes();
-        content.store.get_ends().get_total_bytes() - checkpoint_bytes
+        self.shared.lock_content().store.count_bytes_since_checkpoint()
     }
 
     /// Returns the bytes of states that the next checkpoint is likely to write beside their old copies.

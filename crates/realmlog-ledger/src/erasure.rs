@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::{Cursor, RealmId};
-use realmlog_store::{BodyLocation, Record, Result, StoreReader};
+use realmlog_store::{BodyLocation, BodyLog, Record, Result, StoreReader};
 
 use crate::commit_record::{ChunkHeader, decode_chunk};
 use crate::content::Content;
@@ -15,6 +15,10 @@ use crate::side_record::SideRecord;
 
 /// Bounds the record bytes that one maintenance pass scans for a dropped realm's bodies.
 const MAX_SCANNED_BYTES: u64 = 256 * 1024 * 1024;
+
+/// A mirror with more bytes since its checkpoint is not synced to erase a message. All nodes would
+/// otherwise write back everything every 10 s. See `journal/write-back.md`.
+const MAX_ERASURE_SYNC_BYTES: u64 = 2 << 20;
 
 /// A dropped realm whose bodies are not all erased yet.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -39,6 +43,9 @@ pub(crate) struct ErasureQueue {
     /// The bodies of the last pass, which a read in progress may still have in its buffer.
     #[borsh(skip)]
     recently_erased: BTreeSet<BodyLocation>,
+    /// The queued bodies whose redactions were applied since the ledger was opened, and so may not be durable.
+    #[borsh(skip)]
+    unsynced_bodies: BTreeSet<BodyLocation>,
     /// Alive while a result of [`Ledger::suspend_erasure`] is.
     #[borsh(skip)]
     suspension: Weak<()>,
@@ -52,6 +59,11 @@ impl ErasureQueue {
 
     /// Queues a redacted `body` and returns whether it was visible until now.
     pub fn queue_body(&mut self, body: BodyLocation) -> bool {
+        self.queue_expired_body(body) && self.unsynced_bodies.insert(body)
+    }
+
+    /// Like [`Self::queue_body`], for a `body` that no redaction covers.
+    pub fn queue_expired_body(&mut self, body: BodyLocation) -> bool {
         !self.hides_body(&body) && self.redacted_bodies.insert(body)
     }
 }
@@ -112,9 +124,13 @@ impl Content {
             return Ok(());
         }
         let mut bodies = state.erasures.redacted_bodies.clone();
+        let unsynced_bodies = state.erasures.unsynced_bodies.clone();
         drop(state);
         // A redaction must be durable before its erasure. The Raft log ensures that for a station.
-        if self.kind == LedgerKind::Mirror && !bodies.is_empty() {
+        if self.kind == LedgerKind::Mirror
+            && !unsynced_bodies.is_empty()
+            && !self.try_list_redactions(&unsynced_bodies)
+        {
             self.store.sync()?;
         }
         for postponed_body in self.store.erase_bodies(bodies.iter().copied().collect())? {
@@ -122,8 +138,17 @@ impl Content {
         }
         let mut state = self.state.lock();
         state.erasures.redacted_bodies.retain(|body| !bodies.contains(body));
+        state.erasures.unsynced_bodies.retain(|body| !unsynced_bodies.contains(body));
         state.erasures.recently_erased = bodies;
         Ok(())
+    }
+
+    /// Makes the redactions of `bodies` durable without a sync of the logs, if that is worthwhile.
+    /// A record value needs the sync: a power loss could otherwise make it current again.
+    fn try_list_redactions(&self, bodies: &BTreeSet<BodyLocation>) -> bool {
+        self.store.count_bytes_since_checkpoint() > MAX_ERASURE_SYNC_BYTES
+            && bodies.iter().all(|body| body.log == BodyLog::Messages)
+            && self.store.list_redacted_bodies(bodies.iter().copied()).unwrap_or(false)
     }
 
     fn scan_dropped_realm(

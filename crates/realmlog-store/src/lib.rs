@@ -17,6 +17,7 @@ mod pack;
 mod prefetch;
 mod reader;
 mod record;
+mod redaction_list;
 mod salvage;
 mod scrub;
 mod segment_log;

@@ -15,6 +15,7 @@ use crate::index::{IndexLevels, KeyHasher, Memtable, Run};
 use crate::literal_cache::LiteralCache;
 use crate::manifest::{MANIFEST_COPY_NAME, MANIFEST_NAME, Manifest};
 use crate::record::LiteralTable;
+use crate::redaction_list::{REDACTION_LIST_NAME, RedactionList};
 use crate::segment_log::SegmentLog;
 use crate::snapshots::{SnapshotKey, Snapshots};
 use crate::spans::Seal;
@@ -144,6 +145,7 @@ pub struct Store {
     /// Ends of the message log that have no age mark yet, and when each was seen. Taken after `manifest`.
     pub(crate) unmarked_ends: Mutex<Vec<(u64, std::time::Instant)>>,
     pub(crate) merge_lock: Mutex<()>,
+    pub(crate) redaction_list: Mutex<RedactionList>,
     pub(crate) literal_cache: Mutex<Arc<LiteralCache>>,
     /// The correct values of damaged literals, by location. Unset while there are none.
     pub(crate) restored_literals: OnceLock<RwLock<BTreeMap<u64, [u8; 32]>>>,
@@ -219,6 +221,7 @@ impl Store {
             manifest: Mutex::new(manifest),
             unmarked_ends: Mutex::default(),
             merge_lock: Mutex::new(()),
+            redaction_list: Mutex::default(),
             literal_cache: Mutex::default(),
             restored_literals: OnceLock::new(),
         })
@@ -232,6 +235,7 @@ impl Store {
             self.manifest.lock().list_files().map(|file| file.name).collect();
         kept_names.insert(MANIFEST_NAME.to_owned());
         kept_names.extend(self.directory.has_manifest_copy.then(|| MANIFEST_COPY_NAME.to_owned()));
+        kept_names.extend(self.load_redaction_list(ends)?.then(|| REDACTION_LIST_NAME.to_owned()));
         let tail_starts = self.get_checkpoint_ends().0;
         for (index, log) in self.state.lock().logs.iter_mut().enumerate() {
             log.truncate(ends.0[index])?;
@@ -266,6 +270,12 @@ impl Store {
     /// Returns the ends of the logs at the last checkpoint.
     pub fn get_checkpoint_ends(&self) -> LogEnds {
         self.state.lock().checkpoint_ends
+    }
+
+    /// Returns the bytes appended to all logs after the last checkpoint.
+    pub fn count_bytes_since_checkpoint(&self) -> u64 {
+        let state = self.state.lock();
+        state.get_ends().get_total_bytes() - state.checkpoint_ends.get_total_bytes()
     }
 
     /// Returns whether appended bytes are waiting in memory for disk space, after trying to write

@@ -101,7 +101,7 @@ impl RealmReader<'_> {
             for body in bodies {
                 // A restart repeats the scan, which must not write again what is erased.
                 if filter_local(self.reader.require_complete_erasure(&body)).is_err() {
-                    self.content.state.lock().erasures.queue_body(body);
+                    self.content.state.lock().erasures.queue_expired_body(body);
                 }
             }
         }

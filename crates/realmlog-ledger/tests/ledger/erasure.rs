@@ -218,3 +218,44 @@ fn erasure_ahead_of_the_log_is_not_gone() {
     *barrier_start.lock() = std::time::Instant::now();
     assert_eq!(follower.read_body(&post), BodyStatus::Gone, "a recovery has lost the redaction");
 }
+
+/// Returns a mirror that has synced the target of a redaction and then 3 MB more, and that target.
+/// It has erased the target's body and lost power.
+fn lose_power_after_erasure(fixture: &mut Fixture, action: Action) -> (TestLedger, StoredEntry) {
+    let mut mirror = create_erasing_mirror(fixture);
+    let target = fixture.commit_action(action.clone(), "confidential text");
+    fixture.synchronize(&mirror, true);
+    mirror.sync().unwrap();
+    for _ in 0..15 {
+        fixture.commit_action(action.clone(), &"x".repeat(200_000));
+    }
+    fixture.commit_action(build_redaction(fixture.owner.get_identity(), &target), "");
+    fixture.synchronize(&mirror, true);
+    wait_until("the body is erased", || !mirror.has_text_on_disk("confidential"));
+    mirror.disk.simulate_power_loss().unwrap();
+    mirror.reopen().unwrap();
+    (mirror, target)
+}
+
+#[test]
+fn busy_mirror_erases_a_message_without_a_sync_and_still_reports_it_redacted_after_a_power_loss() {
+    let mut fixture = Fixture::new();
+    let (mut mirror, post) = lose_power_after_erasure(&mut fixture, Action::MessagePost);
+    assert_eq!(mirror.get_head(&fixture.realm.id).unwrap().number, post.position.commit_number);
+    assert_eq!(mirror.read_body(&post), BodyStatus::Redacted);
+    mirror.write_checkpoint("");
+    mirror.reopen().unwrap();
+    assert_eq!(mirror.read_body(&post), BodyStatus::Redacted);
+
+    fixture.synchronize(&mirror, true);
+    fixture.expected_entries[2].body = BodyStatus::Redacted;
+    fixture.assert_all_entries(&mirror);
+}
+
+#[test]
+fn busy_mirror_syncs_before_it_erases_a_record_value() {
+    let mut fixture = Fixture::new();
+    let (mirror, put) = lose_power_after_erasure(&mut fixture, build_put());
+    assert_eq!(mirror.get_head(&fixture.realm.id), fixture.governed.get_head(&fixture.realm.id));
+    assert_eq!(mirror.read_body(&put), BodyStatus::Redacted);
+}
