@@ -346,11 +346,11 @@ impl IncomingFiles {
         content: &[u8],
     ) -> io::Result<()> {
         match self.0.lock().entry(path) {
-            Entry::Occupied(entry) => entry.get().write_all_at(content, offset),
+            Entry::Occupied(entry) => entry.get().write_sparse_at(content, offset),
             Entry::Vacant(entry) => {
                 entry.key().parent().map_or(Ok(()), std::fs::create_dir_all)?;
                 let file = disk.open_or_create_file(entry.key())?;
-                entry.insert(file).write_all_at(content, offset)
+                entry.insert(file).write_sparse_at(content, offset)
             }
         }
     }

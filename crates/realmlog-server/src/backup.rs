@@ -11,6 +11,7 @@ use aws_lc_rs::digest;
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::{ExportedFile, Ledger};
 use realmlog_protocol::{OrganizationId, Timestamp};
+use realmlog_store::disk::Disk;
 
 use crate::config::NodeConfig;
 use crate::data_lock::DataLock;
@@ -112,9 +113,12 @@ pub fn restore_backup(path: &Path, config: &NodeConfig, skip_scrub: bool) -> Res
     }
     fs::create_dir(&staging_directory)?;
     let unpack_file = |name: &str, content: &mut dyn Read| {
-        let mut file = File::create_new(staging_directory.join(name))?;
-        let length = io::copy(content, &mut file)?;
-        file.sync_all().map(|()| length)
+        let path = staging_directory.join(name);
+        // A name that the backup lists twice is an error.
+        File::create_new(&path)?;
+        let file = Disk::new().open_file(&path)?;
+        let length = file.copy_sparse_from(content)?;
+        file.sync().map(|()| length)
     };
     let result = read_backup(path, unpack_file).and_then(|header| {
         ensure!(

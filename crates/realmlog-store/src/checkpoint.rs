@@ -78,6 +78,7 @@ impl Store {
         let mut next_manifest = self.build_manifest(&manifest, position);
         next_manifest.snapshots = snapshots.catalog.clone();
         next_manifest.runs.extend(run.as_ref().map(|run| run.descriptor));
+        let saved_seal_count = manifest.seals.len();
         manifest.replace(&self.directory, next_manifest, || {
             let mut state = self.state.lock();
             state.snapshots = Arc::new(snapshots);
@@ -89,6 +90,8 @@ impl Store {
             levels.frozen_memtables.drain(..memtables.len());
             levels.runs.extend(run.map(Arc::new));
         })?;
+        self.directory
+            .remove_seal_markers(manifest.seals.get(saved_seal_count..).unwrap_or(&[]))?;
         Ok(true)
     }
 

@@ -8,6 +8,7 @@ mod counted_extent;
 mod name_log;
 mod pacing;
 mod shares;
+mod sparse;
 
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};

@@ -24,9 +24,9 @@ pub struct ExportedFile {
 impl ExportedFile {
     /// Copies the checkpoint's part of the file into `output_directory` and syncs the copy.
     pub fn copy_to(self, output_directory: &Path) -> io::Result<()> {
-        let mut copy = File::create_new(output_directory.join(&self.name))?;
-        io::copy(&mut self.file.take(self.length), &mut copy)?;
-        copy.sync_data()
+        let copy = Disk::new().create_file(&output_directory.join(&self.name))?;
+        copy.copy_sparse_from(self.file.take(self.length))?;
+        copy.sync()
     }
 }
 

@@ -20,6 +20,7 @@ mod record;
 mod redaction_list;
 mod salvage;
 mod scrub;
+mod seal_markers;
 mod segment_log;
 mod snapshots;
 mod spans;

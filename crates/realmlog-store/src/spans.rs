@@ -152,7 +152,9 @@ impl Store {
             Err(error) if error.is_disk_full() => return Ok(false),
             result => result?,
         }
-        state.seals.push(Seal { ends: ends.0, time: get_time(), is_compacted: false });
+        let seal = Seal { ends: ends.0, time: get_time(), is_compacted: false };
+        self.directory.write_seal_marker(&seal);
+        state.seals.push(seal);
         state.apply_last_seal();
         Ok(true)
     }

@@ -166,6 +166,7 @@ impl Store {
     }
 
     /// Like [`Store::open`], for a store that keeps a second manifest and uses it if the first is damaged.
+    /// It also keeps the seals in its tail.
     pub fn open_with_manifest_copy(path: &Path, disk: Disk, segment_bytes: u64) -> Result<Self> {
         let mut directory = StoreDirectory::new(path, disk);
         directory.has_manifest_copy = true;
@@ -244,6 +245,7 @@ impl Store {
             kept_names.extend(starts.iter().map(|start| log.get_name(*start)));
         }
         let mut unused_names = self.directory.list_file_names()?;
+        kept_names.extend(self.state.lock().restore_seals(&unused_names));
         unused_names.retain(|name| !kept_names.contains(name));
         if unused_names.is_empty() {
             return Ok(());

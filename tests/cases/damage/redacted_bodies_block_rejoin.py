@@ -1,7 +1,7 @@
 """After redactions of large messages, a node with an empty disk never rejoins, although its siblings use 20% of the budget.
 
 Promise: CORE-7, a node with an empty disk rejoins without an operator. Erased bodies are holes, which the budget does
-not count. A snapshot sends them as zeros, and `IncomingFiles::write_chunk` allocates them. `--archive` adds an archive.
+not count. A snapshot sends them as zeros, which its receiver must not allocate. `--archive` adds an archive.
 `--control` redacts 40 messages instead of 160, so that the files' length fits in the budget.
 """
 

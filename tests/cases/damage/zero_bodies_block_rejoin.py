@@ -1,7 +1,7 @@
 """After a compaction of live bodies with runs of zeros, a station accepts more than its snapshot can carry.
 
 Promise: CORE-7, a node with an empty disk rejoins without an operator. Since 764f831c a pack has holes for such runs.
-The budget counts allocated blocks, but the receiver of a snapshot allocates every byte. `--control` pads with other bytes.
+The budget counts allocated blocks, so the receiver of a snapshot must keep those holes. `--control` pads with other bytes.
 """
 
 import hashlib

@@ -1,6 +1,6 @@
 """A station that uses under 16 of its 64 MiB after redactions uses over 150 MiB after a restore, and refuses content.
 
-`restore_backup` allocates the zeros of erased bodies, which were holes. `--control` redacts 40 messages instead of 400.
+`restore_backup` must keep the holes of erased bodies. `--control` redacts 40 messages instead of 400.
 """
 
 from harness import (

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 
 use realmlog_store::disk::{BudgetLevel, Disk, DiskFaults, WriteClass};
 use realmlog_store::{BodyLog, SnapshotWriter, Store};
@@ -85,6 +86,28 @@ fn budget_counts_a_hole_that_is_filled_after_a_measurement() {
     [0, 1, 1].into_iter().for_each(write_chunk);
 
     assert_eq!(disk.get_budget().get_used_bytes(), 3 * CHUNK_BYTES);
+}
+
+#[test]
+fn sparse_chunks_in_any_order_allocate_only_their_nonzero_blocks() {
+    const CHUNK_BYTES: usize = 512 << 10;
+    let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+    let file = disk.create_file(&directory.path().join("incoming")).unwrap();
+    let mut content = vec![0; 4 * CHUNK_BYTES - 100];
+    for offset in [0, 4_095, 4_096, CHUNK_BYTES - 1, 2 * CHUNK_BYTES + 10_000] {
+        content[offset] = 1;
+    }
+
+    for index in [2, 0, 3, 1, 2] {
+        let chunk = content.chunks(CHUNK_BYTES).nth(index).unwrap();
+        file.write_sparse_at(chunk, (index * CHUNK_BYTES) as u64).unwrap();
+    }
+
+    assert!(fs::read(file.get_path()).unwrap() == content);
+    let allocated_bytes = file.get_metadata().unwrap().blocks() * 512;
+    for byte_count in [allocated_bytes, disk.get_budget().get_used_bytes()] {
+        assert!((16 << 10..=32 << 10).contains(&byte_count), "{byte_count} bytes are in use");
+    }
 }
 
 #[test]

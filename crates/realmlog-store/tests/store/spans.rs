@@ -1,5 +1,7 @@
 //! Compacting and merging spans.
 
+use std::path::Path;
+
 use realmlog_store::disk::{Disk, DiskFaults};
 use realmlog_store::{BodyLog, KeptItems, Store, StoreError};
 
@@ -104,4 +106,60 @@ fn packs_allocate_no_blocks_for_erased_bodies() {
         let content = store.create_reader().read_body(&body).unwrap();
         assert_eq!(content.as_deref(), expected.as_deref());
     }
+}
+
+/// Opens a store that keeps its whole tail, or else only the records before `record_end`.
+fn open_with_tail(directory: &Path, record_end: Option<u64>) -> Store {
+    let store = Store::open_with_manifest_copy(directory, Disk::new(), 1 << 20).unwrap();
+    let mut ends = store.get_ends();
+    ends.extend_record_log(record_end.unwrap_or(ends.get_record_end()));
+    store.discard_tail(ends).unwrap();
+    store
+}
+
+/// Appends a span of one record with `byte_count` bytes, and returns its end.
+fn append_span(store: &Store, byte_count: usize, time: u64) -> u64 {
+    store.lock_writer().append_record(|_, output| output.extend(vec![1; byte_count]));
+    assert!(store.seal_span(|| time, 0).unwrap());
+    store.get_ends().get_record_end()
+}
+
+fn list_saved_seals(store: &Store) -> Vec<(u64, u64)> {
+    store.write_checkpoint(&store.begin_checkpoint(), |_| Ok(())).unwrap();
+    let spans = store.list_spans().into_iter();
+    spans.map(|span| (span.get_record_locations().end, span.get_seal_time())).collect()
+}
+
+#[test]
+fn seals_after_the_last_checkpoint_survive_restarts() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_with_tail(directory.path(), None);
+    append_span(&store, 100, 1);
+    let mut expected_seals = list_saved_seals(&store);
+    expected_seals.extend([2, 3, 4].map(|time| (append_span(&store, 100, time), time)));
+    drop(store);
+
+    drop(open_with_tail(directory.path(), None));
+    let store = open_with_tail(directory.path(), None);
+
+    assert_eq!(list_saved_seals(&store), expected_seals);
+    let mut names = directory.path().read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+    assert!(!names.any(|name| name.to_string_lossy().ends_with(".seal")));
+}
+
+#[test]
+fn seal_in_a_discarded_tail_does_not_return() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_with_tail(directory.path(), None);
+    let [first_end, second_end] = [1, 2].map(|time| append_span(&store, 100, time));
+    drop(store);
+    let store = open_with_tail(directory.path(), Some(first_end));
+    store.lock_writer().append_record(|_, output| output.extend([2; 100]));
+    store.flush().unwrap();
+    assert_eq!(store.get_ends().get_record_end(), second_end);
+    drop(store);
+
+    let store = open_with_tail(directory.path(), None);
+
+    assert_eq!(list_saved_seals(&store), [(first_end, 1)]);
 }
