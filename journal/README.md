@@ -17,6 +17,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [An audit needs one trusted hash](audit-head.md)
 - [Offboarding as one replicated fact](person-revocation.md)
 - [Transactions and idempotency keys](transactions.md)
+- [Protected records and queues](records-and-queues.md)
 
 ## Station and replication
 

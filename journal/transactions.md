@@ -34,10 +34,3 @@ Functions that contend reach only 120/s with 24 workers on 64 accounts, since ea
   quotas and for the order of a request, and the SDKs turn a refusal after a lost response into `unknown_outcome`. They now look the key up after any refusal.
 - The Rust test of long listings passed while those of Python failed: its session adds `min_commit` to every read, and the new route refused it.
 - The simulation first committed 13 to 23 transactions per run, because its lying member announced no support and so blocked the shared realms.
-
-## Not built
-
-Protected records and queues. The signed format leaves room for both: actions from index 16 and state variants from index 8 change no existing
-byte, and the link precedes any action. A policy should be its own state entry under the record's key, so that it can exist before the record and
-`Record` keeps its encoding. A claim should be an action without a body that changes only the hold and an attempt count.
-After a release, either needs rules version 3 and a new announcement.

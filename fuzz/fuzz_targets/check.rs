@@ -5,7 +5,7 @@
 use libfuzzer_sys::fuzz_target;
 use realmlog_core::testing::TestMirror;
 use realmlog_core::{EvidenceCache, SignaturePolicy, Verifier};
-use realmlog_fuzz::{Mutation, SAMPLE, decode_canonical};
+use realmlog_fuzz::{Mutation, SAMPLE, VERSION_2_REALM, decode_canonical};
 use realmlog_protocol::{CommitRun, EvidenceObject, encode};
 
 fn check_run(run: CommitRun) {
@@ -33,7 +33,7 @@ fuzz_target!(|input: (bool, Mutation)| {
         let objects =
             decode_canonical::<Vec<EvidenceObject>>(&mutation.apply_to(&encode(&SAMPLE.evidence)));
         EvidenceCache::default().verify_and_insert(&objects.unwrap_or_default());
-    } else if let Some(run) = decode_canonical(&mutation.apply_to(&encode(&SAMPLE.certified.run))) {
+    } else if let Some(run) = decode_canonical(&mutation.apply_to(&encode(&VERSION_2_REALM.run))) {
         check_run(run);
     }
 });

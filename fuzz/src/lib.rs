@@ -7,10 +7,10 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
-use realmlog_core::testing::{TestOrganization, TestRealm};
+use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_protocol::{
     Action, Body, CertifiedRun, CircleId, EvidenceObject, ExpectedVersion, MessageReference,
-    RecordKey, Role, decode, encode,
+    RecordKey, Role, Selection, TaskAttempt, WritePolicy, decode, encode,
 };
 use tempfile::TempDir;
 
@@ -42,6 +42,7 @@ pub fn decode_canonical<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> O
 pub struct Sample {
     pub station: TestOrganization,
     pub partner: TestOrganization,
+    pub owner: TestSigner,
     pub realm: TestRealm,
     pub certified: CertifiedRun,
     pub bodies: Vec<Option<Body>>,
@@ -81,7 +82,31 @@ pub static SAMPLE: LazyLock<Sample> = LazyLock::new(|| {
     let certified = realm.take_run(&station);
     let bodies = vec![Some(TestRealm::build_default_body()); certified.run.commits.len()];
     let evidence = [&station.evidence[..], &partner.evidence].concat();
-    Sample { station, partner, realm, certified, bodies, evidence }
+    Sample { station, partner, owner, realm, certified, bodies, evidence }
+});
+
+/// Continues [`SAMPLE`] with each action of rules version 2. Its `run` starts at the genesis.
+pub static VERSION_2_REALM: LazyLock<TestRealm> = LazyLock::new(|| {
+    let (mut realm, station) = (SAMPLE.realm.clone(), &SAMPLE.station);
+    realm.run = SAMPLE.certified.run.clone();
+    let (key, expected, time) = (RecordKey::ZERO, ExpectedVersion::Any, realm.time);
+    let writers = vec![SAMPLE.owner.get_identity().into(), SAMPLE.partner.id.into()];
+    let policy = WritePolicy { writers: Selection::Only(writers), ..WritePolicy::default() };
+    let task = TaskAttempt { key, expected, attempt: 1 };
+    let actions = [
+        Action::RecordCheck { key, expected },
+        Action::CircleSetMaxHold { max_hold_ms: 1_000 },
+        Action::RecordReserve { key, policy: Some(policy.clone()) },
+        Action::RecordPut { key, expected, hold_until: None, override_hold: false },
+        Action::RecordProtect { key, policy },
+        Action::TaskClaim { task, hold_until: time + 1, is_last_attempt: false },
+        Action::TaskExtend { task, hold_until: time + 2 },
+        Action::TaskRelease { task, available_at: time + 3 },
+    ];
+    let root = realm.get_root_circle();
+    let events = realm.build_transaction(&SAMPLE.owner, actions.map(|it| (root, it)), None);
+    assert!(realm.commit_entries(station.admit_events(events)).iter().all(Result::is_ok));
+    realm
 });
 
 /// The names and contents of the files of a directory.

@@ -1,20 +1,20 @@
 """The table of actions: required roles, preconditions and effects."""
 
 from dataclasses import dataclass, replace
+from typing import get_args
 
 from . import objects
 from .borsh import U32, encode_value
 from .evidence import Evidence
 from .hashing import Domain, compute_hash
-from .objects import Actor, CommitHeader, Event, Identity, Role
-from .state import Circle, Hold, Record, State
+from .objects import Actor, CommitHeader, Event, Identity, Permission, Role
+from .state import Circle, State
 from .verdicts import check_rule, override_code
 
 MAX_COMMIT_ENTRIES = 4096
 _MAX_CIRCLE_DEPTH = 16
 _MAX_CIRCLES = 4096
 _MAX_MEMBERS = 100_000
-_MAX_RECORDS = 4_194_304
 
 
 def get_required_role(state: State, event: Event, signer: Identity) -> Role:
@@ -28,8 +28,10 @@ def get_required_role(state: State, event: Event, signer: Identity) -> Role:
             return max(Role.ADMIN, state.roles.get((event.circle, member), Role.READER))
         case objects.MemberLeave() | objects.RecordCheck():
             return Role.READER
-        case objects.CircleCreate():
+        case objects.CircleCreate() | objects.RecordReserve() | objects.CircleSetMaxHold():
             return Role.ADMIN
+        case objects.RecordProtect() | objects.TaskAction():
+            return Role.WRITER
         case objects.MessagePost() | objects.MessageEdit():
             return Role.WRITER
         case objects.MessageRedact(author=author):
@@ -40,14 +42,15 @@ def get_required_role(state: State, event: Event, signer: Identity) -> Role:
             return Role.OWNER
 
 
-def _check_version(
-    record: Record | None, action: objects.RecordPut | objects.RecordDelete | objects.RecordCheck
-) -> None:
-    match action.expected:
-        case objects.AbsentVersion():
-            check_rule(record is None, "version_conflict")
-        case objects.ExactVersion(version=version):
-            check_rule(record and record.version == version, "version_conflict")
+def get_permission(action: objects.Action) -> Permission:
+    """Returns what every scope of the signer's chain must allow."""
+    match action:
+        case objects.RecordProtect() | objects.TaskAction():
+            return Permission.RECORD_PUT
+        case objects.RecordReserve() | objects.CircleSetMaxHold():
+            return Permission.MEMBER_SET_ROLE
+        case _:
+            return Permission(get_args(objects.Action).index(type(action)))
 
 
 @dataclass(frozen=True)
@@ -56,13 +59,12 @@ class Transition:
 
     evidence: Evidence
     header: CommitHeader
-    entry_index: int
     event: Event
     actor: Actor
     state: State
 
     def apply_action(self) -> None:
-        """Checks the preconditions of the event's action and applies its effect."""
+        """Checks and applies the action, unless `RecordTransition` does."""
         state, action = self.state, self.event.action
         match action:
             case objects.RealmCreate():
@@ -91,10 +93,6 @@ class Transition:
                 self._create_circle(Circle(parent, state.circles[parent].depth + 1))
             case objects.MessageEdit():
                 check_rule(action.author == self.actor.identity, "not_author")
-            case objects.RecordPut() | objects.RecordDelete():
-                self._change_record(action)
-            case objects.RecordCheck():
-                _check_version(state.records.get((self.event.circle, action.key)), action)
         root_roles = [role for key, role in state.roles.items() if key[0] == self.header.realm]
         check_rule(Role.OWNER in root_roles, "last_owner")
 
@@ -138,18 +136,3 @@ class Transition:
         check_rule(members, "unknown_member")
         for member in members:
             self._remove_member(member)
-
-    def _change_record(self, action: objects.RecordPut | objects.RecordDelete) -> None:
-        records, key = self.state.records, (self.event.circle, action.key)
-        record = records.pop(key, None)
-        _check_version(record, action)
-        if record and record.hold and self.header.timestamp < record.hold.until:
-            check_rule(action.override_hold or record.hold.holder == self.actor, "record_held")
-        if isinstance(action, objects.RecordDelete):
-            check_rule(record, "unknown_record")
-            return
-        check_rule(len(records) < _MAX_RECORDS, "limit_exceeded")
-        assert self.event.body is not None, "V1 requires a body for record.put"
-        hold = None if action.hold_until is None else Hold(self.actor, action.hold_until)
-        version = MAX_COMMIT_ENTRIES * self.header.number + self.entry_index
-        records[key] = Record(version, self.event.body, hold)

@@ -1,14 +1,14 @@
 """Rules V1 to V9."""
 
 from dataclasses import dataclass
-from typing import get_args
 
 from . import objects, transactions
-from .actions import MAX_COMMIT_ENTRIES, Transition, get_required_role
+from .actions import MAX_COMMIT_ENTRIES, Transition, get_permission, get_required_role
 from .borsh import U64, encode_value
 from .evidence import Evidence, verify_batch_signature
 from .hashing import ZERO, Domain, compute_hash
 from .objects import Actor, Basis, CommitHeader, Entry, Grant, GrantKind, Identity, Permission
+from .records import RecordTransition, check_policy_form
 from .signatures import verify_signature
 from .state import AppliedCommit, Frontier, State
 from .verdicts import check_rule, override_code
@@ -48,6 +48,7 @@ class EntryCheck:
     entry: Entry
     follows_final_entry: bool
     ends_read_only_transaction: bool
+    preceding_operation: tuple[objects.Event, State] | None
 
     @property
     def _header(self) -> CommitHeader:
@@ -82,18 +83,17 @@ class EntryCheck:
         if link and link.idempotency:
             transactions.check_key_unused(self.state, actor, link.idempotency, time)
         role = get_required_role(self.state, event, actor.identity)
-        permission = Permission(get_args(objects.Action).index(type(event.action)))
-        self._check_rights(chain, role, permission)
+        self._check_rights(chain, role, get_permission(event.action))
         if self.ends_read_only_transaction:
             self._check_rights(chain, objects.Role.WRITER, Permission.RECORD_PUT)
         check_rule(not self.state.settings.closed, "realm_closed")
         check_rule(not self.follows_final_entry, "entry_after_final")
-        entry_index = len(commit.event_ids)
-        Transition(
-            self.evidence, self._header, entry_index, event, actor, self.state
+        position = MAX_COMMIT_ENTRIES * self._header.number + len(commit.event_ids)
+        Transition(self.evidence, self._header, event, actor, self.state).apply_action()
+        RecordTransition(
+            event, actor, time, position, self.state, self.preceding_operation
         ).apply_action()
         if link:
-            position = MAX_COMMIT_ENTRIES * self._header.number + entry_index
             transactions.apply_link(self.state, actor, link, position, time)
         commit.event_ids.append(event_id)
         commit.states.append(self.state)
@@ -106,6 +106,7 @@ class EntryCheck:
         if isinstance(event.action, _ROOT_CIRCLE_ACTIONS):
             check_rule(event.circle == event.realm, "malformed")
         transactions.check_link(event)
+        check_policy_form(event)
         if isinstance(event.action, _ACTIONS_WITH_BODY):
             check_rule(event.body, "malformed")
         check_rule(event.body is None or event.body.length <= _MAX_BODY_LENGTH, "body_too_large")

@@ -298,6 +298,61 @@ class RecordCheck:
     expected: AnyVersion | AbsentVersion | ExactVersion
 
 
+@dataclass(frozen=True)
+class PolicyWriter:
+    organization: Hash
+    person: Hash | None
+
+
+@dataclass(frozen=True)
+class WritePolicy:
+    writers: tuple[PolicyWriter, ...] | None
+    excludes_agents: bool
+    is_immutable: bool
+
+
+@dataclass(frozen=True)
+class RecordProtect:
+    key: Hash
+    policy: WritePolicy
+
+
+@dataclass(frozen=True)
+class RecordReserve:
+    key: Hash
+    policy: WritePolicy | None
+
+
+@dataclass(frozen=True)
+class CircleSetMaxHold:
+    max_hold_ms: U64
+
+
+@dataclass(frozen=True)
+class TaskAction:
+    """The fields with which the three actions on a task begin."""
+
+    key: Hash
+    expected: AnyVersion | AbsentVersion | ExactVersion
+    attempt: U32
+
+
+@dataclass(frozen=True)
+class TaskClaim(TaskAction):
+    hold_until: U64
+    is_last_attempt: bool
+
+
+@dataclass(frozen=True)
+class TaskExtend(TaskAction):
+    hold_until: U64
+
+
+@dataclass(frozen=True)
+class TaskRelease(TaskAction):
+    available_at: U64
+
+
 Action = (
     RealmCreate
     | RealmClose
@@ -315,6 +370,12 @@ Action = (
     | RecordPut
     | RecordDelete
     | RecordCheck
+    | RecordProtect
+    | RecordReserve
+    | CircleSetMaxHold
+    | TaskClaim
+    | TaskExtend
+    | TaskRelease
 )
 
 

@@ -105,18 +105,26 @@ class Realm:
             check_rule(commit.get_handoff_certificate() is None, "invalid_handoff")
 
     def _apply_entries(self, commit: Commit, commits: list[AppliedCommit], state: State) -> None:
-        follows_final_entry = False
+        follows_final_entry, preceding_operation = False, None
         events = [entry.event for entry in commit.entries]
         for entry_index, entry in enumerate(commit.entries):
-            state = state.copy_for_commit(commits[-1].header.number)
+            earlier_state, state = state, state.copy_for_commit(commits[-1].header.number)
             is_read_only = ends_without_write(events[: entry_index + 1])
             try:
                 EntryCheck(
-                    self.evidence, commits, state, entry, follows_final_entry, is_read_only
+                    self.evidence,
+                    commits,
+                    state,
+                    entry,
+                    follows_final_entry,
+                    is_read_only,
+                    preceding_operation,
                 ).apply_entry()
             except RejectionError as error:
                 raise RejectionError(error.code, entry_index) from error
             follows_final_entry = isinstance(entry.event.action, RealmUpgrade | RealmTransfer)
+            if entry.event.transaction:
+                preceding_operation = entry.event, earlier_state
         check_transactions(events)
 
 

@@ -15,6 +15,7 @@ from .objects import (
     KeyEpoch,
     Predecessor,
     Role,
+    WritePolicy,
 )
 
 
@@ -71,6 +72,24 @@ class IdempotencyRecord:
     expires_at: U64
 
 
+@dataclass(frozen=True)
+class StoredPolicy:
+    author: Identity
+    policy: WritePolicy
+
+
+@dataclass(frozen=True)
+class MaxHold:
+    milliseconds: U64
+
+
+@dataclass(frozen=True)
+class Task:
+    attempt_count: U32
+    is_last_attempt: bool
+    available_at: U64
+
+
 @dataclass
 class State:
     """The state after one entry of commit `commit_number`.
@@ -87,6 +106,10 @@ class State:
     records: dict[tuple[bytes, bytes], Record] = field(default_factory=dict)
     generation: Generation | None = None
     idempotency_keys: dict[tuple[bytes, bytes], IdempotencyRecord] = field(default_factory=dict)
+    protections: dict[tuple[bytes, bytes], StoredPolicy] = field(default_factory=dict)
+    reservations: dict[tuple[bytes, bytes], StoredPolicy] = field(default_factory=dict)
+    max_holds: dict[bytes, MaxHold] = field(default_factory=dict)
+    tasks: dict[tuple[bytes, bytes], Task] = field(default_factory=dict)
 
     def copy_for_commit(self, commit_number: int) -> "State":
         """Returns a copy for an entry of commit `commit_number` to change."""
@@ -99,6 +122,10 @@ class State:
             dict(self.records),
             self.generation,
             dict(self.idempotency_keys),
+            dict(self.protections),
+            dict(self.reservations),
+            dict(self.max_holds),
+            dict(self.tasks),
         )
 
     def list_ancestors(self, circle: bytes) -> list[bytes]:
@@ -143,6 +170,10 @@ def compute_state_root(commits: list[AppliedCommit]) -> bytes:
         *((4, key, record) for key, record in state.records.items()),
         *([(6, (), state.generation)] if state.generation else []),
         *((7, key, record) for key, record in state.idempotency_keys.items()),
+        *((8, key, policy) for key, policy in state.protections.items()),
+        *((9, key, policy) for key, policy in state.reservations.items()),
+        *((10, (key,), max_hold) for key, max_hold in state.max_holds.items()),
+        *((11, key, task) for key, task in state.tasks.items()),
     ]
     return compute_map_root([_hash_item(*item) for item in items])
 

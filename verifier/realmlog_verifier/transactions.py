@@ -14,13 +14,20 @@ _MAX_BODY_BYTES = 4_194_304
 _MAX_KEYS = 4_194_304
 _MAX_SWEPT_KEYS = 8
 _KEY_LIFETIME_MS = 86_400_000
-_OPERATIONS = (objects.MessagePost, objects.RecordPut, objects.RecordDelete, objects.RecordCheck)
+_VERSION_2_ACTIONS = (
+    objects.RecordCheck,
+    objects.RecordProtect,
+    objects.RecordReserve,
+    objects.CircleSetMaxHold,
+    objects.TaskAction,
+)
+_OPERATIONS = (objects.MessagePost, objects.RecordPut, objects.RecordDelete, *_VERSION_2_ACTIONS)
 
 
 def check_link(event: Event) -> None:
     """The part of rule V1 that concerns the `transaction` of `event`."""
     link = event.transaction
-    if isinstance(event.action, objects.RecordCheck):
+    if isinstance(event.action, _VERSION_2_ACTIONS):
         check_rule(link and event.body is None, "malformed")
     if link:
         check_rule(link.index < link.count <= _MAX_OPERATIONS, "malformed")

@@ -9,10 +9,10 @@ import pytest
 from realmlog_verifier.history import MismatchError, compare_history
 
 
-def generate_history(seed, step_count):
+def generate_history(*arguments):
     command = "cargo run --quiet --locked --example generate_history"
     return subprocess.check_output(
-        [*command.split(), str(seed), str(step_count)], cwd=Path(__file__).parents[2], text=True
+        [*command.split(), *map(str, arguments)], cwd=Path(__file__).parents[2], text=True
     ).splitlines()
 
 
@@ -22,6 +22,13 @@ def test_every_verdict_and_digest_matches(seed):
     assert verdict_counts["accepted"] >= 50
     assert verdict_counts["invalid_transaction"] >= 1
     assert len(verdict_counts) >= 15
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_every_verdict_on_policies_and_claims_matches(seed):
+    verdict_counts = compare_history(generate_history(seed, 120, 1))
+    for code in "not_author", "record_held", "limit_exceeded", "unknown_record":
+        assert verdict_counts[code] >= 1
 
 
 @pytest.mark.parametrize(

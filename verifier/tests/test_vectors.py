@@ -19,15 +19,18 @@ VECTORS = json.loads((Path(__file__).parents[2] / "vectors/format-1.json").read_
 HISTORY, CLIENT = VECTORS["history"], VECTORS["client_objects"]
 SUCCESSIONS = json.loads((Path(__file__).parents[2] / "vectors/successions.json").read_bytes())
 TRANSACTIONS = json.loads((Path(__file__).parents[2] / "vectors/transactions.json").read_bytes())
+RECORDS = json.loads((Path(__file__).parents[2] / "vectors/records.json").read_bytes())
 REALM_ID = bytes.fromhex(HISTORY["realm"])
 RUN_BYTES = bytes.fromhex(HISTORY["certified_run_bytes"])
 EVIDENCE = Evidence(
     bytes.fromhex(item["bytes"])
-    for history in (HISTORY, SUCCESSIONS, TRANSACTIONS)
+    for history in (HISTORY, SUCCESSIONS, TRANSACTIONS, RECORDS)
     for item in history["evidence"]
 )
 for_each_history = pytest.mark.parametrize(
-    "history", [HISTORY, SUCCESSIONS, TRANSACTIONS], ids=["actions", "successions", "transactions"]
+    "history",
+    [HISTORY, SUCCESSIONS, TRANSACTIONS, RECORDS],
+    ids=["actions", "successions", "transactions", "records"],
 )
 
 
@@ -80,7 +83,11 @@ def test_wrong_length_is_a_decode_error(data):
 @pytest.mark.parametrize(
     ("domain", "schema", "vectors"),
     [
-        (Domain.EVENT, objects.Event, HISTORY["events"] + TRANSACTIONS["events"]),
+        (
+            Domain.EVENT,
+            objects.Event,
+            HISTORY["events"] + TRANSACTIONS["events"] + RECORDS["events"],
+        ),
         (Domain.GRANT, objects.Grant, [CLIENT["grant"]]),
         (Domain.CONTROL_EVENT, None, CLIENT["control_events"]),
         (Domain.READ_TOKEN, None, [CLIENT["read_token"]]),

@@ -5,7 +5,7 @@ use std::ops::Range;
 use realmlog_client::{BodyStatus, EventView};
 use realmlog_ledger::{EntryAccess, EntryRequest};
 use realmlog_protocol::limits::MAX_ENTRIES_PER_COMMIT;
-use realmlog_protocol::{Action, CircleId, Cursor, Event, require};
+use realmlog_protocol::{CircleId, Cursor, Event, require};
 
 use crate::error::Result;
 use crate::reader::RealmSource;
@@ -26,7 +26,7 @@ pub(crate) struct ScanRequest {
 pub(crate) struct Scan {
     pub events: Vec<EventView>,
     pub skipped_count: u64,
-    /// The positions of the `record.check` events, which count as skipped.
+    /// The positions of the checks and the other actions of rules version 2, which count as skipped.
     pub check_positions: Vec<Cursor>,
     /// The `start` of the next scan.
     pub next: Cursor,
@@ -100,9 +100,8 @@ impl RealmSource<'_> {
         max_events: usize,
         is_selected: impl Fn(&CircleId) -> bool,
     ) -> Result<()> {
-        let is_listed = |event: &Event, circle| {
-            is_selected(&circle) && !matches!(event.action, Action::RecordCheck { .. })
-        };
+        let is_listed =
+            |event: &Event, circle| is_selected(&circle) && !event.action.needs_transaction();
         let select_access = |event: &Event| match is_listed(event, event.find_body_circle()) {
             true => EntryAccess::WithBody,
             false => EntryAccess::HeaderOnly,
@@ -120,7 +119,7 @@ impl RealmSource<'_> {
                 break;
             }
             let event = &entry.entry.event;
-            if matches!(event.action, Action::RecordCheck { .. }) {
+            if event.action.needs_transaction() {
                 scan.check_positions.push(entry.position);
             }
             match is_listed(event, event.get_body_circle(entry.event_id)) {

@@ -157,6 +157,13 @@ impl Fixture {
         self.commit_entry_with_body(entry, build_body()).await
     }
 
+    /// Commits the valid `entries` together at the mock station.
+    pub fn commit_entries(&mut self, entries: Vec<Entry>) -> Result<()> {
+        self.realm.commit_entries(entries).into_iter().try_for_each(|verdict| verdict.map(drop))?;
+        self.headers.push(self.realm.get_head().header);
+        Ok(())
+    }
+
     /// Commits a post of the writer with `body`, instead of the default one.
     pub async fn commit_body(&mut self, circle: CircleId, body: &Body) -> Result<EventId> {
         let entry = self.build_entry(Action::MessagePost, |event| {

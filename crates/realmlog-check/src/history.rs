@@ -218,7 +218,7 @@ pub struct SentEvent {
 impl SentEvent {
     /// Returns whether pages without an `action` and subscriptions show the event.
     pub fn is_listed(&self) -> bool {
-        !matches!(self.action, Action::RecordCheck { .. })
+        !self.action.needs_transaction()
     }
 }
 

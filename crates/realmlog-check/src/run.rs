@@ -30,6 +30,9 @@ pub struct LoadArguments {
     /// New requests with transactions per second, beside the other writes
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=10_000))]
     transaction_rate: u32,
+    /// New sequences of protections, reservations and claims per second, beside the other writes
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=10_000))]
+    task_rate: u32,
 }
 
 /// Runs the workload and returns its history. Without `arguments`, faults come from outside and
@@ -51,7 +54,9 @@ pub async fn record_history(
     let disk_watcher =
         settings.disk_budget_bytes.map(|_| DiskWatcher::start(&api.nodes, DISK_SAMPLE_INTERVAL));
     let workload = Arc::new(Workload::create(api.clone(), federation, size).await?);
-    if let Some(member) = workload.lying_member.as_ref().filter(|_| load.transaction_rate > 0) {
+    if let Some(member) =
+        workload.lying_member.as_ref().filter(|_| load.transaction_rate + load.task_rate > 0)
+    {
         member.announce_support();
     }
     workload.wait_for_members().await?;
@@ -59,7 +64,7 @@ pub async fn record_history(
     let schedule = Schedule::new(federation, &workload);
     let result = tokio::select! {
         result = run_under_load(&workload, &schedule, settings, load, arguments) => result,
-        never = workload.generate_load(load.seed, load.write_rate, load.transaction_rate) => match never {},
+        never = workload.generate_load(load.seed, load.write_rate, load.transaction_rate, load.task_rate) => match never {},
         never = api.observe_nodes() => match never {},
     };
     let final_results = tokio::select! {

@@ -42,9 +42,10 @@ pub mod types;
 
 pub use all_realms::{AllRealmsItem, AllRealmsSubscription};
 pub use client::{
-    Client, Committed, CommittedTransaction, DisplayName, Draft, IdempotentRequest, ListingChanges,
-    NameVersion, NameVersionQuery, Operation, RecordListing, RecordWrite, RecoveryConfirmation,
-    RestoredDisplayName, RestoredState, Transaction, TransactionResult,
+    ClaimOptions, Client, Committed, CommittedTransaction, DEFAULT_MAX_ATTEMPTS, DisplayName,
+    Draft, IdempotentRequest, ListingChanges, NameVersion, NameVersionQuery, Operation,
+    RecordListing, RecordWrite, RecoveryConfirmation, RestoredDisplayName, RestoredState, Task,
+    TaskChange, TaskClaim, Transaction, TransactionResult,
 };
 pub use connection::{
     Attempts, Connection, ConnectionOptions, align_transaction_outcomes, conclude_transaction,

@@ -1,6 +1,6 @@
 //! Prints a generated history and this implementation's verdicts, for another verifier to compare.
 //!
-//! Usage: `generate_history SEED STEP_COUNT`. The output is JSON lines. The first line has `realm`
+//! Usage: `generate_history SEED STEP_COUNT [1]`, where 1 adds policies and claims. The output is JSON lines. The first line has `realm`
 //! and `evidence`, a list of hex `EvidenceObject`s. Each further line has `run`, a hex
 //! `CertifiedRun` of one commit; `code` and `entry_index`, which are null where they do not apply;
 //! and `state_digest`, the head's after the run.
@@ -20,11 +20,12 @@ const CLOSING_STEP_COUNT: u64 = 8;
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<u64> =
         std::env::args().skip(1).map(|argument| argument.parse()).collect::<Result<_, _>>()?;
-    let [seed, step_count] = arguments[..] else {
-        return Err("usage: generate_history SEED STEP_COUNT".into());
+    let ([seed, step_count] | [seed, step_count, 1]) = arguments[..] else {
+        return Err("usage: generate_history SEED STEP_COUNT [1]".into());
     };
     let cache = Arc::default();
     let (mut generator, genesis) = ChurnGenerator::new(seed, &cache);
+    generator.has_record_rules = arguments.len() == 3;
     let mut runs = vec![genesis];
     runs.extend((0..step_count).flat_map(|_| generator.generate_runs()));
     generator.schedule_close();

@@ -33,7 +33,8 @@ pub use evidence::{
 pub use planted_bug::is_bug_planted;
 pub use realm::{
     BuildJob, BuiltCommit, Circle, CommitSummary, History, MemoryHistory, RealmState, RecordMap,
-    RemovalWork, RunJob, RunOutcome, StateDelta, StateSnapshot, WindowHistory, find_tenure_station,
+    RecordTable, RemovalWork, RunJob, RunOutcome, StateDelta, StateSnapshot, WindowHistory,
+    find_tenure_station,
 };
 pub use signature_batch::SignaturePolicy;
 pub use verify::{

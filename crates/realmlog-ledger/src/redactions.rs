@@ -1,7 +1,7 @@
 //! Redactions: which bodies they cover, in whichever order a message's events commit.
 //!
 //! A body is redacted once the log has a redaction that names its circle, author and post, unless
-//! it is a record's current value. That depends neither on batching nor on which commits are local.
+//! it is a mutable record's current value. That depends neither on batching nor on which commits are local.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -117,7 +117,7 @@ impl Ledger {
             Ok(Some(is_post_expected || !reader.has_edit(circle, message)?))
         })?;
         let is_current = target.filter(is_record_put).and_then(|put| {
-            self.read_state(realm, |state| !state.is_closed() && is_current_value(state, &put))
+            self.read_state(realm, |state| !state.is_closed() && is_replaceable_value(state, &put))
         });
         Ok(if is_misdirected == Some(true) {
             Err(reject!(
@@ -153,6 +153,14 @@ pub(crate) fn is_current_value(state: &RealmState, entry: &LocatedEntry) -> bool
     let Action::RecordPut { key, .. } = &event.action else { return false };
     let record = state.get_circle(&event.circle).and_then(|circle| circle.records.get(key));
     record.is_some_and(|record| record.version == entry.position.to_record_version())
+}
+
+/// Returns whether `entry` is a current value that must be replaced before it is erased. A value is
+/// immutable from its own commit or never, so the answer is the same in every later state that has it.
+fn is_replaceable_value(state: &RealmState, entry: &LocatedEntry) -> bool {
+    let event = &entry.stored.entry.event;
+    is_current_value(state, entry)
+        && !matches!(event.action, Action::RecordPut { key, .. } if state.is_immutable(event.circle, key))
 }
 
 impl RealmReader<'_> {
@@ -418,7 +426,7 @@ impl Content {
     }
 
     /// Covers `post`, whose event id is `id`, with the redaction at `location`: now, or once it is
-    /// no longer a current value.
+    /// no longer a mutable record's current value.
     pub fn redact_post(
         &self,
         realm: &mut Realm,
@@ -427,7 +435,10 @@ impl Content {
         location: u64,
     ) -> Result<()> {
         // The state can be ahead of the log, by commits that are stored under the same lock.
-        if is_record_put(post) && self.has_current_value(realm, post)? {
+        if is_record_put(post)
+            && self.has_current_value(realm, post)?
+            && realm.get_loaded_state().is_some_and(|state| is_replaceable_value(state, post))
+        {
             return self.defer_redaction(realm, post, id, location);
         }
         self.cover_post(realm, Some(post), id, location)

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CircleId, Domain, EventId, Identity, MessageId, OrganizationId, Permission, RealmId, RecordKey,
-    Role, StationSignature, Timestamp,
+    Role, StationSignature, TaskAttempt, Timestamp, WritePolicy,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -57,6 +57,35 @@ pub enum Action {
     /// Makes its transaction depend on a record's version. It has no effect.
     #[serde(rename = "record.check")]
     RecordCheck { key: RecordKey, expected: ExpectedVersion },
+    /// Lets a record's creator restrict its writers. It directly follows a put of `key`.
+    #[serde(rename = "record.protect")]
+    RecordProtect { key: RecordKey, policy: WritePolicy },
+    /// Lets an admin restrict the writers of an absent record. `None` ends the reservation.
+    #[serde(rename = "record.reserve")]
+    RecordReserve { key: RecordKey, policy: Option<WritePolicy> },
+    #[serde(rename = "circle.set_max_hold")]
+    CircleSetMaxHold { max_hold_ms: u64 },
+    /// Holds a free record and counts the attempt. The record keeps its version and value.
+    #[serde(rename = "task.claim")]
+    TaskClaim {
+        #[serde(flatten)]
+        task: TaskAttempt,
+        hold_until: Timestamp,
+        is_last_attempt: bool,
+    },
+    #[serde(rename = "task.extend")]
+    TaskExtend {
+        #[serde(flatten)]
+        task: TaskAttempt,
+        hold_until: Timestamp,
+    },
+    /// Ends a claim. It fails after a later claim, and so guards the rest of its transaction.
+    #[serde(rename = "task.release")]
+    TaskRelease {
+        #[serde(flatten)]
+        task: TaskAttempt,
+        available_at: Timestamp,
+    },
 }
 
 impl Action {
@@ -79,14 +108,69 @@ impl Action {
             Self::RecordPut { expected: ExpectedVersion::Exact(version), .. }
             | Self::RecordDelete { expected: ExpectedVersion::Exact(version), .. }
             | Self::RecordCheck { expected: ExpectedVersion::Exact(version), .. } => Some(*version),
+            _ => match self.get_task() {
+                Some(TaskAttempt { expected: ExpectedVersion::Exact(version), .. }) => {
+                    Some(*version)
+                }
+                _ => None,
+            },
+        }
+    }
+
+    /// Returns the claim that a `task.*` action names.
+    pub const fn get_task(&self) -> Option<&TaskAttempt> {
+        match self {
+            Self::TaskClaim { task, .. }
+            | Self::TaskExtend { task, .. }
+            | Self::TaskRelease { task, .. } => Some(task),
             _ => None,
         }
+    }
+
+    /// Returns the commit time until which the action keeps other workers from its record.
+    pub const fn get_hold_end(&self) -> Option<Timestamp> {
+        match *self {
+            Self::RecordPut { hold_until, .. } => hold_until,
+            Self::TaskClaim { hold_until, .. } | Self::TaskExtend { hold_until, .. } => {
+                Some(hold_until)
+            }
+            Self::TaskRelease { available_at, .. } => Some(available_at),
+            _ => None,
+        }
+    }
+
+    /// Returns whether rules version 2 has added the action. It is then valid only in a
+    /// transaction and without a body, and pages and subscriptions omit it by default.
+    #[inline]
+    pub const fn needs_transaction(&self) -> bool {
+        matches!(
+            self,
+            Self::RecordCheck { .. }
+                | Self::RecordProtect { .. }
+                | Self::RecordReserve { .. }
+                | Self::CircleSetMaxHold { .. }
+                | Self::TaskClaim { .. }
+                | Self::TaskExtend { .. }
+                | Self::TaskRelease { .. }
+        )
+    }
+
+    /// Returns the `action` filter that selects this action. No other filter than `read` returns
+    /// an action that a client of 0.3.0 cannot decode.
+    pub const fn get_filter(&self) -> Permission {
+        if self.needs_transaction() { Permission::Read } else { self.get_permission() }
     }
 
     /// Returns the `type` of the action in JSON.
     pub const fn get_name(&self) -> &'static str {
         match self {
             Self::RecordCheck { .. } => "record.check",
+            Self::RecordProtect { .. } => "record.protect",
+            Self::RecordReserve { .. } => "record.reserve",
+            Self::CircleSetMaxHold { .. } => "circle.set_max_hold",
+            Self::TaskClaim { .. } => "task.claim",
+            Self::TaskExtend { .. } => "task.extend",
+            Self::TaskRelease { .. } => "task.release",
             _ => self.get_permission().as_str(),
         }
     }
@@ -99,7 +183,9 @@ impl Action {
             Self::RealmUpgrade { .. } => Permission::RealmUpgrade,
             Self::RealmTransfer(_) => Permission::RealmTransfer,
             Self::MemberAdd { .. } => Permission::MemberAdd,
-            Self::MemberSetRole { .. } => Permission::MemberSetRole,
+            Self::MemberSetRole { .. }
+            | Self::RecordReserve { .. }
+            | Self::CircleSetMaxHold { .. } => Permission::MemberSetRole,
             Self::MemberRemove { .. } => Permission::MemberRemove,
             Self::MemberLeave => Permission::MemberLeave,
             Self::OrganizationRemove { .. } => Permission::OrganizationRemove,
@@ -107,15 +193,19 @@ impl Action {
             Self::MessagePost => Permission::MessagePost,
             Self::MessageEdit(_) => Permission::MessageEdit,
             Self::MessageRedact(_) => Permission::MessageRedact,
-            Self::RecordPut { .. } => Permission::RecordPut,
+            Self::RecordPut { .. }
+            | Self::RecordProtect { .. }
+            | Self::TaskClaim { .. }
+            | Self::TaskExtend { .. }
+            | Self::TaskRelease { .. } => Permission::RecordPut,
             Self::RecordDelete { .. } => Permission::RecordDelete,
             Self::RecordCheck { .. } => Permission::Read,
         }
     }
 
-    /// Returns whether this is a message or record action, which changes nobody's authority.
+    /// Returns whether this is a message or record action, which changes no settings or members.
     pub const fn is_content(&self) -> bool {
-        self.get_permission() as u8 >= Permission::MessagePost as u8
+        self.get_filter() as u8 >= Permission::MessagePost as u8
     }
 
     /// Returns whether this action only erases data or takes authority away.

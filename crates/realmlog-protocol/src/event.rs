@@ -96,7 +96,7 @@ impl Event {
     /// decode it.
     #[inline]
     pub fn get_rules_version(&self) -> u32 {
-        match self.transaction.is_some() || matches!(self.action, Action::RecordCheck { .. }) {
+        match self.transaction.is_some() || self.action.needs_transaction() {
             true => 2,
             false => 1,
         }
@@ -176,13 +176,16 @@ impl Event {
                     self.circle
                 );
             }
-            RecordCheck { .. } => require!(
-                self.transaction.is_some() && self.body.is_none(),
-                Malformed,
-                "{name} must be an operation of a transaction, and have no body"
-            ),
+            RecordProtect { ref policy, .. } | RecordReserve { policy: Some(ref policy), .. } => {
+                policy.check_structure()?
+            }
             _ => {}
         }
+        require!(
+            !self.action.needs_transaction() || (self.transaction.is_some() && self.body.is_none()),
+            Malformed,
+            "{name} must be an operation of a transaction, and have no body"
+        );
         if let Some(link) = &self.transaction {
             link.check_structure(&self.action)?;
         }

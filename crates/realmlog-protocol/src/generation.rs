@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Cursor, ExpectedVersion, Hash, Rejection, require};
+use crate::{Action, Cursor, ExpectedVersion, Hash, Rejection, TaskAttempt, require};
 
 /// Offsets are multiples of this, so a token still shows the last digits of its commit number.
 const OFFSET_UNIT: u64 = 1_000_000;
@@ -123,9 +123,13 @@ impl Generation {
 
     /// Replaces the token that `action` expects with its version, which is what must be signed.
     pub fn decode_action(&self, action: &mut Action) -> Result<(), Rejection> {
-        if let Action::RecordPut { expected: ExpectedVersion::Exact(version), .. }
-        | Action::RecordDelete { expected: ExpectedVersion::Exact(version), .. }
-        | Action::RecordCheck { expected: ExpectedVersion::Exact(version), .. } = action
+        if let Action::RecordPut { expected, .. }
+        | Action::RecordDelete { expected, .. }
+        | Action::RecordCheck { expected, .. }
+        | Action::TaskClaim { task: TaskAttempt { expected, .. }, .. }
+        | Action::TaskExtend { task: TaskAttempt { expected, .. }, .. }
+        | Action::TaskRelease { task: TaskAttempt { expected, .. }, .. } = action
+            && let ExpectedVersion::Exact(version) = expected
         {
             *version = self.decode_version(*version)?;
         }

@@ -19,11 +19,13 @@ mod ids;
 mod key_standing;
 pub mod limits;
 mod organization;
+mod policy;
 mod read_token;
 mod receipt;
 mod scope;
 mod signature;
 mod state;
+mod task;
 mod transaction;
 
 pub use action::{Action, ExpectedVersion, Genesis, MessageReference, Predecessor, Transfer};
@@ -53,6 +55,7 @@ pub use organization::{
     KeyEpoch, OrganizationGenesis, Resume, RootAuthority, RootRotation, StationAuthority,
     StationCertificate, StationIdentity, hash_root_key,
 };
+pub use policy::{PolicyWriter, StoredPolicy, WritePolicy};
 pub use read_token::ReadToken;
 pub use realmlog_crypto::{Hash, PublicKey, Signature, SigningKey, VerifyingKey};
 pub use receipt::{Outcome, Receipt, ReceiptBuilder};
@@ -62,6 +65,7 @@ pub use state::{
     CircleRecord, Frontier, Hold, Membership, RealmSettings, Record, Role, StateKey, StateProof,
     StateSummary, StateValue,
 };
+pub use task::{TaskAttempt, TaskState};
 pub use transaction::{
     Idempotency, IdempotencyRecord, TransactionLink, check_transaction, find_failed_operation,
     link_transaction,

@@ -32,3 +32,10 @@ pub const IDEMPOTENCY_WINDOW_MILLISECONDS: u64 = 24 * 60 * 60 * 1_000;
 pub const MAX_IDEMPOTENCY_KEYS: usize = 1 << 22;
 /// Expired idempotency keys that each new one deletes.
 pub const MAX_SWEPT_IDEMPOTENCY_KEYS: usize = 8;
+/// Persons and organizations that one write policy lists.
+pub const MAX_POLICY_WRITERS: usize = 16;
+/// Protections and reservations in one realm. An organization can add one while it has fewer than
+/// remain free. Protected records can therefore never fill [`MAX_RECORDS`].
+pub const MAX_POLICIES: usize = 1 << 21;
+/// How far after its commit time a hold or a release's delay may end, unless its circle sets that.
+pub const DEFAULT_MAX_HOLD_MILLISECONDS: u64 = 31 * 24 * 60 * 60 * 1_000;

@@ -64,7 +64,7 @@ impl<T> Selection<T> {
         }
     }
 
-    fn count_items(&self) -> usize {
+    pub(crate) fn count_items(&self) -> usize {
         match self {
             Self::Any => 0,
             Self::Only(items) => items.len(),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Actor, AuthorityCheckpoint, BodyDigest, CircleId, CommitCertificate, CommitHeader, Domain,
     EvidenceId, Generation, GrantId, IdempotencyRecord, Identity, KeyEpoch, OrganizationId,
-    Predecessor, RealmId, RecordKey, Rejection, Timestamp, reject,
+    Predecessor, RealmId, RecordKey, Rejection, StoredPolicy, TaskState, Timestamp, reject,
 };
 
 /// A member's role in one circle. Each role includes the rights of those before it.
@@ -63,6 +63,13 @@ pub enum StateKey {
     Generation,
     /// The actor's organization, and [`crate::Idempotency::hash_actor_key`].
     IdempotencyKey(OrganizationId, Hash),
+    /// Set by the record's creator, and deleted with the record.
+    Protection(CircleId, RecordKey),
+    /// Set by an admin while the record is absent.
+    Reservation(CircleId, RecordKey),
+    MaxHold(CircleId),
+    /// Present from the first claim of a record's version until its next put or deletion.
+    Task(CircleId, RecordKey),
 }
 
 impl StateKey {
@@ -82,6 +89,11 @@ pub enum StateValue {
     LiveGrant,
     Generation(Generation),
     IdempotencyKey(IdempotencyRecord),
+    Protection(StoredPolicy),
+    Reservation(StoredPolicy),
+    /// In milliseconds.
+    MaxHold(u64),
+    Task(TaskState),
 }
 
 impl StateValue {
@@ -139,6 +151,13 @@ pub struct Record {
     pub version: u64,
     pub body: BodyDigest,
     pub hold: Option<Box<Hold>>,
+}
+
+impl Record {
+    /// Returns 0 without a hold.
+    pub fn get_hold_end(&self) -> Timestamp {
+        self.hold.as_ref().map_or(0, |hold| hold.until)
+    }
 }
 
 /// Reserves a record for `holder` while commit time is before `until`.

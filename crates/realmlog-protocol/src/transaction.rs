@@ -77,11 +77,8 @@ impl TransactionLink {
         require!(
             matches!(
                 action,
-                Action::MessagePost
-                    | Action::RecordPut { .. }
-                    | Action::RecordDelete { .. }
-                    | Action::RecordCheck { .. }
-            ),
+                Action::MessagePost | Action::RecordPut { .. } | Action::RecordDelete { .. }
+            ) || action.needs_transaction(),
             Malformed,
             "{} cannot be an operation of a transaction",
             action.get_name()

@@ -1,12 +1,13 @@
 //! Asks a node whether an action is allowed.
 
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::Result;
 use realmlog_client::{Client, Explanation};
 use realmlog_protocol::{
     Action, CircleId, EventId, ExpectedVersion, MessageReference, Permission, RealmId, RecordKey,
-    Role, reject,
+    Role, TaskAttempt, WritePolicy, reject,
 };
 
 /// The arguments of `realmlog explain`.
@@ -17,13 +18,19 @@ pub struct ExplanationQuery {
     pub person: Option<String>,
     pub role: Role,
     pub idempotency_key: Option<String>,
+    /// The hold of a put or claim.
+    pub hold: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
 pub enum ExplainedAction {
     Permission(Permission),
-    /// It has no permission of its own.
+    // These have no permission of their own.
     RecordCheck,
+    RecordProtect,
+    RecordReserve,
+    CircleSetMaxHold,
+    TaskClaim,
 }
 
 impl FromStr for ExplainedAction {
@@ -32,6 +39,10 @@ impl FromStr for ExplainedAction {
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         match name {
             "record.check" => Ok(Self::RecordCheck),
+            "record.protect" => Ok(Self::RecordProtect),
+            "record.reserve" => Ok(Self::RecordReserve),
+            "circle.set_max_hold" => Ok(Self::CircleSetMaxHold),
+            "task.claim" => Ok(Self::TaskClaim),
             _ => name.parse().map(Self::Permission),
         }
     }
@@ -73,8 +84,28 @@ async fn build_action(
     };
     let (role, expected, override_hold) = (arguments.role, ExpectedVersion::Any, false);
     let message = MessageReference { author: member, post: EventId::ZERO };
-    let ExplainedAction::Permission(permission) = arguments.action else {
-        return Ok(Some(Action::RecordCheck { key, expected }));
+    let hold_until = match arguments.hold {
+        Some(hold) => Some(client.compute_hold_end(realm, hold).await?),
+        None => None,
+    };
+    let permission = match arguments.action {
+        ExplainedAction::Permission(permission) => permission,
+        ExplainedAction::RecordCheck => return Ok(Some(Action::RecordCheck { key, expected })),
+        ExplainedAction::RecordProtect => {
+            return Ok(Some(Action::RecordProtect { key, policy: WritePolicy::default() }));
+        }
+        ExplainedAction::RecordReserve => {
+            return Ok(Some(Action::RecordReserve { key, policy: Some(WritePolicy::default()) }));
+        }
+        ExplainedAction::CircleSetMaxHold => {
+            return Ok(Some(Action::CircleSetMaxHold { max_hold_ms: 0 }));
+        }
+        ExplainedAction::TaskClaim => {
+            let attempt = count_attempts(client, realm, circle, arguments).await?.saturating_add(1);
+            let (task, hold_until) =
+                (TaskAttempt { key, expected, attempt }, hold_until.unwrap_or(0));
+            return Ok(Some(Action::TaskClaim { task, hold_until, is_last_attempt: false }));
+        }
     };
     Ok(Some(match permission {
         Permission::Read => return Ok(None),
@@ -90,9 +121,7 @@ async fn build_action(
         Permission::MessagePost => Action::MessagePost,
         Permission::MessageEdit => Action::MessageEdit(message),
         Permission::MessageRedact => Action::MessageRedact(message),
-        Permission::RecordPut => {
-            Action::RecordPut { key, expected, hold_until: None, override_hold }
-        }
+        Permission::RecordPut => Action::RecordPut { key, expected, hold_until, override_hold },
         Permission::RecordDelete => Action::RecordDelete { key, expected, override_hold },
         action @ (Permission::RealmCreate
         | Permission::RealmUpgrade
@@ -100,4 +129,19 @@ async fn build_action(
             return Err(reject!(InvalidRequest, "{action} has no dry run in this command").into());
         }
     }))
+}
+
+async fn count_attempts(
+    client: &Client,
+    realm: RealmId,
+    circle: CircleId,
+    arguments: &ExplanationQuery,
+) -> Result<u32> {
+    let Some(key) = &arguments.key else { return Ok(0) };
+    match client.get_record(realm, circle, key).await {
+        Ok(record) => Ok(record.and_then(|it| it.task).map_or(0, |task| task.attempt_count)),
+        // The dry run names the missing right.
+        Err(error) if !error.is_retryable() => Ok(0),
+        Err(error) => Err(error.into()),
+    }
 }

@@ -3,10 +3,12 @@
 pub mod explanation;
 pub mod mcp;
 pub mod offboarding;
+pub mod policies;
 pub mod queries;
 pub mod record_access;
 pub mod results;
 mod seen_version;
 pub mod seen_versions;
+pub mod tasks;
 pub mod transactions;
 mod version_files;

@@ -10,7 +10,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use realmlog_client::{BodyStatus, Client, Committed, Content, EventView, RecordView, RecordWrite};
 use realmlog_protocol::{
-    Action, CircleId, Cursor, Domain, ErrorCode, ExpectedVersion, Hash, RealmId, reject, require,
+    Action, CircleId, Cursor, Domain, ErrorCode, ExpectedVersion, Hash, RealmId, WritePolicy,
+    reject, require,
 };
 
 use super::seen_version::{Observation, SeenVersion};
@@ -31,12 +32,14 @@ pub struct RecordAccess<'a> {
     pub circle: CircleId,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct WriteOptions {
     /// `None` means the version last read or claimed, or any for a record that was never read.
     pub expected: Option<ExpectedVersion>,
     pub hold: Option<Duration>,
     pub override_hold: bool,
+    /// Protects the record of a put.
+    pub protection: Option<WritePolicy>,
 }
 
 pub struct ClaimOptions {
@@ -139,12 +142,12 @@ impl RecordAccess<'_> {
         value: Option<Bytes>,
         options: WriteOptions,
     ) -> Result<Committed> {
-        let WriteOptions { expected, hold, override_hold } = options;
+        let WriteOptions { expected, hold, override_hold, protection } = options;
         let expected = match expected {
             Some(expected) => expected,
             None => self.resolve_expected_version(key).await?,
         };
-        self.send_write(key, value, RecordWrite { expected, hold, override_hold }).await
+        self.send_write(key, value, RecordWrite { expected, hold, override_hold }, protection).await
     }
 
     pub(crate) async fn resolve_expected_version(&self, key: &str) -> Result<ExpectedVersion> {
@@ -208,10 +211,15 @@ impl RecordAccess<'_> {
         key: &str,
         value: Option<Bytes>,
         write: RecordWrite,
+        protection: Option<WritePolicy>,
     ) -> Result<Committed> {
-        let result = match value.clone() {
-            Some(value) => self.client.put_record(self.realm, self.circle, key, value, write).await,
-            None => self.client.delete_record(self.realm, self.circle, key, write).await,
+        let Self { client, realm, circle, .. } = *self;
+        let result = match (value.clone(), protection) {
+            (Some(value), Some(policy)) => {
+                client.put_protected_record(realm, circle, key, value, write, policy).await
+            }
+            (Some(value), None) => client.put_record(realm, circle, key, value, write).await,
+            (None, _) => client.delete_record(realm, circle, key, write).await,
         };
         match &result {
             Ok(committed) => {
@@ -287,7 +295,7 @@ impl RecordAccess<'_> {
         self.check_claim(key, &view, &options).await?;
         let write =
             RecordWrite { hold: Some(options.hold), ..ExpectedVersion::Exact(view.version).into() };
-        let committed = self.send_write(key, Some(value.0.clone()), write).await?;
+        let committed = self.send_write(key, Some(value.0.clone()), write, None).await?;
         // An extension of the remembered claim returns a value that the caller already has.
         if !options.is_extension || options.expected.is_some() {
             register_cancellation(self.compute_id(key), Observation::CancelledClaim);

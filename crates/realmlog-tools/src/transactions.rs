@@ -5,16 +5,20 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use realmlog_client::{Client, ClientError, CommittedTransaction, Content, Operation, RecordWrite};
-use realmlog_protocol::{CircleId, ExpectedVersion, RealmId, reject, require};
+use realmlog_client::{
+    Client, ClientError, CommittedTransaction, Content, Operation, RecordWrite, TaskClaim,
+};
+use realmlog_protocol::{CircleId, ExpectedVersion, RealmId, WritePolicy, reject, require};
 use schemars::JsonSchema;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 
+use crate::policies::PolicyInput;
 use crate::record_access::{RecordAccess, STORAGE_ERROR};
 use crate::results::{describe_commit, describe_put, find_rejection};
 use crate::seen_versions::SeenVersions;
+use crate::tasks::reject_lost_claim;
 
 #[derive(Clone, Copy, PartialEq, Deserialize, JsonSchema)]
 #[schemars(inline)]
@@ -25,6 +29,10 @@ enum ActionName {
     Delete,
     #[serde(rename = "record.check")]
     Check,
+    #[serde(rename = "record.protect")]
+    Protect,
+    #[serde(rename = "record.reserve")]
+    Reserve,
     #[serde(rename = "message.post")]
     Post,
 }
@@ -56,6 +64,9 @@ pub struct OperationInput {
     /// Ignores another holder. It needs the admin role.
     #[serde(default)]
     override_hold: bool,
+    /// Who may write the record. `record.protect` directly follows the put that creates it. An admin's
+    /// `record.reserve` precedes that put, and without a policy ends the reservation.
+    policy: Option<PolicyInput>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -99,13 +110,26 @@ fn parse_content<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Bytes>, D
 
 impl OperationInput {
     /// An omitted `expect` becomes `Any`.
-    fn to_operation(&self, circle: CircleId) -> Result<Operation> {
+    fn to_operation(&self, circle: CircleId, policy: Option<WritePolicy>) -> Result<Operation> {
         let Self { action, key, value, text, expect, hold_seconds, override_hold, .. } = self;
         let expected = expect.unwrap_or(ExpectedVersion::Any);
         let hold = hold_seconds.map(Duration::from_secs);
         let write = RecordWrite { expected, hold, override_hold: *override_hold };
         let has_write_options = hold.is_some() || *override_hold;
+        let has_only_key =
+            !has_write_options && expect.is_none() && value.is_none() && text.is_none();
         let usage = match (action, key, value.clone(), text.clone()) {
+            (ActionName::Protect, Some(key), ..) if has_only_key => {
+                let policy = policy.unwrap_or_default();
+                return Ok(Operation::Protect { circle, key: key.clone(), policy });
+            }
+            (ActionName::Reserve, Some(key), ..) if has_only_key => {
+                return Ok(Operation::Reserve { circle, key: key.clone(), policy });
+            }
+            (ActionName::Protect | ActionName::Reserve, ..) => {
+                "record.protect and record.reserve take only `circle`, `key` and `policy`"
+            }
+            _ if policy.is_some() => "only record.protect and record.reserve take `policy`",
             (ActionName::Put, Some(key), Some(value), None) => {
                 return Ok(Operation::put(circle, key, value, write));
             }
@@ -145,7 +169,7 @@ impl TransactionAccess<'_> {
         inputs: &[OperationInput],
         idempotency_key: Option<&str>,
     ) -> Result<Value> {
-        let mut operations = self.build_operations(inputs).await?;
+        let mut operations = self.build_operations(inputs, self.realm.get_root_circle()).await?;
         // The versions last seen differ in a repetition, so the fingerprint leaves them out.
         let idempotency = match idempotency_key {
             Some(key) => Some(self.client.compute_idempotency(self.realm, key, &operations).await?),
@@ -161,20 +185,51 @@ impl TransactionAccess<'_> {
             }
             (Err(error), None) => return Err(error),
         };
-        Ok(self.observe_commit(operations, &committed))
+        let mut result = self.observe_commit(operations, &committed);
+        result["commit_number"] = committed.operations[0].commit_number.into();
+        result["is_repeated"] = committed.is_repeated.into();
+        Ok(result)
     }
 
-    async fn build_operations(&self, inputs: &[OperationInput]) -> Result<Vec<Operation>> {
+    /// Deletes the task and commits `inputs`, whose circle defaults to the task's.
+    pub async fn complete_task(
+        &self,
+        claim: &TaskClaim,
+        inputs: &[OperationInput],
+    ) -> Result<Value> {
+        let mut operations = self.build_operations(inputs, claim.circle).await?;
+        self.resolve_versions(inputs, &mut operations).await?;
+        let result = self.client.complete_task(self.realm, claim, &operations).await;
+        let committed = result.map_err(|error| self.observe_failure(&operations, error))?;
+        Ok(self.observe_commit(operations, &committed.ok_or_else(|| reject_lost_claim(claim))?))
+    }
+
+    async fn build_operations(
+        &self,
+        inputs: &[OperationInput],
+        default_circle: CircleId,
+    ) -> Result<Vec<Operation>> {
         let build_path = |input: &OperationInput| match &input.circle {
             Some(circle) => format!("{}/{circle}", self.realm),
             None => self.realm.to_string(),
         };
         let circles =
             self.client.resolve_circles(&Vec::from_iter(inputs.iter().map(build_path))).await?;
-        let build = |(index, (input, (_, circle))): (usize, (&OperationInput, _))| {
-            input.to_operation(circle).map_err(|error| name_operation(index, error))
-        };
-        inputs.iter().zip(circles).enumerate().map(build).collect()
+        let mut operations = Vec::with_capacity(inputs.len());
+        for (index, (input, (_, circle))) in inputs.iter().zip(circles).enumerate() {
+            let build = async {
+                let policy = match &input.policy {
+                    Some(policy) => Some(policy.resolve_policy(self.client).await?),
+                    None => None,
+                };
+                input.to_operation(
+                    if input.circle.is_some() { circle } else { default_circle },
+                    policy,
+                )
+            };
+            operations.push(build.await.map_err(|error| name_operation(index, error))?);
+        }
+        Ok(operations)
     }
 
     /// Gives each operation without `expect` the version last seen, unless an earlier one writes its record.
@@ -237,7 +292,7 @@ impl TransactionAccess<'_> {
                     .push(self.access_records(circle).observe_write(&key, None, write, committed));
                 describe_commit(committed)
             }
-            Operation::Check { .. } | Operation::Post { .. } => describe_commit(committed),
+            _ => describe_commit(committed),
         };
         let results =
             Vec::from_iter(operations.into_iter().zip(&committed.operations).map(describe));
@@ -247,12 +302,7 @@ impl TransactionAccess<'_> {
         {
             eprintln!("warning: {STORAGE_ERROR} ({error}); give `expect` for the written records");
         }
-        json!({
-            "transaction_id": committed.id,
-            "commit_number": committed.operations[0].commit_number,
-            "is_repeated": committed.is_repeated,
-            "operations": results,
-        })
+        json!({ "transaction_id": committed.id, "operations": results })
     }
 
     fn access_records(&self, circle: CircleId) -> RecordAccess<'_> {
@@ -268,7 +318,7 @@ fn split_record_operation(
         Operation::Put { circle, key, write: RecordWrite { expected, .. }, .. }
         | Operation::Delete { circle, key, write: RecordWrite { expected, .. } }
         | Operation::Check { circle, key, expected } => Some((*circle, key, expected)),
-        Operation::Post { .. } => None,
+        _ => None,
     }
 }
 

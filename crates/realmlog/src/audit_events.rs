@@ -72,7 +72,7 @@ pub fn print_events(arguments: &Arguments, output: Output) -> Result<()> {
             && event.position.commit_number <= last_number
             && circle_ids.len().max(person_ids.len()) <= 1
             && is_by_author
-            && action.is_none_or(|action| action == event.action.get_permission())
+            && action.is_none_or(|action| action == event.action.get_filter())
             && since.is_none_or(|time| event.timestamp >= time)
             && until.is_none_or(|time| event.timestamp < time);
         if is_selected { print_event(*realm, event, output) } else { Ok(()) }

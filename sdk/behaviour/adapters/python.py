@@ -15,11 +15,16 @@ from realmlog import (
     Connection,
     Credential,
     Delete,
+    Operation,
     Post,
+    Protect,
     Put,
     RealmlogError,
     Record,
+    Reserve,
+    Task,
     Transaction,
+    WritePolicy,
 )
 
 Fields = dict[str, Any]
@@ -49,6 +54,10 @@ def describe_record(record: Record | None) -> Fields | None:
         "value": record.text,
         "version": record.version,
         "hold_until": record.hold_until,
+        "author": record.author,
+        "event_id": record.event_id,
+        "protection": record.protection,
+        "attempt_count": record.attempt_count,
     }
 
 
@@ -144,8 +153,12 @@ async def post_message(_: Client, circle: Circle, text: str) -> Any:
     return describe_commit(await circle.post_message(text))
 
 
-def parse_operation(fields: Fields) -> Put | Delete | Check | Post:
+def parse_operation(fields: Fields) -> Operation:
     match fields["action"]:
+        case "record.protect":
+            return Protect(fields["key"], WritePolicy(**fields["policy"]))
+        case "record.reserve":
+            return Reserve(fields["key"], WritePolicy(**fields["policy"]))
         case "record.put":
             return Put(fields["key"], fields["value"], expected=fields.get("expect"))
         case "record.delete":
@@ -334,6 +347,68 @@ async def update_record(_: Client, circle: Circle, record: Fields, value: str) -
 @register_operation
 async def get_record(_: Client, circle: Circle, key: str) -> Any:
     return describe_record(await circle.get_record(key))
+
+
+@register_operation
+async def put_protected_record(
+    _: Client, circle: Circle, key: str, value: str, policy: Fields
+) -> Any:
+    committed = await circle.put_record(
+        key, value, expected="any", protection=WritePolicy(**policy)
+    )
+    return describe_commit(committed)
+
+
+@register_operation
+async def reserve_record(_: Client, circle: Circle, key: str, policy: Fields | None = None) -> Any:
+    await circle.reserve_record(key, None if policy is None else WritePolicy(**policy))
+    return await circle.get_reservation(key)
+
+
+@register_operation
+async def set_max_hold(_: Client, circle: Circle, seconds: float) -> Any:
+    await circle.set_max_hold(seconds)
+
+
+def parse_task(fields: Fields) -> Task:
+    return Task(fields["key"], None, fields["version"], attempt_count=fields["attempt_count"])
+
+
+@register_operation
+async def claim_tasks(
+    _: Client, circle: Circle, prefix: str, seconds: float, **options: Any
+) -> Any:
+    tasks = await circle.claim_tasks(prefix, hold=seconds, **{"limit": 1, **options})
+    return [
+        {**(describe_record(task) or {}), "is_last_attempt": task.is_last_attempt} for task in tasks
+    ]
+
+
+@register_operation
+async def extend_task(_: Client, circle: Circle, task: Fields, seconds: float) -> Any:
+    return await circle.extend_task(parse_task(task), hold=seconds)
+
+
+@register_operation
+async def release_task(_: Client, circle: Circle, task: Fields, seconds: float) -> Any:
+    return await circle.release_task(parse_task(task), delay=seconds)
+
+
+@register_operation
+async def complete_task(_: Client, circle: Circle, task: Fields, operations: list[Fields]) -> Any:
+    try:
+        result = await circle.complete_task(
+            parse_task(task), list(map(parse_operation, operations))
+        )
+    except RealmlogError as error:
+        return {"code": error.code, "operation_index": error.operation_index}
+    return result and {"operations": list(map(describe_commit, result.operations))}
+
+
+@register_operation
+async def retry_dead_tasks(_: Client, circle: Circle, prefix: str) -> Any:
+    records = await circle.list_dead_tasks(prefix)
+    return sorted([record.key for record in records if await circle.retry_task(record)])
 
 
 async def answer_request(clients: dict[str, Client], request: Fields) -> Fields:

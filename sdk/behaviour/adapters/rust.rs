@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use realmlog_client::{
-    Client, ClientError, Committed, Content, Context, Credential, EventOrder, EventQuery,
-    IdempotentRequest, Operation, RecordListQuery, RecordView, Result, Transaction,
+    ClaimOptions, Client, ClientError, Committed, Content, Context, Credential, EventOrder,
+    EventQuery, IdempotentRequest, Operation, RecordListQuery, RecordView, Result, Task, TaskClaim,
+    Transaction,
 };
-use realmlog_protocol::{CircleId, CircleScope, ExpectedVersion, RealmId, Role, Scope, Selection};
+use realmlog_protocol::{
+    CircleId, CircleScope, ExpectedVersion, RealmId, Role, Scope, Selection, WritePolicy,
+};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -83,6 +86,10 @@ fn describe_record(view: RecordView) -> Value {
         "value": view.value.as_ref().and_then(Content::as_text),
         "version": view.version,
         "hold_until": view.hold.map(|hold| hold.until),
+        "author": view.author,
+        "event_id": view.event_id,
+        "protection": view.protection,
+        "attempt_count": view.task.map_or(0, |task| task.attempt_count),
     })
 }
 
@@ -322,8 +329,92 @@ async fn call_circle(
             let view = client.get_record(realm, circle, &arguments.get_text("key")?).await?;
             view.map(describe_record).into()
         }
+        _ => call_record_rules(client, realm, circle, call, arguments).await?,
+    })
+}
+
+/// Makes the calls of protected records and queues.
+async fn call_record_rules(
+    client: &Client,
+    realm: RealmId,
+    circle: CircleId,
+    call: &str,
+    arguments: &Arguments,
+) -> Result<Value> {
+    let duration = arguments.parse("seconds").map(Duration::from_secs_f64);
+    let claim = arguments.parse("task").and_then(|task: Arguments| {
+        let (version, attempt) = (task.parse("version")?, task.parse("attempt_count")?);
+        Ok(TaskClaim { circle, key: task.get_text("key")?, version, attempt })
+    });
+    let (key, prefix) = (arguments.get_text("key"), arguments.get_text("prefix"));
+    Ok(match call {
+        "put_protected_record" => {
+            let (value, policy) = (arguments.get_text("value")?, parse_policy(arguments)?.unwrap());
+            describe_commit(client.put_protected_record(realm, circle, &key?, value, ExpectedVersion::Any, policy).await?)
+        }
+        "reserve_record" => {
+            let key = key?;
+            client.reserve_record(realm, circle, &key, parse_policy(arguments)?).await?;
+            json!(client.get_reservation(realm, circle, &key).await?)
+        }
+        "set_max_hold" => client.set_max_hold(realm, circle, duration?).await.map(|_| Value::Null)?,
+        "claim_tasks" => {
+            let mut options = ClaimOptions::from(duration?);
+            options.max_attempts = arguments.parse("max_attempts").unwrap_or(options.max_attempts);
+            options.timeout = Duration::from_secs(arguments.parse("timeout").unwrap_or(0));
+            let limit = arguments.parse("limit").unwrap_or(1);
+            let describe = |task: Task| {
+                let mut fields = describe_record(task.record);
+                fields["attempt_count"] = task.claim.attempt.into();
+                fields["is_last_attempt"] = task.is_last_attempt.into();
+                fields
+            };
+            client.claim_tasks(realm, circle, &prefix?, limit, options).await?.into_iter().map(describe).collect()
+        }
+        "extend_task" => client.extend_task(realm, &claim?, duration?).await?.into(),
+        "release_task" => client.release_task(realm, &claim?, duration?).await?.into(),
+        "complete_task" => match client.complete_task(realm, &claim?, &parse_operations(circle, arguments)?).await {
+            Err(ClientError::RefusedOperation { operation_index, reason }) => {
+                json!({ "code": reason.code, "operation_index": operation_index })
+            }
+            result => result?.map(|it| json!({ "operations": Value::from_iter(it.operations.into_iter().map(describe_commit)) })).into(),
+        },
+        "retry_dead_tasks" => {
+            let mut keys = Vec::new();
+            for record in client.list_dead_tasks(realm, circle, &prefix?, usize::MAX).await? {
+                keys.extend(client.retry_task(realm, circle, &record).await?.then_some(record.key));
+            }
+            keys.sort();
+            json!(keys)
+        }
         _ => panic!("the adapter has no operation {call}"),
     })
+}
+
+/// A writer is an identity, or an organization's id.
+fn parse_policy(arguments: &Arguments) -> Result<Option<WritePolicy>> {
+    let mut fields = arguments.0.clone();
+    let writers = fields.pointer_mut("/policy/writers").and_then(Value::as_array_mut);
+    for writer in writers.into_iter().flatten().filter(|writer| writer.is_string()) {
+        *writer = json!({ "organization": writer });
+    }
+    Arguments(fields).parse("policy")
+}
+
+fn parse_operations(circle: CircleId, arguments: &Arguments) -> Result<Vec<Operation>> {
+    let parse_operation = |fields: &Arguments| {
+        let expected = fields.parse::<Option<_>>("expect")?.unwrap_or(ExpectedVersion::Any);
+        let (key, policy) = (fields.get_text("key"), parse_policy(fields)?);
+        Ok(match fields.get_text("action")?.as_str() {
+            "record.put" => Operation::put(circle, key?, fields.get_text("value")?, expected),
+            "record.delete" => Operation::delete(circle, key?, expected),
+            "record.check" => Operation::check(circle, key?, expected),
+            "record.protect" => Operation::Protect { circle, key: key?, policy: policy.unwrap() },
+            "record.reserve" => Operation::Reserve { circle, key: key?, policy },
+            _ => Operation::post(circle, fields.get_text("text")?),
+        })
+    };
+    arguments.parse::<Vec<Arguments>>("operations")?.iter().map(parse_operation).collect()
 }
 
 /// Delivers two messages to each of `count` subscriptions that are open at the same time.
@@ -351,18 +442,7 @@ async fn commit_transaction(
     circle: CircleId,
     arguments: &Arguments,
 ) -> Result<Value> {
-    let parse_operation = |fields: &Arguments| {
-        let expected = fields.parse::<Option<_>>("expect")?.unwrap_or(ExpectedVersion::Any);
-        let key = fields.get_text("key");
-        Ok(match fields.get_text("action")?.as_str() {
-            "record.put" => Operation::put(circle, key?, fields.get_text("value")?, expected),
-            "record.delete" => Operation::delete(circle, key?, expected),
-            "record.check" => Operation::check(circle, key?, expected),
-            _ => Operation::post(circle, fields.get_text("text")?),
-        })
-    };
-    let inputs: Vec<Arguments> = arguments.parse("operations")?;
-    let operations = inputs.iter().map(parse_operation).collect::<Result<Vec<_>>>()?;
+    let operations = parse_operations(circle, arguments)?;
     let key: Option<String> = arguments.parse("idempotency_key")?;
     match client.commit_transaction(realm, &operations, key.as_deref()).await {
         Ok(result) => {

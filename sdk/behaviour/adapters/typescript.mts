@@ -27,8 +27,23 @@ function describeCommit({ event_id, commit_number, cursor, version }: Committed)
 
 function describeRecord(record: RealmRecord | null): Fields | null {
   if (!record) return null;
-  const { key, text, version, hold_until } = record;
-  return { key, value: text, version, hold_until };
+  const { key, text, version, hold_until, author, event_id } = record;
+  const { protection = null, attempt_count = 0 } = record;
+  return { key, value: text, version, hold_until, author, event_id, protection, attempt_count };
+}
+
+function parsePolicy(policy?: Fields) {
+  return (
+    policy && {
+      writers: policy.writers,
+      excludesAgents: policy.excludes_agents,
+      isImmutable: policy.is_immutable,
+    }
+  );
+}
+
+function parseOperation({ expect, text, policy, ...fields }: Fields) {
+  return { ...fields, expected: expect, content: text, policy: parsePolicy(policy) };
 }
 
 function saveCredential(credential: Credential, path: string): Fields {
@@ -160,13 +175,10 @@ const OPERATIONS: Record<string, Operation> = {
   },
 
   commit_transaction: async ({ circle, operations, idempotency_key: idempotencyKey }) => {
-    const parse = ({ expect, text, ...fields }: Fields) => ({
-      ...fields,
-      expected: expect,
-      content: text,
-    });
     try {
-      const result = await circle.commitTransaction(operations.map(parse), { idempotencyKey });
+      const result = await circle.commitTransaction(operations.map(parseOperation), {
+        idempotencyKey,
+      });
       return { ...result, operations: result.operations.map(describeCommit) };
     } catch (error) {
       if (!(error instanceof RealmlogError) || error.operationIndex === undefined) throw error;
@@ -219,6 +231,55 @@ const OPERATIONS: Record<string, Operation> = {
     describeRecord(await circle.updateRecord(record, value)),
 
   get_record: async ({ circle, key }) => describeRecord(await circle.getRecord(key)),
+
+  put_protected_record: async ({ circle, key, value, policy }) =>
+    describeCommit(
+      await circle.putRecord(key, value, { expected: "any", protection: parsePolicy(policy) }),
+    ),
+
+  reserve_record: async ({ circle, key, policy }) => {
+    await circle.reserveRecord(key, parsePolicy(policy) ?? null);
+    return circle.getReservation(key);
+  },
+
+  set_max_hold: async ({ circle, seconds }) => void (await circle.setMaxHold(seconds * 1000)),
+
+  claim_tasks: async ({ circle, prefix, seconds, limit = 1, max_attempts, timeout = 0 }) => {
+    const options = {
+      holdMs: seconds * 1000,
+      limit,
+      maxAttempts: max_attempts,
+      timeoutMs: timeout * 1000,
+    };
+    const tasks = await circle.claimTasks(prefix, options);
+    return tasks.map((task) => ({
+      ...describeRecord(task),
+      is_last_attempt: task.is_last_attempt,
+    }));
+  },
+
+  extend_task: ({ circle, task, seconds }) => circle.extendTask(task, { holdMs: seconds * 1000 }),
+
+  release_task: ({ circle, task, seconds }) =>
+    circle.releaseTask(task, { delayMs: seconds * 1000 }),
+
+  complete_task: async ({ circle, task, operations }) => {
+    try {
+      const result = await circle.completeTask(task, operations.map(parseOperation));
+      return result && { operations: result.operations.map(describeCommit) };
+    } catch (error) {
+      if (!(error instanceof RealmlogError)) throw error;
+      return { code: error.code, operation_index: error.operationIndex };
+    }
+  },
+
+  retry_dead_tasks: async ({ circle, prefix }) => {
+    const keys = [];
+    for (const record of await circle.listDeadTasks(prefix)) {
+      if (await circle.retryTask(record)) keys.push(record.key);
+    }
+    return keys.sort();
+  },
 };
 
 const clients = new Map<string, Client>();

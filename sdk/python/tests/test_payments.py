@@ -1,11 +1,11 @@
-"""The example of transactions."""
+"""The example of transactions, protected records and queues."""
 
 import asyncio
 import subprocess
 import sys
 
 import bank as example
-from support import kill_leader, read_log
+from support import expect_error, kill_leader, read_log
 
 PAYMENT_COUNT = 45
 
@@ -13,6 +13,14 @@ PAYMENT_COUNT = 45
 def test_example_executes_only_payments_with_two_approvals(federation):
     output = subprocess.check_output([sys.executable, example.__file__], text=True)
     assert output.splitlines() == ["balance/alpha 4", "balance/beta -2", "balance/gamma -2"]
+
+
+async def test_third_organization_changes_neither_order_nor_approval(federation):
+    async with example.run_bank() as bank:
+        await bank.approve_payment(0, approver_count=1)
+        for key in "order/payment-0", "approval/payment-0/alpha", "approval/payment-0/beta":
+            with expect_error("not_author"):
+                await bank.ledgers[2].put_record(key, "alpha gamma 999999")
 
 
 async def check_totals(ledger):

@@ -21,6 +21,14 @@ EVIDENCE = {
 }
 
 
+def test_actions_of_rules_version_2_match_the_vectors():
+    vectors = json.loads((Path(__file__).parents[3] / "vectors/records.json").read_bytes())
+    for event in vectors["events"]:
+        action = event["fields"]["action"]
+        assert protocol.ACTION.decode(encoded := protocol.ACTION.encode(action)) == action
+        assert encoded.hex() in event["signed_bytes"]
+
+
 def build_identity(certificate_id):
     certificate = EVIDENCE[certificate_id]["station_certificate"]
     root, rotations = EVIDENCE[certificate["content"]["root"]], []

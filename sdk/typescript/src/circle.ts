@@ -1,5 +1,6 @@
 /** The operations on one circle: messages, records, members and dry runs. */
 
+import { buildAction, type WritePolicy } from "./bodiless-operations.js";
 import { encode } from "./borsh.js";
 import { claimPendingRecords, type RecordFilter } from "./claims.js";
 import { RealmlogError, UnknownOutcomeError } from "./errors.js";
@@ -21,6 +22,13 @@ import {
 import { fetchRecord, fetchRecords, followRecords } from "./records.js";
 import type { RealmSession } from "./session.js";
 import { followEvents, type StreamOptions } from "./subscription.js";
+import {
+  type ClaimOptions,
+  changeTask,
+  claimFreeTasks,
+  completeClaimedTask,
+  fetchDeadTasks,
+} from "./tasks.js";
 import {
   Committer,
   type IdempotencyOptions,
@@ -44,6 +52,8 @@ import {
   type RealmRecord,
   type RecordPage,
   roundBigInts,
+  type StoredPolicy,
+  type Task,
 } from "./types.js";
 import type { Writer } from "./writer.js";
 
@@ -60,6 +70,11 @@ export interface DeleteOptions {
 export interface PutOptions extends DeleteOptions {
   /** Holds the record until this time. A put without it ends the signer's hold. */
   holdUntil?: number | bigint | null;
+  /**
+   * Restricts the record's writers until it is deleted. It fails with `not_author` unless this put
+   * creates the record, or this person has set its current protection.
+   */
+  protection?: WritePolicy;
 }
 
 export interface SubscribeOptions extends StreamOptions {
@@ -94,6 +109,7 @@ export class Circle {
   readonly realmId: string;
   readonly #session: RealmSession;
   readonly #writer: Writer;
+  readonly #committer: Committer;
   #secret?: Promise<string>;
 
   constructor(
@@ -102,6 +118,7 @@ export class Circle {
   ) {
     this.#writer = writer;
     this.#session = writer.session;
+    this.#committer = new Committer(writer, this);
     this.realmId = writer.session.realmId;
   }
 
@@ -130,7 +147,7 @@ export class Circle {
     operations: Operation[],
     options: IdempotencyOptions = {},
   ): Promise<CommittedTransaction> {
-    return new Committer(this.#writer, this).commitTransaction(operations, options);
+    return this.#committer.commitTransaction(operations, options);
   }
 
   /**
@@ -141,7 +158,7 @@ export class Circle {
     run: (transaction: Transaction) => Promise<T> | T,
     options: RunOptions = {},
   ): Promise<TransactionResult<T>> {
-    return new Committer(this.#writer, this).runTransaction(run, options);
+    return this.#committer.runTransaction(run, options);
   }
 
   /** Replaces the content of this person's message, whose post has the event id `post`. */
@@ -255,7 +272,75 @@ export class Circle {
   /** Writes a record. */
   async putRecord(key: string, value: Content, options?: PutOptions): Promise<Committed> {
     checkRecordKey(key);
-    return this.#writeRecord(key, encodeContent(value), options);
+    if (!options?.protection) return this.#writeRecord(key, encodeContent(value), options);
+    const { protection: policy, holdUntil, ...conditions } = options;
+    const holdMs =
+      holdUntil == null
+        ? undefined
+        : Math.max(0, Number(holdUntil) - (await this.#session.getRealmTime()));
+    return this.#committer.commitOperations(
+      { action: "record.put", key, value, holdMs, ...conditions },
+      { action: "record.protect", key, policy },
+    );
+  }
+
+  /** As an admin, restricts the writers of a record that does not exist. Null ends that. */
+  reserveRecord(key: string, policy: WritePolicy | null): Promise<Committed> {
+    return this.#committer.commitOperations({ action: "record.reserve", key, policy });
+  }
+
+  /** Returns the reservation of `key`, whether or not its record exists. */
+  async getReservation(key: string): Promise<StoredPolicy | null> {
+    const path = `/circles/${this.id}/record`;
+    return (
+      (await this.#session.fetchJson<{ reservation?: StoredPolicy }>(path, { key })).reservation ??
+      null
+    );
+  }
+
+  /** As an admin, limits the later holds and delays in this circle. The default is 31 days. */
+  setMaxHold(maxHoldMs: number): Promise<Committed> {
+    return this.#committer.commitOperations({ action: "circle.set_max_hold", maxHoldMs });
+  }
+
+  /** Holds the oldest free record of `prefix`. Returns null if there is none within `timeoutMs`. */
+  async claimNext(prefix: string, options: ClaimOptions): Promise<Task | null> {
+    return (await claimFreeTasks(this.#committer, prefix, 1, options))[0] ?? null;
+  }
+
+  /** Like `claimNext`, for up to `limit` tasks. */
+  claimTasks(prefix: string, options: ClaimOptions & { limit: number }): Promise<Task[]> {
+    return claimFreeTasks(this.#committer, prefix, options.limit, options);
+  }
+
+  /**
+   * Deletes `task` and commits `operations` together. Returns null if the claim is lost: it was
+   * released, or the task has been claimed or written since.
+   */
+  completeTask(task: Task, operations: Operation[] = []): Promise<CommittedTransaction | null> {
+    return completeClaimedTask(this.#committer, task, operations);
+  }
+
+  /** Holds `task` for `holdMs` from now. Returns false if the claim is lost. */
+  extendTask(task: Task, { holdMs }: { holdMs: number }): Promise<boolean> {
+    return changeTask(this.#committer, "task.extend", task, Number(holdMs));
+  }
+
+  /** Lets workers claim `task` after `delayMs`. Returns false if the claim is lost. */
+  releaseTask(task: Task, { delayMs }: { delayMs?: number } = {}): Promise<boolean> {
+    return changeTask(this.#committer, "task.release", task, delayMs || undefined);
+  }
+
+  /** Returns the records whose last attempt has ended, in no particular order. */
+  listDeadTasks(prefix = "", { limit = Infinity } = {}): Promise<RealmRecord[]> {
+    return fetchDeadTasks(this.#committer, prefix, limit);
+  }
+
+  /** Makes a dead task the newest of its queue. Returns false if `record` is outdated. */
+  async retryTask(record: RealmRecord): Promise<boolean> {
+    return (
+      (await this.#replaceRecord(record.key, record.version, record.value ?? record.text)) !== null
+    );
   }
 
   /** Deletes a record. */
@@ -335,16 +420,24 @@ export class Circle {
 
   /** Asks whether `action` would be allowed, and if not why. `key` selects a record. */
   async explainAction(
-    action: "read" | "message.post" | "record.put" | "record.delete" | "record.check" | Action,
+    action:
+      | "read"
+      | "message.post"
+      | "record.put"
+      | "record.delete"
+      | "record.check"
+      | "record.protect"
+      | "record.reserve"
+      | Action,
     key?: string,
     { idempotencyKey }: IdempotencyOptions = {},
   ): Promise<Explanation> {
     let fields: Action | null = null;
+    const hashKey = async () => (key === undefined ? ZERO_HASH : this.hashRecordKey(key));
     if (action === "record.put" || action === "record.delete" || action === "record.check") {
-      fields = createRecordAction(
-        action,
-        key === undefined ? ZERO_HASH : await this.hashRecordKey(key),
-      );
+      fields = createRecordAction(action, await hashKey());
+    } else if (action === "record.protect" || action === "record.reserve") {
+      fields = buildAction({ action, key: key ?? "", policy: {} }, await hashKey(), 0);
     } else if (action !== "read") {
       fields = typeof action === "string" ? { type: action } : action;
     }

@@ -1,5 +1,6 @@
 /** Turns a record watch into a work queue that competing agents share. */
 
+import { hasCode } from "./errors.js";
 import type { RealmRecord } from "./types.js";
 
 // The watch normally reports the winner's write sooner. This covers a hold that has ended by the
@@ -78,7 +79,15 @@ export async function* claimPendingRecords(
   try {
     for (;;) {
       const candidate = await pool.waitForCandidate(getRealmTime);
-      const claimed = await claimRecord(candidate.record);
+      let claimed: RealmRecord | null;
+      try {
+        claimed = await claimRecord(candidate.record);
+      } catch (error) {
+        // Another writer's protected record must not end this worker.
+        if (!hasCode(error, "not_author")) throw error;
+        candidate.availableAt = Infinity;
+        continue;
+      }
       candidate.availableAt = claimed?.hold_until ?? (await getRealmTime()) + LOST_CLAIM_DELAY_MS;
       if (claimed) yield claimed;
     }

@@ -19,10 +19,11 @@ export class RealmlogError extends Error {
   }
 }
 
-/** Returns a copy of `error` that names the operation at `index` of a transaction. */
-export function nameOperation(error: RealmlogError, index: number): RealmlogError {
-  const message = `operation ${index}: ${error.message.slice(error.code.length + 2)}`;
-  const named = new RealmlogError(error.code, message, error.retryable);
+/** Returns a copy of `error` that names the operation at `index` of a transaction, or none. */
+export function nameOperation(error: RealmlogError, index: number | undefined): RealmlogError {
+  const detail = error.message.slice(error.code.length + 2).replace(/^operation \d+: /, "");
+  if (index === undefined) return new RealmlogError(error.code, detail, error.retryable);
+  const named = new RealmlogError(error.code, `operation ${index}: ${detail}`, error.retryable);
   named.operationIndex = index;
   return named;
 }

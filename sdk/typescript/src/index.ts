@@ -1,6 +1,7 @@
 /** The TypeScript SDK of realmlog. Start with `connect`. */
 
 export type { AllRealmsOptions } from "./all-realms.js";
+export type { WritePolicy } from "./bodiless-operations.js";
 export { Circle, type DeleteOptions, type PutOptions, type SubscribeOptions } from "./circle.js";
 export { Client, type DelegationOptions } from "./client.js";
 export { Connection, type ConnectionOptions } from "./connection.js";
@@ -19,6 +20,7 @@ export type {
   Role,
 } from "./protocol.js";
 export type { RenewalOptions } from "./renewal.js";
+export type { ClaimOptions } from "./tasks.js";
 export type {
   IdempotencyOptions,
   Operation,
@@ -39,5 +41,7 @@ export type {
   RealmRecord,
   RecordPage,
   StaleReason,
+  StoredPolicy,
+  Task,
   TransactionView,
 } from "./types.js";

@@ -102,9 +102,22 @@ const ACTION_VARIANTS = {
   }),
   "record.delete": defineStruct({ key: HASH, expected: EXPECTED, override_hold: BOOL }),
 };
-const ACTION = defineTaggedEnum({
+const WRITE_POLICY = defineStruct({
+  writers: defineSelection(defineStruct({ organization: HASH, person: OPTIONAL_HASH })),
+  excludes_agents: BOOL,
+  is_immutable: BOOL,
+});
+export type PolicyFields = Value<typeof WRITE_POLICY>;
+const TASK_FIELDS = { key: HASH, expected: EXPECTED, attempt: U32 };
+export const ACTION = defineTaggedEnum({
   ...ACTION_VARIANTS,
   "record.check": defineStruct({ key: HASH, expected: EXPECTED }),
+  "record.protect": defineStruct({ key: HASH, policy: WRITE_POLICY }),
+  "record.reserve": defineStruct({ key: HASH, policy: defineOption(WRITE_POLICY) }),
+  "circle.set_max_hold": defineStruct({ max_hold_ms: WIDE_U64 }),
+  "task.claim": defineStruct({ ...TASK_FIELDS, hold_until: WIDE_U64, is_last_attempt: BOOL }),
+  "task.extend": defineStruct({ ...TASK_FIELDS, hold_until: WIDE_U64 }),
+  "task.release": defineStruct({ ...TASK_FIELDS, available_at: WIDE_U64 }),
 });
 const BODY = defineDomain(0x21, defineStruct({ salt: SALT, content: BYTES }));
 const BODY_DIGEST = defineStruct({ hash: HASH, length: U32 });

@@ -31,7 +31,9 @@ import {
   type RealmRecord,
 } from "./types.js";
 
-interface RecordView {
+export interface RecordView
+  extends Pick<RealmRecord, "author" | "event_id" | "protection" | "reservation"> {
+  task?: { attempt_count: number };
   key: string | null;
   hashed_key: string;
   version: number;
@@ -48,7 +50,7 @@ interface RecordResponse {
   former_station: string | null;
 }
 
-interface RecordPageView {
+export interface RecordPageView {
   records: RecordView[];
   next: string | null;
   has_transactions?: boolean;
@@ -59,8 +61,19 @@ interface RecordChangePage {
   next: string | null;
 }
 
-function parseRecord(key: string, view: RecordView): RealmRecord {
-  return createRecord(key, parseContent(view.value), view.version, view.hold?.until);
+export function parseRecord(key: string, view: RecordView): RealmRecord {
+  const record = createRecord(key, parseContent(view.value), view.version, view.hold?.until);
+  if (view.protection) record.protection = view.protection;
+  if (view.reservation) record.reservation = view.reservation;
+  if (view.task) record.attempt_count = view.task.attempt_count;
+  return addOrigin(record, view);
+}
+
+function addOrigin(
+  record: RealmRecord,
+  { author, event_id }: Pick<RealmRecord, "author" | "event_id">,
+): RealmRecord {
+  return Object.assign(record, { author, event_id });
 }
 
 /** Checks the record's value against its digest, and returns the hash that the state holds. */
@@ -196,14 +209,13 @@ export async function* followRecords(
   }
 }
 
-/** Returns the record whose current value `event` erases. Only a closed realm allows that. */
+/** Returns the record whose current value `event` erases: it is immutable or its realm closed. */
 async function findErasedRecord(
   session: RealmSession,
   { action, cursor, message_id }: RealmEvent,
   known: Map<string, { key: string; version: number }>,
 ): Promise<RealmRecord | null> {
-  if (action.type !== "message.redact" || Number(cursor.split(".")[1]) < MAX_ENTRIES_PER_COMMIT)
-    return null;
+  if (action.type !== "message.redact" || known.size === 0) return null;
   const detail = await session
     .fetchJson<{ event: EventView }>(`/events/${action.post}`)
     .catch((error) => {
@@ -214,7 +226,12 @@ async function findErasedRecord(
   if (put?.action.type !== "record.put" || put.message_id !== message_id) return null;
   const current = known.get(put.action.key);
   if (current?.version !== computeRecordVersion(put.cursor)) return null;
-  return createRecord(current.key, null, current.version, put.action.hold_until);
+  // The redaction of a mutable value takes effect with the record's next write.
+  if (Number(cursor.split(".")[1]) < MAX_ENTRIES_PER_COMMIT) {
+    const record = await fetchRecord(session, put.circle, current.key, put.action.key);
+    return record?.version === current.version && record.value === null ? record : null;
+  }
+  return addOrigin(createRecord(current.key, null, current.version, put.action.hold_until), put);
 }
 
 /** Returns the new version that `event` writes under `prefix`, and updates `known`. */
@@ -230,8 +247,11 @@ function convertEvent(
   if (!key?.startsWith(prefix) || version <= knownVersion) return null;
   if (action.type === "record.delete") {
     known.delete(action.key);
-    return { key, value: null, text: "", version, hold_until: null, is_deleted: true };
+    return addOrigin(
+      { key, value: null, text: "", version, hold_until: null, is_deleted: true },
+      event,
+    );
   }
   known.set(action.key, { key, version });
-  return createRecord(key, event.content, version, action.hold_until);
+  return addOrigin(createRecord(key, event.content, version, action.hold_until), event);
 }

@@ -1,5 +1,11 @@
 /** Commits several operations together, and repeats a function until its reads are current. */
 
+import {
+  type BodilessOperation,
+  buildAction,
+  isBodiless,
+  type WritePolicy,
+} from "./bodiless-operations.js";
 import { encode } from "./borsh.js";
 import type { Circle, DeleteOptions } from "./circle.js";
 import { hasCode, nameOperation, RealmlogError } from "./errors.js";
@@ -11,13 +17,16 @@ import {
 } from "./idempotency.js";
 import { checkRecordKey, encodeText } from "./names.js";
 import {
+  ACTION,
   type ExpectedVersion,
   type Idempotency,
   type OperationDescription,
   RECORD_BODY,
+  ZERO_HASH,
 } from "./protocol.js";
 import { countDraftBytes, type Draft } from "./submission.js";
 import {
+  type Committed,
   type CommittedTransaction,
   type Content,
   createRecord,
@@ -37,6 +46,7 @@ export type Operation = { circle?: Circle } & (
   | ({ action: "record.delete"; key: string } & DeleteOptions)
   | { action: "record.check"; key: string; expected: ExpectedVersion }
   | { action: "message.post"; content: Content }
+  | BodilessOperation
 );
 
 export interface IdempotencyOptions {
@@ -59,6 +69,15 @@ export interface TransactionResult<T> {
   committed: CommittedTransaction | null;
 }
 
+function encodeAction(operation: BodilessOperation): Buffer {
+  try {
+    return encode(ACTION, buildAction(operation, ZERO_HASH, 0));
+  } catch (error) {
+    if (error instanceof RealmlogError) throw error;
+    throw new RealmlogError("invalid_request", `cannot encode ${operation.action}: ${error}`);
+  }
+}
+
 /** Returns what a fingerprint covers of `operation`. */
 function describeOperation(operation: Operation, circle: string): OperationDescription {
   const defaults = {
@@ -71,6 +90,20 @@ function describeOperation(operation: Operation, circle: string): OperationDescr
   if (operation.action === "message.post") {
     const content = encodeContent(operation.content);
     return { ...defaults, permission: operation.action, content, expected: "any" };
+  }
+  if (isBodiless(operation)) {
+    const { key = "" } = operation;
+    encodeText("the key", key);
+    const durationMs = "durationMs" in operation ? operation.durationMs : undefined;
+    const hold_ms = durationMs === undefined ? null : Math.round(durationMs);
+    return {
+      ...defaults,
+      permission: "read",
+      key,
+      content: encodeAction(operation),
+      expected: "any",
+      hold_ms,
+    };
   }
   encodeText("the key", operation.key);
   const fields = { ...defaults, key: operation.key, expected: operation.expected ?? "any" };
@@ -126,6 +159,16 @@ export class Committer {
       }
     }
     return committed;
+  }
+
+  /** Returns the first receipt. An error names no operation, since the caller has listed none. */
+  async commitOperations(...operations: Operation[]): Promise<Committed> {
+    try {
+      return (await this.commitTransaction(operations, {})).operations[0];
+    } catch (error) {
+      const hasIndex = error instanceof RealmlogError && error.operationIndex !== undefined;
+      throw hasIndex ? nameOperation(error, undefined) : error;
+    }
   }
 
   async runTransaction<T>(
@@ -210,6 +253,11 @@ export class Committer {
     { circle, key, content, hold_ms, override_hold }: OperationDescription,
   ): Promise<Draft> {
     const { session } = this.writer;
+    if (isBodiless(operation)) {
+      const hashedKey = operation.key === undefined ? ZERO_HASH : await selected.hashRecordKey(key);
+      const end = hold_ms === null ? 0 : (await session.getRealmTime()) + hold_ms;
+      return { circle, action: buildAction(operation, hashedKey, end), content: null };
+    }
     const type = operation.action;
     if (operation.action === "message.post" || type === "message.post") {
       return { circle, action: { type: "message.post" }, content };
@@ -246,6 +294,7 @@ interface RecordAccess {
   key: string;
   /** Null for an absent or deleted record. */
   record: RealmRecord | null;
+  protection?: WritePolicy;
 }
 
 function getVersion(record: RealmRecord | null): ExpectedVersion {
@@ -275,12 +324,17 @@ export class Transaction {
   }
 
   /** Writes a record at the commit. */
-  putRecord(key: string, value: Content, options: { circle?: Circle } = {}): void {
+  putRecord(
+    key: string,
+    value: Content,
+    options: { circle?: Circle; protection?: WritePolicy } = {},
+  ): void {
     const circle = this.#committer.selectCircle(options.circle);
     this.#writes.set(circle.id + key, {
       circle,
       key,
       record: createRecord(key, encodeContent(value), 0),
+      protection: options.protection ?? this.#writes.get(circle.id + key)?.protection,
     });
   }
 
@@ -305,7 +359,7 @@ export class Transaction {
       if (this.#writes.has(name)) continue;
       operations.push({ action: "record.check", circle, key, expected: getVersion(record) });
     }
-    for (const [name, { circle, key, record }] of this.#writes) {
+    for (const [name, { circle, key, record, protection }] of this.#writes) {
       const read = this.#reads.get(name);
       const fields = { circle, key, expected: read ? getVersion(read.record) : ("any" as const) };
       operations.push(
@@ -313,6 +367,8 @@ export class Transaction {
           ? { action: "record.put", ...fields, value: record.value }
           : { action: "record.delete", ...fields },
       );
+      if (protection)
+        operations.push({ action: "record.protect", circle, key, policy: protection });
     }
     return [...operations, ...this.#posts];
   }

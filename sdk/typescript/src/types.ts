@@ -6,7 +6,7 @@
 import { parse } from "lossless-json";
 import { RealmlogError } from "./errors.js";
 import { encodeText } from "./names.js";
-import type { Action, Basis, Grant, Identity, Receipt, Role } from "./protocol.js";
+import type { Action, Basis, Grant, Identity, PolicyFields, Receipt, Role } from "./protocol.js";
 
 export type Content = string | Uint8Array;
 export type ContentView = { text: string } | { base64: string } | null;
@@ -133,7 +133,15 @@ export interface EventPage {
   has_more: boolean;
 }
 
-/** One version of a record. */
+/** A protection or reservation. `author` is the record's creator, or the admin who has reserved. */
+export interface StoredPolicy extends PolicyFields {
+  author: Identity;
+}
+
+/**
+ * One version of a record. The changes that `watchRecords` yields have no `protection`,
+ * `reservation` or `attempt_count`.
+ */
 export interface RealmRecord {
   key: string;
   /** Null if the record is deleted, gone or malformed. */
@@ -148,6 +156,20 @@ export interface RealmRecord {
   is_deleted: boolean;
   /** Present if the next item of `watchRecords` is another change of the same transaction. */
   has_more?: true;
+  /** The signer of `event_id`, which is the put. Both are absent in the result of a write. */
+  author?: Author;
+  event_id?: string;
+  protection?: StoredPolicy;
+  reservation?: StoredPolicy;
+  /** How often this version has been claimed as a task, if at all. */
+  attempt_count?: number;
+}
+
+/** A claimed record. `version` and `attempt_count` name the claim. */
+export interface Task extends RealmRecord {
+  attempt_count: number;
+  /** The task is dead if this attempt does not complete it. */
+  is_last_attempt: boolean;
 }
 
 /** Records in key order. `next` is the `after` of the next page, or null on the last. */

@@ -25,6 +25,7 @@ test("records are compared, set and proven", async (context) => {
   const value = Buffer.from([255, 0]);
   assert.equal(await circle.getRecord(key), null);
   const holdUntil = 2n ** 64n - 1n;
+  await circle.setMaxHold(Infinity);
   const { version } = await circle.putRecord(key, value, { expected: "absent", holdUntil });
   const record = await circle.getRecord(key);
   assert.deepEqual([record?.value, record?.version], [value, version]);
@@ -37,6 +38,7 @@ test("records are compared, set and proven", async (context) => {
 test("an endless hold leaves every result serializable", async (context) => {
   const { alice, circle } = await createProject(context);
   const endless = 2n ** 64n - 1n;
+  await circle.setMaxHold(Infinity);
   const after = (await circle.postMessage("before")).cursor;
   const { event_id } = await circle.putRecord("task", "todo", { holdUntil: endless });
   const cursors = { [circle.realmId]: after };
@@ -52,6 +54,25 @@ test("an endless hold leaves every result serializable", async (context) => {
   assert.deepEqual(holds, Array(4).fill(2 ** 64));
   await circle.putRecord("task", "doing", { expected: "any", holdUntil: holds[0] });
   assert.equal(JSON.parse(JSON.stringify(await circle.getRecord("task"))).hold_until, 2 ** 64);
+});
+
+test("claimRecords skips a protected record", async (context) => {
+  const { circle } = await createProject(context);
+  const protection = { isImmutable: true };
+  await circle.runTransaction((transaction) =>
+    transaction.putRecord("protected", "todo", { protection }),
+  );
+  const claimRecord = circle.claimRecord.bind(circle);
+  circle.claimRecord = (record, options) =>
+    claimRecord(record, options).finally(async () => {
+      if (record.key === "protected")
+        await circle.putRecord("open", "todo", { expected: "absent" });
+    });
+  const [claimed] = await takeItems(
+    circle.claimRecords(() => true, { holdMs: 600_000 }),
+    1,
+  );
+  assert.equal(claimed.key, "open");
 });
 
 test("a stream of all realms forgets the oldest left realms", async (context) => {
@@ -119,7 +140,8 @@ test("a hold excludes other agents until it ends", async (context) => {
   const [task] = await circle.listRecords();
   const claimed = await circle.claimRecord(task, { holdMs: 600_000 });
   assert(claimed);
-  assert.deepEqual(await circle.getRecord("task"), claimed);
+  const { author, event_id } = (await circle.listEvents({ newestFirst: true })).events[0];
+  assert.deepEqual(await circle.getRecord("task"), { ...claimed, author, event_id });
   assert.equal(await other.claimRecord(claimed, { holdMs: 600_000 }), null);
   assert.equal((await other.explainAction("record.put", "task")).error?.code, "record_held");
   const shortened = await circle.extendHold(claimed, { holdMs: 500 });

@@ -49,6 +49,15 @@ function assertEveryByteIsVerified(hexadecimal: string, verifyBytes: (data: Buff
   assert.throws(() => verifyBytes(Buffer.concat([data, Buffer.alloc(1)])), RangeError);
 }
 
+test("the actions of rules version 2 match the vectors", () => {
+  const { events } = JSON.parse(readFileSync(new URL("records.json", vectorsUrl), "utf8"));
+  for (const { fields, signed_bytes } of events) {
+    const encoded = encode(protocol.ACTION, fields.action);
+    assert.deepEqual(decode(protocol.ACTION, encoded), fields.action);
+    assert.ok(signed_bytes.includes(encoded.toString("hex")));
+  }
+});
+
 test("signed objects match the vectors", () => {
   for (const [domain, vectors] of [
     [protocol.EVENT, history.events],

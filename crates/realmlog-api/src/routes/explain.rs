@@ -88,8 +88,10 @@ fn check_request(
         return Ok(state.check_read(bundle, &circle)?);
     };
     // Clients send the zero key to ask about any record, so its absence is no denial.
-    let deletes_any_record =
-        matches!(action, Action::RecordDelete { key, .. } if key == RecordKey::ZERO);
+    let names_any_record = match action {
+        Action::RecordDelete { key, .. } => key == RecordKey::ZERO,
+        ref action => action.get_task().is_some_and(|task| task.key == RecordKey::ZERO),
+    };
     let event = Event {
         realm,
         circle,
@@ -98,13 +100,19 @@ fn check_request(
         nonce: [0; 8],
         not_after: None,
         transaction: build_link(state, bundle, request, time).map(Box::new),
-        body: (!matches!(action, Action::RecordCheck { .. }))
-            .then_some(BodyDigest { hash: Hash::ZERO, length: 0 }),
+        body: (!action.needs_transaction()).then_some(BodyDigest { hash: Hash::ZERO, length: 0 }),
         action,
     };
-    let result = match state.check_event(&event, bundle, time, history) {
+    let result = state.check_event(&event, bundle, time, history).and_then(|()| {
+        if let Action::RecordProtect { key, .. } = event.action {
+            state.check_policies(circle, key, &bundle.get_actor())?;
+        }
+        // Under rules version 1, the station applies this limit instead of the reducer.
+        Ok(state.check_max_hold(&event, time)?)
+    });
+    let result = match result {
         Err(CheckError::Invalid(Rejection { code: ErrorCode::UnknownRecord, .. }))
-            if deletes_any_record =>
+            if names_any_record =>
         {
             Ok(())
         }
@@ -124,7 +132,7 @@ fn check_request(
     })
 }
 
-/// Makes a check, or an action with an idempotency key, the first of several operations.
+/// Makes an action that needs a transaction, or has an idempotency key, one of several operations.
 fn build_link(
     state: &RealmState,
     bundle: &VerifiedBundle,
@@ -135,8 +143,9 @@ fn build_link(
         let record = state.find_idempotency_record(&bundle.get_actor(), &key, time);
         Idempotency { key, fingerprint: record.map_or(Hash::ZERO, |record| record.fingerprint) }
     });
-    (idempotency.is_some() || matches!(request.action, Some(Action::RecordCheck { .. })))
-        .then_some(TransactionLink { id: TransactionId::ZERO, index: 0, count: 2, idempotency })
+    let index = u16::from(matches!(request.action, Some(Action::RecordProtect { .. })));
+    (idempotency.is_some() || request.action.as_ref().is_some_and(Action::needs_transaction))
+        .then_some(TransactionLink { id: TransactionId::ZERO, index, count: 3, idempotency })
 }
 
 fn build_explanation(
@@ -177,14 +186,16 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         UnknownMember => "Name a current member of the circle.",
         NotParentMember => "Add the person to the parent circle first, or use `realmlog invite`.",
         LastOwner => "Make another member an owner first.",
-        NotAuthor => "Only a message's author can edit it. Post a new message.",
+        NotAuthor => {
+            "Only its author can edit a message, and only the writers that its policies list can change a record. Post a new message, or use another key."
+        }
         VersionConflict | UnknownRecord => "Read the record again and expect its current version.",
         RecordHeld => "Wait until the hold ends, or have an admin override it.",
         DuplicateTransaction | IdempotencyConflict => {
             "The same request gets its first receipts. Use a new idempotency key for another."
         }
         LimitExceeded => {
-            "Remove items, let idempotency keys expire, or use another circle or realm."
+            "Shorten the hold, remove items, let idempotency keys expire, or use another circle or realm."
         }
         Forbidden => "Ask your organization's operator to change the mirror policy or quota.",
         UpgradeRequired => "Ask your organization's operator to upgrade the nodes.",

@@ -17,6 +17,7 @@ mod restored_state;
 mod roster;
 mod station_heads;
 mod submissions;
+mod tasks;
 mod transactions;
 
 use std::sync::Arc;
@@ -71,6 +72,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
         .merge(roster::list_routes())
         .merge(station_heads::list_routes())
         .merge(submissions::list_routes())
+        .merge(tasks::list_routes())
         .merge(transactions::list_routes())
         .split_for_parts();
     let operations = list_operations_without_query(&document);

@@ -379,10 +379,11 @@ fn build_circle_list(
                 state.get_membership(&id, &bundle.get_identity())?.role,
             );
             let readable = state.check_read(bundle, &id).is_ok();
-            Some((
-                CircleView { id, parent, name: None, role, readable, secret: None },
-                access::may_hold_secret(state, bundle, &id),
-            ))
+            let may_hold_secret = access::may_hold_secret(state, bundle, &id);
+            let max_hold_ms = may_hold_secret.then(|| state.get_max_hold(id));
+            let view =
+                CircleView { id, parent, name: None, role, readable, secret: None, max_hold_ms };
+            Some((view, may_hold_secret))
         };
         let circles = access::list_visible_circles(state, bundle).into_iter().filter_map(describe);
         Ok((build_head(state)?, Vec::from_iter(circles)))

@@ -17,7 +17,7 @@ use crate::extract::{MAX_PAGE_BYTES, Path, Query, State};
 use crate::read_pool::INDEXING_TIMEOUT;
 use crate::reader::{Reader, RealmSource};
 use crate::scan::find_start;
-use crate::views::build_head;
+use crate::views::{RecordState, build_head};
 
 pub(super) fn list_routes() -> Routes {
     Routes::new().routes(routes!(list_record_changes))
@@ -75,7 +75,19 @@ impl RealmSource<'_> {
                 let holder = self.api.resolve_signer(&event.evidence_id)?.get_actor();
                 let hold = hold_until.map(|until| Box::new(Hold { holder, until }));
                 let record = Record { version: entry.position.to_record_version(), body, hold };
-                let record = Some(self.build_record_view(key, record, entry)?);
+                // Policies and claims are known only for the current version.
+                let current =
+                    self.read_state(|state| Ok(RecordState::read(state, event.circle, key)))?;
+                let current = current.filter(|current| current.record.version == record.version);
+                let (protection, reservation, task) = Default::default();
+                let state = current.unwrap_or(RecordState {
+                    hashed_key: key,
+                    record,
+                    protection,
+                    reservation,
+                    task,
+                });
+                let record = Some(self.build_record_view(state, entry)?);
                 Some(RecordChange { hashed_key: key, record })
             }
             (&Action::RecordDelete { key, .. }, _) => {

@@ -5,7 +5,7 @@ use realmlog_client::{
     BodyStatus, EventQuery, RecordListQuery, RecordPage, RecordQuery, RecordResponse, RecordView,
 };
 use realmlog_core::{RealmState, VerifiedBundle};
-use realmlog_protocol::{CircleId, Cursor, RealmId, Record, StateKey, reject, require};
+use realmlog_protocol::{CircleId, RealmId, StateKey, reject, require};
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -13,7 +13,7 @@ use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
 use crate::extract::{Path, Query, State, resolve_limit};
 use crate::reader::{Reader, RealmSource};
-use crate::views::{RecordPageRequest, build_head};
+use crate::views::{RecordPageRequest, RecordState, build_head};
 
 pub(super) fn list_routes() -> Routes {
     Routes::new().routes(routes!(get_record)).routes(routes!(list_records))
@@ -69,11 +69,8 @@ fn read_record(
         let head = build_head(state)?;
         let former_station =
             state.find_station_at(head.commit_number).filter(|station| *station != head.station);
-        Ok((
-            head,
-            former_station,
-            state.get_circle(&circle).and_then(|circle| circle.records.get(&key)).cloned(),
-        ))
+        let reservation = state.get_reservation(circle, key).cloned();
+        Ok((head, former_station, RecordState::read(state, circle, key), reservation))
     };
     let certify = |commit_hash| source.api.station.certify_commits(&[commit_hash])?.pop();
     let (proof, result) = match query.proof {
@@ -85,18 +82,16 @@ fn read_record(
         )?,
         false => (None, source.read_state(read)),
     };
-    let (head, former_station, record) = result?;
+    let (head, former_station, record, reservation) = result?;
     require!(
         proof.is_some() == query.proof,
         ReplicaBehind,
         "this node has no certificate for commit {}",
         head.commit_number
     );
-    let build_view = |record: Record| {
-        let entry =
-            source.ledger.read_entry(&source.realm, Cursor::from_record_version(record.version))?;
+    let build_view = |record: RecordState| {
+        let entry = source.ledger.read_entry(&source.realm, record.get_position())?;
         source.build_record_view(
-            key,
             record,
             &entry.ok_or_else(|| ApiError::from_lost_realm(&source.realm))?,
         )
@@ -107,7 +102,7 @@ fn read_record(
     {
         return Ok(None);
     }
-    Ok(Some(RecordResponse { head, record, proof, former_station }))
+    Ok(Some(RecordResponse { head, record, proof, former_station, reservation }))
 }
 
 /// Returns a page of a circle's records in key order. A record whose key is unknown comes last,

@@ -3,6 +3,7 @@
 use axum::Json;
 use realmlog_client::{
     Author, EventDetail, EventPage, MemberList, RecordChangePage, RecordPage, RecordResponse,
+    RecordView,
 };
 use realmlog_protocol::RealmId;
 
@@ -28,22 +29,26 @@ impl RealmResponse for EventDetail {
     }
 }
 
+fn list_record_authors(record: &mut RecordView) -> impl Iterator<Item = &mut Author> {
+    record.author.iter_mut().chain(&mut record.holder)
+}
+
 impl RealmResponse for RecordPage {
     fn list_authors(&mut self) -> impl Iterator<Item = &mut Author> {
-        self.records.iter_mut().flat_map(|record| &mut record.holder)
+        self.records.iter_mut().flat_map(list_record_authors)
     }
 }
 
 impl RealmResponse for RecordChangePage {
     fn list_authors(&mut self) -> impl Iterator<Item = &mut Author> {
         let records = self.changes.iter_mut().flat_map(|change| &mut change.record);
-        records.flat_map(|record| &mut record.holder)
+        records.flat_map(list_record_authors)
     }
 }
 
 impl RealmResponse for RecordResponse {
     fn list_authors(&mut self) -> impl Iterator<Item = &mut Author> {
-        self.record.iter_mut().flat_map(|record| &mut record.holder)
+        self.record.iter_mut().flat_map(list_record_authors)
     }
 }
 

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use realmlog_client::{BodyStatus, Content, MAX_NAME_BYTES, RecordView};
+use realmlog_client::{BodyStatus, Content, MAX_NAME_BYTES};
 use realmlog_ledger::{BodyStatus as StoredBody, StoredEntry};
 use realmlog_protocol::{
-    Action, Body, CircleDescriptor, CircleId, EventId, Record, RecordBody, RecordKey, decode,
+    Action, Body, CircleDescriptor, CircleId, EventId, RecordBody, RecordKey, decode,
 };
 
 use super::MAX_CACHE_ENTRIES;
@@ -59,31 +59,6 @@ impl RealmSource<'_> {
         }
         cache.insert((self.realm, circle), descriptor.clone());
         Ok(Ok(descriptor))
-    }
-
-    /// `entry` is the put that wrote the record's version.
-    pub fn build_record_view(
-        &self,
-        hashed_key: RecordKey,
-        record: Record,
-        entry: &StoredEntry,
-    ) -> Result<RecordView> {
-        let body = self.decode_body(entry)?;
-        let salt = get_body(Some(entry)).map_or([0; 16], |body| body.salt);
-        let holder =
-            record.hold.as_ref().map(|_| self.api.get_author(&entry.entry.event.evidence_id));
-        Ok(RecordView {
-            key: body.key,
-            hashed_key,
-            version: record.version,
-            event_id: Some(entry.event_id),
-            hold: record.hold.map(|hold| *hold),
-            holder: holder.transpose()?,
-            body_status: body.status,
-            value: body.content,
-            body_digest: record.body,
-            salt,
-        })
     }
 
     pub(super) fn decode_body(&self, entry: &StoredEntry) -> Result<DecodedBody> {

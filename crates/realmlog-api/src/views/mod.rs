@@ -7,6 +7,8 @@ mod labels;
 mod names;
 mod realm_names;
 mod record_pages;
+mod records;
+mod tasks;
 mod tokens;
 
 use std::sync::Arc;
@@ -25,6 +27,9 @@ use self::names::NameCache;
 use self::realm_names::RealmNameIndex;
 use self::record_pages::RecordIndexes;
 pub(crate) use self::record_pages::RecordPageRequest;
+pub(crate) use self::records::RecordState;
+pub(crate) use self::tasks::FreeTaskRequest;
+use self::tasks::QueueIndexes;
 use crate::error::{ApiError, Result};
 use crate::reader::RealmSource;
 
@@ -38,6 +43,7 @@ pub(crate) struct ViewCache {
     labels: LabelCache,
     realm_names: tokio::sync::Mutex<RealmNameIndex>,
     record_indexes: RecordIndexes,
+    queue_indexes: QueueIndexes,
 }
 
 pub(crate) fn build_head(state: &RealmState) -> Result<Head> {

@@ -8,6 +8,7 @@ mod history_cache;
 mod idle;
 mod large_realm;
 mod lying_source;
+mod queue;
 mod replay;
 mod restart;
 mod setup;
@@ -40,6 +41,8 @@ pub enum Command {
     Disk(disk::Arguments),
     /// Move money between accounts in transactions, and compare their event rate with single writes
     Transactions(transactions::Arguments),
+    /// Have workers of three organizations claim and complete the tasks of one queue
+    Queue(queue::Arguments),
 }
 
 /// Runs `command` and prints its report. Fails if any answer was wrong.
@@ -52,6 +55,7 @@ pub async fn run_command(command: Command, json: bool) -> Result<()> {
         Command::Transactions(arguments) => {
             print_figures(transactions::run(arguments).await?, json)
         }
+        Command::Queue(arguments) => print_figures(queue::run(arguments).await?, json),
         Command::Disk(arguments) => print_figures(disk::run(arguments).await?, json),
         Command::Restart(arguments) => print_figures(restart::run(arguments).await?, json),
     }

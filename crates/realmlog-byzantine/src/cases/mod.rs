@@ -19,6 +19,7 @@ mod commits;
 mod events;
 mod evidence;
 mod preconditions;
+mod records;
 mod transactions;
 mod uncertified;
 
@@ -62,6 +63,7 @@ pub fn list_cases() -> impl Iterator<Item = &'static Case> {
         preconditions::CASES,
         commits::CASES,
         transactions::CASES,
+        records::CASES,
         uncertified::CASES,
     ]
     .into_iter()

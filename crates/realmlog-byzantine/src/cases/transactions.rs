@@ -75,8 +75,7 @@ async fn build_transaction_with_failed_check(fixture: &mut Fixture) -> Result<Of
 fn offer_second_use(fixture: &mut Fixture, fingerprint: Hash) -> Result<Offer> {
     let first = Idempotency { key: Hash([1; 32]), fingerprint: Hash::ZERO };
     let entries = build_operations(fixture, ExpectedVersion::Absent, Some(first));
-    fixture.realm.commit_entries(entries).into_iter().try_for_each(|verdict| verdict.map(drop))?;
-    fixture.headers.push(fixture.realm.get_head().header);
+    fixture.commit_entries(entries)?;
     fixture.realm.time += IDEMPOTENCY_WINDOW_MILLISECONDS - fixture.select_twin(0, 1);
     let second = Idempotency { fingerprint, ..first };
     let entries = build_operations(fixture, ExpectedVersion::Absent, Some(second));

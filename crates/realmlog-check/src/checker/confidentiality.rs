@@ -144,7 +144,7 @@ fn is_selected(history: &HistoryIndex, filter: &ReadFilter, entry: &LogEntry) ->
         && filter.author.is_none_or(|author| author == history.grants[&entry.sent.grant].person)
         && filter
             .action
-            .map_or(entry.sent.is_listed(), |action| action == entry.sent.action.get_permission())
+            .map_or(entry.sent.is_listed(), |action| action == entry.sent.action.get_filter())
         && filter.since.is_none_or(|since| entry.read.timestamp >= since)
         && filter.until.is_none_or(|until| entry.read.timestamp < until)
 }

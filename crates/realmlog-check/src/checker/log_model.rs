@@ -297,5 +297,12 @@ fn get_requirements(action: &Action, signer: Identity) -> (Role, Permission) {
             (get_content_role(*override_hold), Permission::RecordDelete)
         }
         Action::RecordCheck { .. } => (Role::Reader, Permission::Read),
+        Action::RecordReserve { .. } | Action::CircleSetMaxHold { .. } => {
+            (Role::Admin, Permission::MemberSetRole)
+        }
+        Action::RecordProtect { .. }
+        | Action::TaskClaim { .. }
+        | Action::TaskExtend { .. }
+        | Action::TaskRelease { .. } => (Role::Writer, Permission::RecordPut),
     }
 }

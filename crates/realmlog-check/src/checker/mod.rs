@@ -13,6 +13,7 @@ mod index;
 mod log_model;
 mod lost_history;
 mod outcomes;
+mod policy_model;
 mod record_model;
 mod served_order;
 #[cfg(test)]

@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use realmlog_protocol::{Action, ErrorCode, EventId, Hash};
 
 use super::log_model::{LogModel, Logs};
+use super::policy_model::sets_policy_for;
 use super::transactions::has_used_key;
 use super::{HistoryIndex, Report, check_rule};
 use crate::history::{Answer, ReceiptSummary, Request, SentEvent};
@@ -102,10 +103,18 @@ fn check_refusal(
         NotRealmMember | NotCircleMember | InsufficientRole | RoleNewerThanBasis | OutOfScope
         | AlreadyMember | UnknownMember | NotParentMember | VersionConflict | InvalidTransfer
         | UnknownRealm | RecordHeld | UnknownRecord => true,
-        NotAuthor => matches!(
-            event.action,
-            Action::MessageEdit(message) if message.author != history.grants[&event.grant].person
-        ),
+        NotAuthor => match event.action {
+            Action::MessageEdit(message) => message.author != history.grants[&event.grant].person,
+            Action::RecordProtect { .. } => true,
+            _ => history.events.values().any(|other| sets_policy_for(other, event)),
+        },
+        LimitExceeded => {
+            let sets_limit = |other: &&SentEvent| {
+                other.circle == event.circle
+                    && matches!(other.action, Action::CircleSetMaxHold { .. })
+            };
+            event.action.get_hold_end().is_some() && history.events.values().any(sets_limit)
+        }
         // Of a post and a redaction that names it in another circle, the later one is refused.
         InvalidRequest => {
             history.find_misdirected_post(event).is_some()

@@ -29,6 +29,7 @@ enum Operation {
     ListRecords,
     Subscribe,
     WriteTransactions,
+    WorkOnTask,
 }
 
 impl Workload {
@@ -38,6 +39,7 @@ impl Workload {
         seed: u64,
         write_rate: u32,
         transaction_rate: u32,
+        task_rate: u32,
     ) -> Infallible {
         let rates = [
             (Operation::WriteBatch, f64::from(write_rate)),
@@ -50,6 +52,7 @@ impl Workload {
             (Operation::ListRecords, 6.0),
             (Operation::Subscribe, 1.5),
             (Operation::WriteTransactions, f64::from(transaction_rate)),
+            (Operation::WorkOnTask, f64::from(task_rate)),
         ];
         let total_rate = rates.iter().map(|(_, rate)| rate).sum::<f64>() * self.size.load_factor;
         let (mut rng, mut tasks) = (StdRng::seed_from_u64(!seed), JoinSet::new());
@@ -83,6 +86,7 @@ impl Workload {
         match operation {
             Operation::WriteBatch => self.write_random_batch(&mut rng).await,
             Operation::WriteTransactions => self.write_random_transactions(&mut rng).await,
+            Operation::WorkOnTask => self.work_on_random_task(&mut rng).await,
             Operation::ChangeMembership => self.change_random_membership(&mut rng).await,
             Operation::IssueGrant => self.issue_random_grant(&mut rng).await,
             Operation::RevokeGrant => self.revoke_random_grant(&mut rng).await,

@@ -9,6 +9,7 @@ mod messages;
 mod observers;
 mod population;
 mod reads;
+mod tasks;
 mod writes;
 
 pub use self::writes::PermanentRefusal;

@@ -1,9 +1,11 @@
 //! Hashes idempotency keys and requests as all SDKs do, and finds the first use of a key.
 
+use bytes::Bytes;
 use realmlog_protocol::{
-    Domain, ErrorCode, ExpectedVersion, Hash, Idempotency, Permission, RealmId, reject,
+    Domain, ErrorCode, ExpectedVersion, Hash, Idempotency, RealmId, RecordKey, encode, reject,
 };
 
+use super::records::count_milliseconds;
 use crate::{
     Client, ClientError, CommittedTransaction, IdempotencyKeyResponse, IdempotencySecret,
     MAX_IDEMPOTENCY_KEY_BYTES, Operation, ReadQuery, RecordWrite, Result,
@@ -19,22 +21,18 @@ pub(super) enum Request<'a> {
 
 /// Returns the part of a fingerprint's preimage that describes `operation`.
 fn describe_operation(operation: &Operation) -> impl borsh::BorshSerialize {
-    let (action, circle, key, content, write): (_, _, &str, &[u8], RecordWrite) = match operation {
-        Operation::Put { circle, key, value, write } => {
-            (Permission::RecordPut, circle, key, value, *write)
-        }
-        Operation::Delete { circle, key, write } => {
-            (Permission::RecordDelete, circle, key, &[], RecordWrite { hold: None, ..*write })
-        }
-        Operation::Check { circle, key, expected } => {
-            (Permission::Read, circle, key, &[], (*expected).into())
-        }
-        Operation::Post { circle, content } => {
-            (Permission::MessagePost, circle, "", content, ExpectedVersion::Any.into())
-        }
+    let hold_ms = operation.get_duration().map(count_milliseconds);
+    let action = operation.build_action(RecordKey::ZERO, None);
+    let (content, write): (Bytes, RecordWrite) = match operation {
+        Operation::Put { value, write, .. } => (value.clone(), *write),
+        Operation::Delete { write, .. } => (Bytes::new(), *write),
+        Operation::Check { expected, .. } => (Bytes::new(), (*expected).into()),
+        Operation::Post { content, .. } => (content.clone(), ExpectedVersion::Any.into()),
+        _ => (encode(&action).into(), ExpectedVersion::Any.into()),
     };
-    let hold_ms = write.hold.map(|hold| u64::try_from(hold.as_millis()).unwrap_or(u64::MAX));
-    (action, circle, key, content, write.expected, hold_ms, write.override_hold)
+    let (circle, key) = operation.get_target();
+    let key = key.unwrap_or_default();
+    (action.get_filter(), circle, key, content, write.expected, hold_ms, write.override_hold)
 }
 
 /// The error for a node of release 0.3.0, which lacks the routes and cannot decode the events.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use realmlog_protocol::{CircleId, ErrorCode, ExpectedVersion, Idempotency, RealmId, reject};
+use realmlog_protocol::{
+    CircleId, ErrorCode, ExpectedVersion, Idempotency, RealmId, WritePolicy, reject,
+};
 
 use super::idempotency::Request;
 use crate::{Client, ClientError, CommittedTransaction, Operation, Result};
@@ -18,6 +20,7 @@ pub struct Transaction {
     reads: BTreeMap<RecordName, (ExpectedVersion, Option<Bytes>)>,
     /// `None` deletes the record.
     writes: BTreeMap<RecordName, Option<Bytes>>,
+    protections: BTreeMap<RecordName, WritePolicy>,
     posts: Vec<Operation>,
 }
 
@@ -67,9 +70,22 @@ impl Transaction {
         self.writes.insert((circle, key.to_owned()), Some(value.into()));
     }
 
+    /// Like [`Self::put_record`]. See [`Client::put_protected_record`].
+    pub fn put_protected_record(
+        &mut self,
+        circle: CircleId,
+        key: &str,
+        value: impl Into<Bytes>,
+        policy: WritePolicy,
+    ) {
+        self.put_record(circle, key, value);
+        self.protections.insert((circle, key.to_owned()), policy);
+    }
+
     /// Deletes a record at the commit. One that has not been read must exist then.
     pub fn delete_record(&mut self, circle: CircleId, key: &str) {
         let name = (circle, key.to_owned());
+        self.protections.remove(&name);
         match self.reads.get(&name) {
             Some((ExpectedVersion::Absent, _)) => self.writes.remove(&name),
             _ => self.writes.insert(name, None),
@@ -88,12 +104,14 @@ impl Transaction {
         }
         let unwritten = self.reads.iter().filter(|(name, _)| !self.writes.contains_key(*name));
         let checks = unwritten.map(|((circle, key), read)| Operation::check(*circle, key, read.0));
-        let writes = self.writes.iter().map(|(name @ (circle, key), value)| {
+        let writes = self.writes.iter().flat_map(|(name @ (circle, key), value)| {
             let expected = self.reads.get(name).map_or(ExpectedVersion::Any, |read| read.0);
-            match value {
+            let write = match value {
                 Some(value) => Operation::put(*circle, key, value.clone(), expected),
                 None => Operation::delete(*circle, key, expected),
-            }
+            };
+            let protect = |policy| Operation::Protect { circle: *circle, key: key.clone(), policy };
+            std::iter::once(write).chain(self.protections.get(name).cloned().map(protect))
         });
         checks.chain(writes).chain(self.posts.iter().cloned()).collect()
     }
@@ -162,8 +180,9 @@ impl Client {
         };
         let mut backoff = self.connection.transport().start_backoff();
         loop {
-            let (reads, writes, posts) = Default::default();
-            let mut transaction = Transaction { client: self.clone(), realm, reads, writes, posts };
+            let (reads, writes, protections, posts) = Default::default();
+            let mut transaction =
+                Transaction { client: self.clone(), realm, reads, writes, protections, posts };
             let output = function(&mut transaction).await;
             match transaction.finish_run(output, idempotency).await {
                 Ok(result) => return result,

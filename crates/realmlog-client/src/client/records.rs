@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use realmlog_protocol::{
-    Action, Body, CircleId, Cursor, ErrorCode, ExpectedVersion, Generation, RealmId, Record,
-    RecordBody, RecordKey, StateKey, StateProof, StateValue, Timestamp, encode, reject,
+    Body, CircleId, Cursor, ErrorCode, ExpectedVersion, Generation, RealmId, Record, RecordBody,
+    RecordKey, StateKey, StateProof, StateValue, Timestamp, encode, reject,
 };
 
 use crate::{
-    Client, ClientError, Committed, Draft, EventQuery, OrganizationTime, RecordListQuery,
-    RecordPage, RecordQuery, RecordResponse, RecordView, Result, Subscription, get_current_time,
+    Client, ClientError, Committed, Draft, EventQuery, Operation, OrganizationTime,
+    RecordListQuery, RecordPage, RecordQuery, RecordResponse, RecordView, Result, Subscription,
+    get_current_time,
 };
 
 const MAX_CLOCK_MEASUREMENTS: usize = 3;
@@ -82,20 +83,13 @@ impl Client {
         value: impl Into<Bytes>,
         write: impl Into<RecordWrite>,
     ) -> Result<Draft> {
-        RecordBody::check_key(key.as_bytes()).map_err(ClientError::Refused)?;
-        let RecordWrite { expected, hold, override_hold } = write.into();
-        let content = encode(&RecordBody { key: key.to_owned(), value: value.into() });
-        let key = self.hash_record_key(realm, circle, key).await?;
-        if hold.is_some() {
-            self.synchronize_realm_clock(realm).await?;
-        }
-        let action = Action::RecordPut {
-            key,
-            expected,
-            hold_until: hold.map(|hold| add_duration(self.get_realm_time(realm), hold)),
-            override_hold,
-        };
-        Ok(Draft::new(circle, action, content))
+        self.create_draft(realm, &Operation::put(circle, key, value, write)).await
+    }
+
+    /// Returns the commit time that is `duration` from now.
+    pub async fn compute_hold_end(&self, realm: RealmId, duration: Duration) -> Result<Timestamp> {
+        self.synchronize_realm_clock(realm).await?;
+        Ok(self.get_realm_time(realm).saturating_add(count_milliseconds(duration)))
     }
 
     /// Writes a record. [`Committed::get_record_version`] gives its new version.
@@ -119,11 +113,8 @@ impl Client {
         key: &str,
         write: impl Into<RecordWrite>,
     ) -> Result<Committed> {
-        let RecordWrite { expected, override_hold, .. } = write.into();
-        let content = encode(&RecordBody { key: key.to_owned(), value: Bytes::new() });
-        let key = self.hash_record_key(realm, circle, key).await?;
-        self.send(realm, circle, Action::RecordDelete { key, expected, override_hold }, content)
-            .await
+        let draft = self.create_draft(realm, &Operation::delete(circle, key, write)).await?;
+        self.send(realm, circle, draft.action, draft.content).await
     }
 
     /// Returns the time that holds are measured from: the local clock as of the latest
@@ -235,7 +226,7 @@ impl Client {
             proof: true,
             min_commit: self.get_min_commit(realm),
         };
-        let RecordResponse { head, record, proof, former_station } =
+        let RecordResponse { head, record, proof, former_station, .. } =
             self.get_json(&format!("/v1/realms/{realm}/circles/{circle}/record"), &query).await?;
         let is_valid = |proof: &StateProof| {
             proof.summary.realm == realm
@@ -300,8 +291,8 @@ impl Client {
     }
 }
 
-fn add_duration(time: Timestamp, duration: Duration) -> Timestamp {
-    time.saturating_add(duration.as_millis().try_into().unwrap_or(u64::MAX))
+pub(super) fn count_milliseconds(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 /// Returns whether `proof` covers `view`, including the plaintext key and value that it shows.

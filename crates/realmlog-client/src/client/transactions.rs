@@ -5,59 +5,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use realmlog_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS};
 use realmlog_protocol::{
-    Action, CircleId, ErrorCode, EventId, ExpectedVersion, Generation, Idempotency, OrganizationId,
-    Outcome, RealmId, Receipt, RecordBody, Rejection, Submission, TransactionId, encode, reject,
+    CircleId, ErrorCode, EventId, Generation, Idempotency, OrganizationId, Outcome, RealmId,
+    Receipt, Rejection, Submission, TransactionId, reject,
 };
 use tokio::time::Instant;
 
 use super::RealmPosition;
 use super::idempotency::build_upgrade_error;
 use crate::connection::{conclude_transaction, may_precede_key_check};
-use crate::{Client, ClientError, Committed, Draft, RecordWrite, Result};
+use crate::{Client, ClientError, Committed, Draft, Operation, Result};
 
 /// How long a station may take to learn that a new member supports transactions.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// One step of a transaction. Each sees the effects of those before it.
-#[derive(Clone, Debug)]
-#[expect(missing_docs, reason = "the fields are the parameters of the methods that they name")]
-pub enum Operation {
-    /// See [`Client::put_record`].
-    Put { circle: CircleId, key: String, value: Bytes, write: RecordWrite },
-    /// See [`Client::delete_record`].
-    Delete { circle: CircleId, key: String, write: RecordWrite },
-    /// Requires a record's version. It needs only `read`.
-    Check { circle: CircleId, key: String, expected: ExpectedVersion },
-    /// See [`Client::post_message`].
-    Post { circle: CircleId, content: Bytes },
-}
-
-impl Operation {
-    /// Creates a `record.put`.
-    pub fn put(
-        circle: CircleId,
-        key: impl Into<String>,
-        value: impl Into<Bytes>,
-        write: impl Into<RecordWrite>,
-    ) -> Self {
-        Self::Put { circle, key: key.into(), value: value.into(), write: write.into() }
-    }
-
-    /// Creates a `record.delete`.
-    pub fn delete(circle: CircleId, key: impl Into<String>, write: impl Into<RecordWrite>) -> Self {
-        Self::Delete { circle, key: key.into(), write: write.into() }
-    }
-
-    /// Creates a `record.check`.
-    pub fn check(circle: CircleId, key: impl Into<String>, expected: ExpectedVersion) -> Self {
-        Self::Check { circle, key: key.into(), expected }
-    }
-
-    /// Creates a `message.post`.
-    pub fn post(circle: CircleId, content: impl Into<Bytes>) -> Self {
-        Self::Post { circle, content: content.into() }
-    }
-}
 
 /// A committed transaction with its verified receipts.
 #[derive(Clone, Debug)]
@@ -137,6 +96,16 @@ impl Client {
         }
     }
 
+    /// Commits `operation` as a transaction of its own.
+    pub(super) async fn commit_operation(
+        &self,
+        realm: RealmId,
+        operation: Operation,
+    ) -> Result<Committed> {
+        let transaction = self.submit_operations(realm, &[operation], None).await;
+        Ok(transaction.map_err(remove_operation_index)?.operations.remove(0))
+    }
+
     async fn submit_operations(
         &self,
         realm: RealmId,
@@ -200,27 +169,6 @@ impl Client {
             drafts.push(draft.map_err(|error| name_operation(index, error))?);
         }
         Ok(drafts)
-    }
-
-    async fn create_draft(&self, realm: RealmId, operation: &Operation) -> Result<Draft> {
-        Ok(match operation {
-            Operation::Put { circle, key, value, write } => {
-                self.create_record_draft(realm, *circle, key, value.clone(), *write).await?
-            }
-            Operation::Delete { circle, key, write } => {
-                let content = encode(&RecordBody { key: key.clone(), value: Bytes::new() });
-                let RecordWrite { expected, override_hold, .. } = *write;
-                let key = self.hash_record_key(realm, *circle, key).await?;
-                Draft::new(*circle, Action::RecordDelete { key, expected, override_hold }, content)
-            }
-            Operation::Check { circle, key, expected } => {
-                let key = self.hash_record_key(realm, *circle, key).await?;
-                Draft::new(*circle, Action::RecordCheck { key, expected: *expected }, Bytes::new())
-            }
-            Operation::Post { circle, content } => {
-                Draft::new(*circle, Action::MessagePost, content.clone())
-            }
-        })
     }
 
     /// Like [`Self::decode_versions`], and names the operation whose version cannot match.
@@ -287,6 +235,14 @@ impl Client {
 fn name_operation(operation_index: usize, error: ClientError) -> ClientError {
     match error {
         ClientError::Refused(reason) => ClientError::RefusedOperation { operation_index, reason },
+        error => error,
+    }
+}
+
+/// For a call whose caller did not list the operations.
+pub(super) fn remove_operation_index(error: ClientError) -> ClientError {
+    match error {
+        ClientError::RefusedOperation { reason, .. } => ClientError::Refused(reason),
         error => error,
     }
 }

@@ -42,6 +42,8 @@ pub const MAX_BATCH_EVENTS: usize = 4_096;
 pub const MAX_PAGE_ITEMS: usize = 10_000;
 /// Items in a page whose request has no `limit`.
 pub const DEFAULT_PAGE_ITEMS: usize = 1_000;
+/// Tasks that one request asks for.
+pub const MAX_CLAIMED_TASKS: usize = 1_000;
 /// Bytes in the name of a grant's subject.
 pub const MAX_NAME_BYTES: usize = 256;
 /// How far in the future a read token may expire.

@@ -171,6 +171,9 @@ pub struct CircleView {
     /// Hashes record keys. Null unless the caller may read the circle or write its records.
     #[schema(value_type = Option<String>)]
     pub secret: Option<CircleSecret>,
+    /// How many milliseconds a hold may last. Null where `secret` is, and from a node of 0.3.0.
+    #[serde(default)]
+    pub max_hold_ms: Option<u64>,
 }
 
 /// The circles in the caller's scope and their ancestors, parents first.

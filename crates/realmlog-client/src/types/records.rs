@@ -2,6 +2,7 @@
 
 use realmlog_protocol::{
     BodyDigest, CircleId, Cursor, EventId, Hold, OrganizationId, RecordKey, StateProof,
+    StoredPolicy, TaskState,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -38,6 +39,21 @@ pub struct RecordView {
     /// The put that wrote this version. It is also the `after` value that continues a listing here.
     #[schema(value_type = Option<String>)]
     pub event_id: Option<EventId>,
+    /// The signer of that put. A node of 0.3.0 omits it.
+    #[serde(default)]
+    pub author: Option<Author>,
+    /// The creator's policy: `author`, `writers`, `excludes_agents` and `is_immutable`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub protection: Option<StoredPolicy>,
+    /// An admin's policy for the key, with the same fields.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub reservation: Option<StoredPolicy>,
+    /// `attempt_count`, `is_last_attempt` and `available_at`, once this version has been claimed as a task.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub task: Option<TaskState>,
     /// `holder` and `until`. A hold has ended once commit time reaches `until`.
     #[schema(value_type = Option<Object>)]
     pub hold: Option<Hold>,
@@ -52,6 +68,13 @@ pub struct RecordView {
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub salt: [u8; 16],
+}
+
+impl RecordView {
+    /// Returns whether nobody can put, delete or claim the record.
+    pub fn is_immutable(&self) -> bool {
+        self.protection.iter().chain(&self.reservation).any(|stored| stored.policy.is_immutable)
+    }
 }
 
 /// Selects one record.
@@ -80,6 +103,28 @@ pub struct RecordResponse {
     /// The organization that certified `proof`, if `head` is the commit that transferred the realm.
     #[schema(value_type = Option<String>)]
     pub former_station: Option<OrganizationId>,
+    /// The key's reservation, also if the record is absent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub reservation: Option<StoredPolicy>,
+}
+
+/// Asks for free tasks to claim.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct FreeTaskQuery {
+    /// Only records whose plaintext key starts with this text.
+    pub prefix: Option<String>,
+    /// The maximum number of records, from 1, the default, to 1,000.
+    pub limit: Option<usize>,
+    /// How many claims of the previous response were lost to other workers.
+    pub lost_count: Option<usize>,
+    /// If no task is free, wait up to 200 ms for a commit.
+    #[serde(default)]
+    pub wait: bool,
+    /// The read reflects at least this commit, or fails with `replica_behind`.
+    pub min_commit: Option<u64>,
 }
 
 /// Selects a page of records.

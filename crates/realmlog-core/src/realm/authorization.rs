@@ -54,7 +54,12 @@ impl RealmState {
             require!(
                 membership.role >= role,
                 InsufficientRole,
-                "{permission} needs role {role} in circle {}, but {signer} is {}",
+                "{} needs role {role} in circle {}, but {signer} is {}",
+                if permission == event.action.get_permission() {
+                    event.action.get_name()
+                } else {
+                    permission.as_str()
+                },
                 event.circle,
                 membership.role
             );
@@ -93,12 +98,18 @@ impl RealmState {
             Action::MessageRedact(message) if message.author != *signer => Role::Admin,
             Action::RecordPut { override_hold: true, .. }
             | Action::RecordDelete { override_hold: true, .. }
+            | Action::RecordReserve { .. }
+            | Action::CircleSetMaxHold { .. }
             | Action::CircleCreate => Role::Admin,
             Action::MessagePost
             | Action::MessageEdit(_)
             | Action::MessageRedact(_)
             | Action::RecordPut { .. }
-            | Action::RecordDelete { .. } => Role::Writer,
+            | Action::RecordDelete { .. }
+            | Action::RecordProtect { .. }
+            | Action::TaskClaim { .. }
+            | Action::TaskExtend { .. }
+            | Action::TaskRelease { .. } => Role::Writer,
             Action::MemberAdd { role, .. } => Role::Admin.max(*role),
             Action::MemberSetRole { member, role } => Role::Admin.max(*role).max(get_role(member)),
             Action::MemberRemove { member } => Role::Admin.max(get_role(member)),

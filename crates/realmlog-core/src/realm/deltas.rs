@@ -108,7 +108,11 @@ impl RealmState {
             (StateKey::Settings, Some(StateValue::Settings(_)))
             | (StateKey::Generation, Some(StateValue::Generation(_)))
             | (StateKey::Frontier(_), Some(StateValue::Frontier(_))) => true,
-            (StateKey::IdempotencyKey(..), None | Some(StateValue::IdempotencyKey(_))) => true,
+            (StateKey::IdempotencyKey(..), None | Some(StateValue::IdempotencyKey(_)))
+            | (StateKey::Protection(..), None | Some(StateValue::Protection(_)))
+            | (StateKey::Reservation(..), None | Some(StateValue::Reservation(_)))
+            | (StateKey::MaxHold(_), Some(StateValue::MaxHold(_)))
+            | (StateKey::Task(..), None | Some(StateValue::Task(_))) => true,
             (StateKey::Circle(id), Some(StateValue::Circle(_))) => self.get_circle(id).is_none(),
             (StateKey::Member(id, _), None | Some(StateValue::Member(_)))
             | (StateKey::Record(id, _), None | Some(StateValue::Record(_))) => {

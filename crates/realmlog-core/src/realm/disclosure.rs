@@ -27,7 +27,9 @@ impl RealmState {
                 self.check_realm_access(bundle)
                     .and_then(|_| self.check_scope(bundle, &event.circle, permission))
             }
-            code @ (VersionConflict | RecordHeld) => self
+            // A refused edit names only what its own header says.
+            NotAuthor if matches!(event.action, Action::MessageEdit(_)) => Ok(()),
+            code @ (VersionConflict | RecordHeld | NotAuthor) => self
                 .check_read(bundle, &event.circle)
                 .map_err(|_| Rejection::new(code, "the details need `read` in the circle")),
             _ => Ok(()),

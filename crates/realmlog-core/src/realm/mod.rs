@@ -12,12 +12,15 @@ mod idempotency;
 mod leaf_update;
 mod memory_history;
 mod open_commit;
+mod policies;
 mod preconditions;
 mod prefetch;
+mod record_tables;
 mod reducer;
 mod removals;
 mod snapshot;
 mod state_map;
+mod tasks;
 mod transactions;
 mod window_history;
 mod write_log;
@@ -32,8 +35,9 @@ pub use history::{CommitSummary, History};
 pub use memory_history::MemoryHistory;
 use realmlog_protocol::{
     CircleId, CommitCertificate, Cursor, Event, Frontier, Generation, Identity, Membership,
-    OrganizationId, RealmId, RealmSettings, StateKey, StateProof, Timestamp,
+    OrganizationId, RealmId, RealmSettings, Record, RecordKey, StateKey, StateProof, Timestamp,
 };
+pub use record_tables::RecordTable;
 pub use removals::RemovalWork;
 pub use snapshot::StateSnapshot;
 pub use state_map::Circle;
@@ -128,6 +132,11 @@ impl RealmState {
     #[inline]
     pub fn get_circle(&self, circle: &CircleId) -> Option<&Circle> {
         self.map.get_circle(circle)
+    }
+
+    #[inline]
+    pub fn get_record(&self, circle: CircleId, key: RecordKey) -> Option<&Record> {
+        self.get_circle(&circle)?.records.get(&key)
     }
 
     /// Returns the circle that holds every member, or `None` before commit 0.

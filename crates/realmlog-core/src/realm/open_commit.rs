@@ -9,6 +9,7 @@ use realmlog_protocol::{
     limits::MAX_ENTRIES_PER_COMMIT, require,
 };
 
+use super::policies::PrecedingPut;
 use super::{Candidate, History, RealmState, reducer::Reducer, write_log::WriteLog};
 use crate::{
     CheckError, Head, VerifiedBundle, VerifiedEntry,
@@ -25,7 +26,9 @@ pub(super) struct OpenCommit<'a> {
     pub has_transaction: bool,
     /// Whether the latest transaction has had only `record.check` operations.
     has_only_checks: bool,
-    has_final_entry: bool,
+    /// Set if the latest operation of any transaction is a put.
+    pub preceding_put: Option<PrecedingPut>,
+    pub has_final_entry: bool,
     new_ids: &'a mut NewEventIds,
 }
 
@@ -63,7 +66,8 @@ impl NewEventIds {
 impl RealmState {
     /// A dry run of rules V1 and V6 to V9 for `event` as the first entry of the next commit.
     ///
-    /// No signature is checked, not even a transfer's acceptance.
+    /// No signature is checked, not even a transfer's acceptance. A `record.protect` counts as
+    /// following a put of its record.
     pub fn check_event(
         &self,
         event: &Event,
@@ -80,7 +84,10 @@ impl RealmState {
         event.check_structure()?;
         check_target_realm(event, facts.id, &self.log.realm)?;
         let mut new_ids = NewEventIds::new(1);
-        let open = self.open_commit(timestamp.max(self.log.get_head_timestamp()), &mut new_ids);
+        let mut open = self.open_commit(timestamp.max(self.log.get_head_timestamp()), &mut new_ids);
+        if let Action::RecordProtect { key, .. } = event.action {
+            open.preceding_put = Some(self.describe_put(event.circle, key));
+        }
         let candidate =
             Candidate { event, facts: &facts, cursor: open.cursor, timestamp: open.timestamp };
         self.check_candidate(candidate, &open, history)
@@ -164,6 +171,12 @@ impl RealmState {
             timestamp: open.timestamp,
         };
         self.check_candidate(candidate, open, history)?;
+        if entry.event.transaction.is_some() {
+            open.preceding_put = match entry.event.action {
+                Action::RecordPut { key, .. } => Some(self.describe_put(entry.event.circle, key)),
+                _ => None,
+            };
+        }
 
         let mut reducer = Reducer { map: &mut self.map, write_log };
         if let Some(frontier) = new_frontier {
@@ -199,7 +212,7 @@ impl RealmState {
         self.check_position(candidate, open.new_ids, history)?;
         let Some(link) = &candidate.event.transaction else {
             self.check_authorization(candidate)?;
-            return Ok(self.check_preconditions(candidate, open.has_final_entry)?);
+            return Ok(self.check_preconditions(candidate, open)?);
         };
         link.idempotency.iter().try_for_each(|it| self.check_key_unused(candidate, it))?;
         self.check_authorization(candidate)?;
@@ -207,7 +220,7 @@ impl RealmState {
         if link.is_last() && open.has_only_checks_through(candidate.event) {
             self.check_rights(candidate, Role::Writer, Permission::RecordPut)?;
         }
-        self.check_preconditions(candidate, open.has_final_entry)?;
+        self.check_preconditions(candidate, open)?;
         Ok(link.idempotency.map_or(Ok(()), |_| self.check_key_capacity(candidate))?)
     }
 
@@ -222,6 +235,7 @@ impl RealmState {
             new_ids,
             has_transaction: false,
             has_only_checks: false,
+            preceding_put: None,
             has_final_entry: false,
             has_authority_change: false,
         }

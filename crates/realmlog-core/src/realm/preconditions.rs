@@ -6,15 +6,14 @@ use realmlog_protocol::{
     reject, require,
 };
 
-use super::{Candidate, Circle, RealmState};
+use super::{Candidate, Circle, RealmState, open_commit::OpenCommit};
 
 impl RealmState {
-    /// Rule V8 must have passed. `is_after_final` says whether a final entry precedes the
-    /// candidate in its commit.
+    /// Rule V8 must have passed.
     pub(super) fn check_preconditions(
         &self,
         candidate: Candidate<'_>,
-        is_after_final: bool,
+        open: &OpenCommit<'_>,
     ) -> Result<(), Rejection> {
         let Candidate { event, facts, .. } = candidate;
         let signer = facts.bundle.get_identity();
@@ -33,7 +32,7 @@ impl RealmState {
             .expect("rule V8 found a member of this circle");
         require!(!settings.closed, RealmClosed, "realm {} is closed", event.realm);
         require!(
-            !is_after_final,
+            !open.has_final_entry,
             EntryAfterFinal,
             "no entry may follow realm.upgrade or realm.transfer in one commit"
         );
@@ -93,22 +92,37 @@ impl RealmState {
                 );
             }
             Action::RecordPut { key, expected, override_hold, .. } => {
+                self.check_policies(event.circle, *key, &facts.bundle.get_actor())?;
                 let exists = check_record_write(candidate, circle, key, *expected, *override_hold)?;
                 require!(
                     exists || self.map.get_record_count() < MAX_RECORDS,
                     LimitExceeded,
                     "the realm already has {MAX_RECORDS} records"
                 );
+                if settings.rules_version > 1 || event.transaction.is_some() {
+                    self.check_max_hold(event, candidate.timestamp)?;
+                }
             }
             Action::RecordDelete { key, expected, override_hold } => {
+                self.check_policies(event.circle, *key, &facts.bundle.get_actor())?;
                 let exists = check_record_write(candidate, circle, key, *expected, *override_hold)?;
                 require!(exists, UnknownRecord, "record {key} does not exist");
             }
             Action::RecordCheck { key, expected } => {
                 check_version(circle.records.get(key), key, *expected)?
             }
+            Action::RecordProtect { key, .. } => {
+                self.check_protection(candidate, *key, open.preceding_put)?
+            }
+            Action::RecordReserve { key, policy } => {
+                self.check_reservation(candidate, *key, policy.is_some())?
+            }
+            Action::TaskClaim { task, .. }
+            | Action::TaskExtend { task, .. }
+            | Action::TaskRelease { task, .. } => self.check_task(candidate, task)?,
             Action::RealmCreate(_)
             | Action::RealmClose
+            | Action::CircleSetMaxHold { .. }
             | Action::MessagePost
             | Action::MessageRedact(_) => {}
         }
@@ -188,7 +202,7 @@ fn format_version(version: ExpectedVersion) -> String {
     }
 }
 
-fn check_version(
+pub(super) fn check_version(
     record: Option<&Record>,
     key: &RecordKey,
     expected: ExpectedVersion,

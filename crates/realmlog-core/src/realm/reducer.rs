@@ -1,8 +1,8 @@
 //! The effect of each action on the state map.
 
 use realmlog_protocol::{
-    Action, CircleId, CircleRecord, Hold, Identity, Membership, RealmSettings, Record, Role,
-    StateKey, StateValue,
+    Action, CircleId, CircleRecord, Hold, Identity, Membership, RealmSettings, Record, RecordKey,
+    Role, StateKey, StateValue, StoredPolicy, TaskState,
 };
 
 use super::{Candidate, state_map::StateMap, write_log::WriteLog};
@@ -18,7 +18,8 @@ impl Reducer<'_> {
     }
 
     /// Applies a candidate that has passed every rule.
-    pub fn apply_action(&mut self, Candidate { event, facts, cursor, .. }: Candidate<'_>) {
+    pub fn apply_action(&mut self, candidate: Candidate<'_>) {
+        let Candidate { event, facts, cursor, .. } = candidate;
         let (circle, number) = (event.circle, cursor.commit_number);
         let signer = facts.bundle.get_identity();
         match &event.action {
@@ -73,14 +74,54 @@ impl Reducer<'_> {
                         .map(|until| Box::new(Hold { holder: facts.bundle.get_actor(), until })),
                 };
                 self.write_value(StateKey::Record(circle, *key), Some(StateValue::Record(record)));
+                self.remove_task(circle, *key);
             }
             Action::RecordDelete { key, .. } => {
-                self.write_value(StateKey::Record(circle, *key), None)
+                self.write_value(StateKey::Record(circle, *key), None);
+                self.remove_task(circle, *key);
+                let tables = self.map.get_record_tables();
+                if tables.is_some_and(|it| it.protections.get(&(circle, *key)).is_some()) {
+                    self.write_value(StateKey::Protection(circle, *key), None);
+                }
+            }
+            Action::RecordProtect { key, policy } => {
+                let value =
+                    StateValue::Protection(StoredPolicy { author: signer, policy: policy.clone() });
+                self.write_value(StateKey::Protection(circle, *key), Some(value));
+            }
+            Action::RecordReserve { key, policy } => {
+                let stored = policy.clone().map(|policy| StoredPolicy { author: signer, policy });
+                self.write_value(
+                    StateKey::Reservation(circle, *key),
+                    stored.map(StateValue::Reservation),
+                );
+            }
+            Action::CircleSetMaxHold { max_hold_ms } => {
+                self.write_value(StateKey::MaxHold(circle), Some(StateValue::MaxHold(*max_hold_ms)))
+            }
+            &Action::TaskClaim { task, hold_until, is_last_attempt } => {
+                let state =
+                    TaskState { attempt_count: task.attempt, is_last_attempt, available_at: 0 };
+                self.write_value(StateKey::Task(circle, task.key), Some(StateValue::Task(state)));
+                self.set_hold(candidate, task.key, Some(hold_until));
+            }
+            Action::TaskExtend { task, hold_until } => {
+                self.set_hold(candidate, task.key, Some(*hold_until))
+            }
+            Action::TaskRelease { task, available_at } => {
+                self.release_task(candidate, task.key, *available_at)
             }
             Action::MessagePost
             | Action::MessageEdit(_)
             | Action::MessageRedact(_)
             | Action::RecordCheck { .. } => {}
+        }
+    }
+
+    #[inline]
+    fn remove_task(&mut self, circle: CircleId, key: RecordKey) {
+        if self.map.get_record_tables().is_some_and(|it| it.tasks.get(&(circle, key)).is_some()) {
+            self.write_value(StateKey::Task(circle, key), None);
         }
     }
 

@@ -51,7 +51,13 @@ impl RealmState {
             | Action::MessageRedact(_)
             | Action::RecordPut { .. }
             | Action::RecordDelete { .. }
-            | Action::RecordCheck { .. } => RemovalWork::default(),
+            | Action::RecordCheck { .. }
+            | Action::RecordProtect { .. }
+            | Action::RecordReserve { .. }
+            | Action::CircleSetMaxHold { .. }
+            | Action::TaskClaim { .. }
+            | Action::TaskExtend { .. }
+            | Action::TaskRelease { .. } => RemovalWork::default(),
         }
     }
 

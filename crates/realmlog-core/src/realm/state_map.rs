@@ -10,7 +10,7 @@ use realmlog_protocol::{
 };
 
 use super::idempotency::{IdempotencyIndex, IdempotencyRecords};
-use super::{RecordMap, leaf_update::LeafUpdate};
+use super::{RecordMap, leaf_update::LeafUpdate, record_tables::RecordTables};
 use crate::table::{Table, prefetch_item};
 
 /// The items of a snapshot that are decoded before they are hashed together.
@@ -19,6 +19,8 @@ const LOAD_GROUP_LENGTH: usize = 256;
 const SETTINGS_AND_GENERATION_TAG: u8 = 2;
 /// Added to that tag if idempotency keys follow the circles.
 const HAS_IDEMPOTENCY_KEYS: u8 = 4;
+/// Added to that tag if the [`RecordTables`] come last.
+const HAS_RECORD_TABLES: u8 = 8;
 
 /// A circle and everything in it.
 #[derive(Clone, Debug)]
@@ -86,6 +88,8 @@ pub(super) struct StateMap {
     record_count: usize,
     /// `None` until the first key, so that other realms have no memory for it.
     idempotency_index: Option<Box<IdempotencyIndex>>,
+    /// `None` until their first item, likewise.
+    record_tables: Option<Box<RecordTables>>,
     /// Set when the settings change, or the root circle gains or loses an organization.
     pub has_organization_change: bool,
 }
@@ -126,6 +130,11 @@ impl StateMap {
 
     pub fn get_idempotency_index(&self) -> Option<&IdempotencyIndex> {
         self.idempotency_index.as_deref()
+    }
+
+    #[inline]
+    pub fn get_record_tables(&self) -> Option<&RecordTables> {
+        self.record_tables.as_deref()
     }
 
     /// See [`MerkleMap::plan_root`].
@@ -205,7 +214,7 @@ impl StateMap {
                 let index = self.idempotency_index.as_mut()?;
                 index.replace_record((id, hash), None).map(Value::IdempotencyKey)
             }
-            (key, value) => unreachable!("the reducer never writes {value:?} under {key:?}"),
+            (key, value) => self.record_tables.get_or_insert_default().replace_value(key, value),
         }
     }
 
@@ -252,6 +261,7 @@ pub(super) struct MapSnapshot {
     frontiers: Vec<(OrganizationId, Frontier)>,
     circles: Vec<CircleSnapshot>,
     idempotency_records: Option<IdempotencyRecords>,
+    record_tables: Option<Box<RecordTables>>,
 }
 
 type CircleSnapshot = (CircleId, CircleRecord, Vec<(Identity, Membership)>, RecordMap);
@@ -269,6 +279,7 @@ impl StateMap {
             idempotency_records: (self.idempotency_index.as_ref())
                 .map(|index| index.records.clone())
                 .filter(|records| !records.is_empty()),
+            record_tables: self.record_tables.clone().filter(|tables| !tables.is_empty()),
         }
     }
 }
@@ -285,7 +296,8 @@ impl MapSnapshot {
         for (_, _, members, _) in &mut self.circles {
             members.sort_unstable_by_key(|(member, _)| *member);
         }
-        let flags = u8::from(self.idempotency_records.is_some()) * HAS_IDEMPOTENCY_KEYS;
+        let flags = u8::from(self.idempotency_records.is_some()) * HAS_IDEMPOTENCY_KEYS
+            + u8::from(self.record_tables.is_some()) * HAS_RECORD_TABLES;
         match (self.settings, self.generation) {
             (Some(settings), Some(generation)) => {
                 (SETTINGS_AND_GENERATION_TAG + flags, settings, generation).serialize(writer)?
@@ -294,7 +306,8 @@ impl MapSnapshot {
             (None, _) => 0u8.serialize(writer)?,
         }
         (self.frontiers, self.circles).serialize(writer)?;
-        self.idempotency_records.map_or(Ok(()), |records| records.serialize(writer))
+        self.idempotency_records.map_or(Ok(()), |records| records.serialize(writer))?;
+        self.record_tables.map_or(Ok(()), |tables| tables.serialize(writer))
     }
 }
 
@@ -303,7 +316,7 @@ impl BorshDeserialize for StateMap {
         use {StateKey as Key, StateValue as Value};
         let mut loader = SnapshotLoader::default();
         let first_byte = u8::deserialize_reader(reader)?;
-        let tag = first_byte & !HAS_IDEMPOTENCY_KEYS;
+        let tag = first_byte & !(HAS_IDEMPOTENCY_KEYS | HAS_RECORD_TABLES);
         if tag > SETTINGS_AND_GENERATION_TAG {
             let message = format!("the settings have tag {tag}, expected 0 to 2");
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
@@ -326,6 +339,12 @@ impl BorshDeserialize for StateMap {
         if first_byte & HAS_IDEMPOTENCY_KEYS != 0 {
             let build_key = |(organization, hash)| Key::IdempotencyKey(organization, hash);
             loader.read_table(reader, build_key, Value::IdempotencyKey)?;
+        }
+        if first_byte & HAS_RECORD_TABLES != 0 {
+            loader.read_table(reader, |(id, key)| Key::Protection(id, key), Value::Protection)?;
+            loader.read_table(reader, |(id, key)| Key::Reservation(id, key), Value::Reservation)?;
+            loader.read_table(reader, Key::MaxHold, Value::MaxHold)?;
+            loader.read_table(reader, |(id, key)| Key::Task(id, key), Value::Task)?;
         }
         loader.flush_items();
         Ok(Self { merkle_map: MerkleMap::from_leaves(loader.leaves), ..loader.map })

@@ -1,5 +1,7 @@
 //! A seeded generator of one realm's history with heavy churn and many invalid entries.
 
+mod records;
+
 use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -23,6 +25,8 @@ const RECENT_COUNT: usize = 16;
 pub struct ChurnGenerator {
     pub organizations: Vec<TestOrganization>,
     pub realm: TestRealm,
+    /// Adds writes of records with policies, maximum holds and claims to each step.
+    pub has_record_rules: bool,
     rng: StdRng,
     /// Separate, so that transactions do not shift the choices for the other entries.
     transaction_rng: StdRng,
@@ -52,6 +56,7 @@ impl ChurnGenerator {
             Self {
                 organizations,
                 realm,
+                has_record_rules: false,
                 rng,
                 transaction_rng: StdRng::seed_from_u64(!seed),
                 signers,
@@ -74,6 +79,9 @@ impl ChurnGenerator {
         if self.transaction_rng.random_bool(0.3) {
             let index = self.transaction_rng.random_range(0..=groups.len());
             groups.insert(index, self.generate_transaction());
+        }
+        if self.has_record_rules {
+            groups.extend([(); 3].map(|()| self.generate_record_writes()));
         }
         let station = self.realm.state.get_settings().expect("the genesis has committed").station;
         let station_index = self

@@ -131,7 +131,7 @@ impl TestRealm {
     ) -> Vec<SignedEvent> {
         let build_operation = |(circle, action)| {
             let mut event = self.build_event(signer, circle, action);
-            event.body.take_if(|_| matches!(event.action, Action::RecordCheck { .. }));
+            event.body.take_if(|_| event.action.needs_transaction());
             event
         };
         let mut events = Vec::from_iter(operations.into_iter().map(build_operation));

@@ -19,10 +19,20 @@ fn assert_invariants(state: &RealmState) {
 
 #[test]
 fn a_mirror_that_restarts_and_receives_invalid_commits_matches_the_station() {
+    assert_mirror_matches(0..4, false);
+}
+
+#[test]
+fn a_mirror_matches_the_station_with_policies_and_claims() {
+    assert_mirror_matches(0..2, true);
+}
+
+fn assert_mirror_matches(seeds: std::ops::Range<u64>, has_record_rules: bool) {
     let mut violated_rules = BTreeSet::new();
-    for seed in 0..4 {
+    for seed in seeds {
         let cache = Arc::default();
         let (mut generator, genesis) = ChurnGenerator::new(seed, &cache);
+        generator.has_record_rules = has_record_rules;
         let mut mirror = TestMirror::new(generator.realm.id, &cache);
         mirror.apply_run(genesis).unwrap();
         for step in 0..300 {

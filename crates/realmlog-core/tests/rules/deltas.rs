@@ -7,8 +7,18 @@ use realmlog_protocol::*;
 
 #[test]
 fn deltas_reproduce_the_state_and_altered_ones_are_refused() {
+    assert_deltas_match(false);
+}
+
+#[test]
+fn deltas_reproduce_policies_and_claims() {
+    assert_deltas_match(true);
+}
+
+fn assert_deltas_match(has_record_rules: bool) {
     let cache = Arc::default();
     let (mut generator, genesis) = ChurnGenerator::new(1, &cache);
+    generator.has_record_rules = has_record_rules;
     let TestMirror { mut state, mut history, .. } = TestMirror::new(generator.realm.id, &cache);
     let (mut copy, mut delta) = (RealmState::new(generator.realm.id), StateDelta::default());
     let runs = [genesis].into_iter().chain((0..300).flat_map(|_| generator.generate_runs()));

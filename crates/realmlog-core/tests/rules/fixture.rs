@@ -142,6 +142,53 @@ impl Fixture {
         self.assert_refused(entry, expected);
     }
 
+    /// Offers `entries` to the station, has the mirror follow, and returns the code of each refusal.
+    pub fn offer_entries(&mut self, entries: Vec<Entry>) -> Vec<Option<ErrorCode>> {
+        let verdicts = self.realm.commit_entries(entries);
+        if verdicts.iter().any(Result::is_ok) {
+            self.synchronize_mirror();
+        }
+        assert!(encode(&self.realm.state) == encode(&self.mirror.state));
+        verdicts.into_iter().map(|verdict| verdict.err().map(|rejection| rejection.code)).collect()
+    }
+
+    pub fn offer_transaction<const N: usize>(
+        &mut self,
+        signer: &TestSigner,
+        actions: [Action; N],
+        idempotency: Option<Idempotency>,
+    ) -> Vec<Option<ErrorCode>> {
+        let entries = self.build_transaction(signer, actions, idempotency);
+        self.offer_entries(entries)
+    }
+
+    #[track_caller]
+    pub fn commit_transaction<const N: usize>(
+        &mut self,
+        signer: &TestSigner,
+        actions: [Action; N],
+    ) {
+        assert_eq!(self.offer_transaction(signer, actions, None), [None; N]);
+    }
+
+    /// Asserts that the station refuses the last of `actions`, and that a mirror convicts one that does not.
+    #[track_caller]
+    pub fn assert_last_refused<const N: usize>(
+        &mut self,
+        signer: &TestSigner,
+        actions: [Action; N],
+        expected: ErrorCode,
+    ) {
+        let entries = self.build_transaction(signer, actions, None);
+        assert_eq!(self.offer_entries(entries.clone())[N - 1], Some(expected));
+        match self.mirror.apply_run(self.station.certify_run(self.build_unchecked_run(entries))) {
+            Err(CommitError::Invalid { entry_index, rejection }) => {
+                assert_eq!((entry_index, rejection.code), (Some(N as u32 - 1), expected))
+            }
+            other => panic!("the mirror answered {other:?}, expected {expected}"),
+        }
+    }
+
     /// Returns the next commit with `entries` and a zero state digest.
     pub fn build_unchecked_run(&self, entries: Vec<Entry>) -> CommitRun {
         let commit =
@@ -176,6 +223,34 @@ pub fn build_put(expected: ExpectedVersion, hold_until: Option<Timestamp>) -> Ac
 
 pub fn build_check(expected: ExpectedVersion) -> Action {
     Action::RecordCheck { key: RECORD_KEY, expected }
+}
+
+pub fn build_protect(policy: WritePolicy) -> Action {
+    Action::RecordProtect { key: RECORD_KEY, policy }
+}
+
+pub fn build_reserve(policy: Option<WritePolicy>) -> Action {
+    Action::RecordReserve { key: RECORD_KEY, policy }
+}
+
+pub fn build_policy(writers: &[PolicyWriter]) -> WritePolicy {
+    WritePolicy { writers: Selection::Only(writers.to_vec()), ..WritePolicy::default() }
+}
+
+fn build_attempt(attempt: u32) -> TaskAttempt {
+    TaskAttempt { key: RECORD_KEY, expected: ExpectedVersion::Any, attempt }
+}
+
+pub fn build_claim(attempt: u32, hold_until: Timestamp, is_last_attempt: bool) -> Action {
+    Action::TaskClaim { task: build_attempt(attempt), hold_until, is_last_attempt }
+}
+
+pub fn build_extend(attempt: u32, hold_until: Timestamp) -> Action {
+    Action::TaskExtend { task: build_attempt(attempt), hold_until }
+}
+
+pub fn build_release(attempt: u32, available_at: Timestamp) -> Action {
+    Action::TaskRelease { task: build_attempt(attempt), available_at }
 }
 
 pub fn build_idempotency(key: u8, fingerprint: u8) -> Option<Idempotency> {

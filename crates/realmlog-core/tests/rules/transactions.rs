@@ -1,31 +1,11 @@
 //! Transactions and idempotency keys.
 
-use realmlog_core::{CommitError, testing::*};
+use realmlog_core::CommitError;
 use realmlog_protocol::{Action::MessagePost, ErrorCode::*, ExpectedVersion::*, limits::*, *};
 
 use crate::fixture::*;
 
 impl Fixture {
-    /// Offers `entries` to the station, has the mirror follow, and returns the code of each refusal.
-    fn offer_entries(&mut self, entries: Vec<Entry>) -> Vec<Option<ErrorCode>> {
-        let verdicts = self.realm.commit_entries(entries);
-        if verdicts.iter().any(Result::is_ok) {
-            self.synchronize_mirror();
-        }
-        assert!(encode(&self.realm.state) == encode(&self.mirror.state));
-        verdicts.into_iter().map(|verdict| verdict.err().map(|rejection| rejection.code)).collect()
-    }
-
-    fn offer_transaction<const N: usize>(
-        &mut self,
-        signer: &TestSigner,
-        actions: [Action; N],
-        idempotency: Option<Idempotency>,
-    ) -> Vec<Option<ErrorCode>> {
-        let entries = self.build_transaction(signer, actions, idempotency);
-        self.offer_entries(entries)
-    }
-
     /// Asserts that the station commits no operation among `entries`, and that a mirror convicts one
     /// that commits them all.
     #[track_caller]

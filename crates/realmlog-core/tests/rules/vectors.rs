@@ -120,6 +120,44 @@ fn build_transactions(
     fixture.realm.take_run(&fixture.station)
 }
 
+/// Commits each action of protected records and of queues.
+fn build_records(
+    fixture: &mut Fixture,
+    Signers { owner, writer, agent }: &Signers,
+) -> CertifiedRun {
+    use ExpectedVersion::{Absent, Exact};
+    fixture.realm = TestRealm::create(&fixture.station, owner, &fixture.station);
+    let entry = fixture.build_entry(owner, build_add(writer, Role::Writer), |_| {});
+    fixture.realm.commit_entry(entry).unwrap();
+    let policy = build_policy(&[owner.get_identity().into(), fixture.partner.id.into()]);
+    let strict_policy =
+        WritePolicy { excludes_agents: true, is_immutable: true, ..WritePolicy::default() };
+    let max_hold = Action::CircleSetMaxHold { max_hold_ms: 60_000 };
+    let task = TaskAttempt { key: RECORD_KEY, expected: Exact(3 * 4_096), attempt: 1 };
+    let claim = Action::TaskClaim { task, hold_until: START_TIME + 1_000, is_last_attempt: false };
+    for (signer, actions) in [
+        (
+            owner,
+            vec![
+                max_hold,
+                build_reserve(Some(strict_policy)),
+                build_reserve(None),
+                build_reserve(Some(policy.clone())),
+            ],
+        ),
+        (agent, vec![build_put(Absent, None), build_protect(policy)]),
+        (agent, vec![claim, build_extend(1, START_TIME + 60_000), build_release(1, 0)]),
+        (
+            owner,
+            vec![build_claim(2, START_TIME + 2_000, true), build_release(2, START_TIME + 3_000)],
+        ),
+    ] {
+        let entries = fixture.build_transaction(signer, actions, None);
+        assert!(fixture.realm.commit_entries(entries).iter().all(Result::is_ok));
+    }
+    fixture.realm.take_run(&fixture.station)
+}
+
 /// `items` are the keys of the state proofs, and their values after `run`.
 fn describe_history(
     fixture: &mut Fixture,
@@ -242,6 +280,27 @@ fn transactions_match_the_golden_vectors() {
     });
     let vectors = describe_history(&mut fixture, &signers, run, &items);
     assert_vectors_match("transactions.json", &vectors);
+}
+
+#[test]
+fn policies_and_tasks_match_the_golden_vectors() {
+    let (mut fixture, signers) = Fixture::create();
+    let run = build_records(&mut fixture, &signers);
+    let (state, id, key) = (&fixture.realm.state, fixture.realm.get_root_circle(), RECORD_KEY);
+    let items = [
+        (
+            StateKey::Protection(id, key),
+            state.get_protection(id, key).cloned().map(StateValue::Protection),
+        ),
+        (
+            StateKey::Reservation(id, key),
+            state.get_reservation(id, key).cloned().map(StateValue::Reservation),
+        ),
+        (StateKey::MaxHold(id), Some(StateValue::MaxHold(state.get_max_hold(id)))),
+        (StateKey::Task(id, key), state.get_task(id, key).map(StateValue::Task)),
+    ];
+    let vectors = describe_history(&mut fixture, &signers, run, &items);
+    assert_vectors_match("records.json", &vectors);
 }
 
 fn assert_vectors_match(file_name: &str, vectors: &Value) {

@@ -110,7 +110,7 @@ impl Block {
                 rows.push(Row {
                     chunk_location: entry.chunk_location,
                     version_offset: [low, middle, high],
-                    action: event.action.get_permission(),
+                    action: event.action.get_filter(),
                     circle_index: circles.insert_value(event.find_body_circle()),
                     signer_index: signers.insert_value(event.evidence_id),
                 });

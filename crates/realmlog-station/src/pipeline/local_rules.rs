@@ -81,7 +81,7 @@ pub(super) fn check_succession_support(
 /// Refuses a hold that would have ended when it commits, only because station time is ahead of the
 /// clocks. A client may have measured the hold from its own clock.
 pub(super) fn check_hold(node: &Node, action: &Action) -> Result<(), Rejection> {
-    if let Action::RecordPut { hold_until: Some(hold_until), .. } = action
+    if let Some(hold_until) = &action.get_hold_end()
         && let Some(skipped_times) = node.find_skipped_times()
     {
         require!(

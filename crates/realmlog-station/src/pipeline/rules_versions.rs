@@ -1,6 +1,7 @@
 //! Keeps the events of rules version 2 from the nodes of release 0.3.0, which cannot decode them.
 
 use realmlog_core::{RealmState, VerifiedEntry};
+use realmlog_protocol::limits::DEFAULT_MAX_HOLD_MILLISECONDS;
 use realmlog_protocol::{Action, Event, OrganizationId, RULES_VERSION, Rejection, require};
 use realmlog_transport::{ProtocolVersion, Session};
 
@@ -28,6 +29,7 @@ pub(super) fn check_rules_support(node: &Node, entry: &VerifiedEntry) -> Result<
             check_members(node, entry, *rules_version)
         }
         (1, Action::RealmTransfer(transfer)) => check_next_station(node, entry, &transfer.station),
+        (1, Action::RecordPut { hold_until: Some(_), .. }) => check_default_max_hold(node, entry),
         (1, _) => Ok(()),
         (rules_version, _) => {
             require!(
@@ -56,6 +58,21 @@ fn read_as_member<T>(
         Some(read(state, state.get_settings()?.rules_version))
     });
     result.flatten()
+}
+
+/// Rules version 1 lets a hold last forever, so the station applies the maximum of version 2 itself.
+fn check_default_max_hold(node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {
+    let (event, bounds) = (entry.get_event(), node.consensus.compute_time_bounds());
+    let time = bounds.map_or(entry.get_entry().admission.time, |bounds| *bounds.end());
+    if event.action.get_hold_end() <= Some(time.saturating_add(DEFAULT_MAX_HOLD_MILLISECONDS)) {
+        return Ok(());
+    }
+    // A transaction raises the version without an authority change, so the whole state must be current.
+    let check = |state: &RealmState| {
+        state.check_realm_access(entry.get_bundle()).ok()?;
+        (state.get_settings()?.rules_version == 1).then(|| state.check_max_hold(event, time))
+    };
+    node.ledgers.governed.read_state(&event.realm, check).flatten().unwrap_or(Ok(()))
 }
 
 fn has_support(node: &Node, organization: &OrganizationId) -> bool {

@@ -69,7 +69,9 @@ fn convert_value(value: Value, types: &Value) -> Value {
             Some(float) if number.is_f64() && float as u64 as f64 == float => (float as u64).into(),
             _ => number.into(),
         },
-        (Some("array"), Value::String(text)) => text.parse().unwrap_or_else(|_| text.into()),
+        (Some("array" | "object"), Value::String(text)) => {
+            text.parse().unwrap_or_else(|_| text.into())
+        }
         // The optional strings are cursors, and the number 7.10 would become the cursor 7.1.
         (Some("string"), value) if value.is_u64() => value.to_string().into(),
         (_, value) => value,

@@ -8,6 +8,7 @@ mod listings;
 mod parameters;
 mod progress;
 mod schemas;
+mod tasks;
 mod waiting;
 
 use std::time::Duration;
@@ -197,25 +198,16 @@ impl AgentTools {
         Parameters(input): Parameters<Lenient<TransactParameters>>,
     ) -> CallToolResult {
         self.run_tool(input, |input| async move {
-            let Self { client, seen_versions, budget, .. } = self;
+            let Self { client, seen_versions, .. } = self;
             let realm = client.resolve_realm(&input.realm).await?;
             let access = TransactionAccess { client, seen_versions, realm };
             let key = input.idempotency_key.as_deref();
-            let mut result = access.commit_inputs(&input.operations, key).await?;
-            let mut list = budget.start_list();
-            let operations = result["operations"].as_array().into_iter().flatten();
-            let omitted_count = input.operations.len()
-                - operations.take_while(|item| list.push_item(item, None)).count();
-            if omitted_count > 0 {
-                result["operations"] = list.items.into();
-                result["omitted_operation_count"] = omitted_count.into();
-            }
-            Ok(result)
+            Ok(self.shorten_operations(access.commit_inputs(&input.operations, key).await?))
         })
         .await
     }
 
-    /// Reads a record with its version and hold. `record` is null if it does not exist. With
+    /// Reads a record with its version, author and hold. `record` is null if it does not exist. With
     /// `event_id`, reads that event instead, which continues a truncated message or value.
     #[tool(name = "get", annotations(read_only_hint = true))]
     async fn get_record(
@@ -262,7 +254,11 @@ impl AgentTools {
                 Some(0) => Some(ExpectedVersion::Absent),
                 Some(version) => Some(ExpectedVersion::Exact(version)),
             };
-            let options = WriteOptions { expected, ..WriteOptions::default() };
+            let protection = match &input.protection {
+                Some(policy) => Some(policy.resolve_policy(&self.client).await?),
+                None => None,
+            };
+            let options = WriteOptions { expected, protection, ..WriteOptions::default() };
             let records = self.open_records(&input.circle).await?;
             Ok(describe_put(
                 &records.write_record(&input.key, Some(input.value.into()), options).await?,
@@ -290,6 +286,18 @@ impl AgentTools {
         .await
     }
 
+    /// Works on a queue, which is the records of a key prefix. `claim_next` holds the oldest free
+    /// task for you, or returns a null `task`. Then `complete` it, which deletes it and can store its
+    /// result, or `extend` or `release` it. These fail with `version_conflict` if your claim is lost.
+    /// `list_dead` lists the tasks that have used all their attempts, and `retry` queues one again.
+    #[tool(name = "task")]
+    async fn work_on_task(
+        &self,
+        Parameters(input): Parameters<Lenient<TaskParameters>>,
+    ) -> CallToolResult {
+        self.run_tool(input, |input| self.run_task_action(input)).await
+    }
+
     /// Says whether you may perform an action, and otherwise names the rule and the remedy.
     #[tool(name = "explain", annotations(read_only_hint = true))]
     async fn explain_action(
@@ -304,6 +312,7 @@ impl AgentTools {
                 person: None,
                 role: Role::Writer,
                 idempotency_key: input.idempotency_key,
+                hold: input.hold_seconds.map(Duration::from_secs),
             };
             let mut explanation = json!(fetch_explanation(&self.client, &arguments).await?);
             // A scope can list thousands of realms and circles.
@@ -367,6 +376,19 @@ impl AgentTools {
         }
         self.budget.shorten_strings(&mut value);
         value
+    }
+
+    /// Keeps as many `operations` of a transaction's result as fit.
+    fn shorten_operations(&self, mut result: Value) -> Value {
+        let mut list = self.budget.start_list();
+        let operations = result["operations"].as_array().map_or(&[][..], Vec::as_slice);
+        let omitted_count = operations.len()
+            - operations.iter().take_while(|item| list.push_item(item, None)).count();
+        if omitted_count > 0 {
+            result["operations"] = list.items.into();
+            result["omitted_operation_count"] = omitted_count.into();
+        }
+        result
     }
 
     fn access_records(&self, realm: RealmId, circle: CircleId) -> RecordAccess<'_> {

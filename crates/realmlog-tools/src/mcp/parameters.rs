@@ -3,6 +3,7 @@
 use schemars::JsonSchema;
 use serde::Deserialize;
 
+use crate::policies::PolicyInput;
 use crate::transactions::OperationInput;
 
 #[derive(Deserialize, JsonSchema)]
@@ -101,6 +102,44 @@ pub struct PutParameters {
     /// Without `expected_version`, replace the record even if it has changed since you saw it.
     #[serde(default)]
     pub overwrite: bool,
+    /// Restricts the writers of a record that this put creates.
+    pub protection: Option<PolicyInput>,
+}
+
+#[derive(Clone, Copy, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+#[schemars(inline)]
+pub enum TaskAction {
+    ClaimNext,
+    Complete,
+    Extend,
+    Release,
+    ListDead,
+    Retry,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TaskParameters {
+    /// REALM/CIRCLE.
+    pub circle: String,
+    pub action: TaskAction,
+    /// With `claim_next` and `list_dead`, only record keys that start with this text.
+    pub prefix: Option<String>,
+    /// With the other actions, the task's key.
+    pub key: Option<String>,
+    /// With `complete`, `extend` and `release`, the `claim` that `claim_next` has returned.
+    pub claim: Option<String>,
+    /// With `claim_next` and `extend`. The default is 300.
+    pub hold_seconds: Option<u64>,
+    /// With `claim_next`, the claims after which a task is dead. The default is 10.
+    pub max_attempts: Option<u32>,
+    /// With `claim_next`, how long to wait for a free task, at most 50. The default is 0.
+    pub timeout_seconds: Option<u64>,
+    /// With `release`, how long nobody can claim the task. The default is 0.
+    pub delay_seconds: Option<u64>,
+    /// With `complete`, what commits together with it, as in `transact`. `circle` defaults to the task's.
+    pub operations: Option<Vec<OperationInput>>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -127,6 +166,8 @@ pub struct ExplainParameters {
     pub action: String,
     /// The record of a record action.
     pub key: Option<String>,
+    /// The hold of `record.put` or `task.claim`.
+    pub hold_seconds: Option<u64>,
     /// Also says whether you have used this idempotency key.
     pub idempotency_key: Option<String>,
 }

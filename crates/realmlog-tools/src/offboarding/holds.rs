@@ -6,10 +6,12 @@
 use std::collections::HashMap;
 
 use realmlog_client::{
-    Client, ClientError, MAX_PAGE_ITEMS, RecordListQuery, RecordView, RecordWrite, Result,
+    Client, ClientError, EventOrder, EventQuery, EventView, MAX_PAGE_ITEMS, RecordListQuery,
+    RecordView, RecordWrite, Result,
 };
 use realmlog_protocol::{
-    AgentId, CircleId, ErrorCode, ExpectedVersion, Grant, GrantKind, RealmId, Rejection, SigningKey,
+    Action, AgentId, CircleId, ErrorCode, EventId, ExpectedVersion, Grant, GrantKind, Permission,
+    RealmId, Rejection, SigningKey,
 };
 use serde::Serialize;
 use tokio::sync::Mutex;
@@ -153,6 +155,10 @@ impl<'a> HoldReleaser<'a> {
         };
         let mut holder = self.person.clone();
         let mut write = RecordWrite::from(ExpectedVersion::Exact(view.version));
+        let event_id = match view.task {
+            Some(_) => self.find_claim(realm, circle, view).await?,
+            None => event_id,
+        };
         let chain = self.person.get_event(realm, event_id).await?.chain;
         for link in chain.iter().filter(|link| link.grant.kind == GrantKind::Agent) {
             match self.renew_agent(&holder, &link.grant).await {
@@ -166,6 +172,31 @@ impl<'a> HoldReleaser<'a> {
             }
         }
         holder.put_record(realm, circle, key, value.0.clone(), write).await.map(drop)
+    }
+
+    /// Returns the person's last `task.claim` of the record, whose signer is the holder.
+    async fn find_claim(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        view: &RecordView,
+    ) -> Result<EventId> {
+        let mut next = Some(EventQuery {
+            circle: Some(circle),
+            author: Some(self.person.credential().identity()),
+            action: Some(Permission::Read),
+            order: EventOrder::Newest,
+            ..EventQuery::default()
+        });
+        let is_claim = |event: &&EventView| matches!(event.action, Action::TaskClaim { task, .. } if task.key == view.hashed_key);
+        while let Some(query) = next {
+            let page = self.person.list_events(realm, &query).await?;
+            if let Some(event) = page.events.iter().find(is_claim) {
+                return Ok(event.event_id);
+            }
+            next = query.continue_after(&page);
+        }
+        Err(ClientError::NotFound("the task's claim is not in this node's log".into()))
     }
 
     async fn renew_agent(&self, issuer: &Client, grant: &Grant) -> Result<Client> {

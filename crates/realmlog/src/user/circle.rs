@@ -1,5 +1,7 @@
 //! `realmlog circle`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use clap::Subcommand;
 use realmlog_client::Client;
@@ -8,6 +10,7 @@ use realmlog_tools::results::list_paths;
 use serde_json::json;
 
 use super::Session;
+use super::input::{CirclePath, parse_duration};
 use crate::output::{format_table, shorten_id};
 
 #[derive(Subcommand)]
@@ -22,12 +25,23 @@ pub enum Command {
         /// The realm's name, id or id prefix
         realm: String,
     },
+    /// As an admin, limit how long a record can be held; the default is 31d
+    SetMaxHold {
+        #[command(flatten)]
+        circle: CirclePath,
+        #[arg(value_name = "DURATION", value_parser = parse_duration)]
+        max_hold: Duration,
+    },
 }
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     let client = session.create_client()?;
     match command {
         Command::Create { path } => create_circle(&path, &client, session).await,
+        Command::SetMaxHold { circle, max_hold } => {
+            let (realm, circle) = circle.resolve(&client).await?;
+            session.output.print_commit(&client.set_max_hold(realm, circle, max_hold).await?)
+        }
         Command::List { realm } => {
             let mut list = client.list_circles(client.resolve_realm(&realm).await?).await?;
             list.circles.iter_mut().for_each(|view| view.secret = None);

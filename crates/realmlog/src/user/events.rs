@@ -10,6 +10,7 @@ use realmlog_client::{
     InRealm, MAX_PAGE_ITEMS, StaleReason, SubscriptionItem,
 };
 use realmlog_protocol::{Action, Cursor, EventId, Permission, RealmId, Timestamp};
+use realmlog_tools::policies::format_policy;
 use realmlog_tools::queries::{parse_time, resolve_author, resolve_query};
 use serde_json::json;
 
@@ -237,7 +238,15 @@ pub fn describe_action(action: &Action, key_text: &Option<String>, content: Stri
         Action::RecordDelete { key, .. } | Action::RecordCheck { key, .. } => {
             format_name(key_text, key)
         }
-        _ => content,
+        Action::RecordProtect { key, policy }
+        | Action::RecordReserve { key, policy: Some(policy) } => {
+            format!("{}: {}", shorten_id(key), format_policy(policy))
+        }
+        Action::RecordReserve { key, policy: None } => format!("{}: ended", shorten_id(key)),
+        Action::CircleSetMaxHold { max_hold_ms } => format!("{max_hold_ms} ms"),
+        _ => action
+            .get_task()
+            .map_or(content, |task| format!("{}, attempt {}", shorten_id(task.key), task.attempt)),
     }
 }
 

@@ -1,5 +1,7 @@
 //! `realmlog explain`.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use clap::Args;
 use realmlog_client::Explanation;
@@ -7,6 +9,7 @@ use realmlog_protocol::Role;
 use realmlog_tools::explanation::{ExplainedAction, ExplanationQuery, fetch_explanation};
 
 use super::Session;
+use super::input::parse_duration;
 use crate::output::{format_fields, format_name};
 
 #[derive(Args)]
@@ -28,12 +31,15 @@ pub struct Arguments {
     /// Also say whether you have used this idempotency key
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    /// The hold of record.put or task.claim
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    hold: Option<Duration>,
 }
 
 /// Prints the explanation, and fails with the denial's exit status.
 pub async fn run(arguments: Arguments, session: &Session) -> Result<()> {
-    let Arguments { path, action, key, person, role, idempotency_key } = arguments;
-    let query = ExplanationQuery { path, action, key, person, role, idempotency_key };
+    let Arguments { path, action, key, person, role, idempotency_key, hold } = arguments;
+    let query = ExplanationQuery { path, action, key, person, role, idempotency_key, hold };
     let explanation = fetch_explanation(&session.create_client()?, &query).await?;
     let Explanation { allowed, commit_number, rule, error, failing_link, remedy } =
         explanation.clone();

@@ -21,12 +21,14 @@ mod member;
 mod message;
 mod offboarding;
 mod person;
+mod policy;
 mod realm;
 mod record;
 mod redaction;
 mod restored_state;
 mod session;
 mod status;
+mod task;
 mod transaction;
 
 use anyhow::Result;
@@ -45,7 +47,7 @@ pub enum Command {
     Status(SessionArguments),
     /// Create, list, close or upgrade realms
     Realm(Group<realm::Command>),
-    /// Create or list circles
+    /// Create or list circles, or limit their holds
     Circle(Group<circle::Command>),
     /// Add a person to a realm and to circles in it
     Invite(Single<member::InviteArguments>),
@@ -55,8 +57,10 @@ pub enum Command {
     Post(Single<message::PostArguments>),
     /// Edit or redact a message
     Message(Group<message::Command>),
-    /// Read, write or claim records
+    /// Read, write, protect or claim records
     Record(Group<record::Command>),
+    /// Claim the oldest task of a queue, and complete, extend or release it
+    Task(Group<task::Command>),
     /// Commit several writes, checks and posts together, or none
     Transaction(Single<transaction::Arguments>),
     /// List committed events, or show one with its delegation chain
@@ -123,6 +127,7 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
         }
         Command::Message(group) => message::run(group.command, &open(group.session)).await,
         Command::Record(group) => record::run(group.command, &open(group.session)).await,
+        Command::Task(group) => task::run(group.command, &open(group.session)).await,
         Command::Transaction(single) => {
             transaction::run(single.arguments, &open(single.session)).await
         }

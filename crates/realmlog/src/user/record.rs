@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use realmlog_client::{ListingChanges, RecordListQuery, RecordPage, RecordView};
 use realmlog_protocol::{EventId, ExpectedVersion};
+use realmlog_tools::policies::format_policy;
 use realmlog_tools::record_access::{ClaimOptions, RecordAccess, WriteOptions, require_value};
 use realmlog_tools::results::describe_put;
 use serde_json::json;
@@ -15,11 +16,13 @@ use tempfile::SpooledTempFile;
 use super::Session;
 use super::input::{CirclePath, ContentSource, parse_duration};
 use super::listing::ListingPrinter;
+use super::policy::PolicyOptions;
 use super::redaction::erase_record_values;
-use crate::output::{format_content, format_expiry, format_name};
+use crate::output::{format_author, format_content, format_expiry, format_name};
 
 /// Characters of a value that `record list` shows.
 const PREVIEW_LENGTH: usize = 60;
+pub(super) const HEADER: [&str; 5] = ["KEY", "VERSION", "AUTHOR", "HOLD ENDS", "VALUE"];
 /// A longer listing waits in an unnamed temporary file.
 const MAX_SPOOL_MEMORY_BYTES: usize = 16 << 20;
 const SPOOL_ERROR: &str =
@@ -51,11 +54,26 @@ pub enum Command {
         value: ContentSource,
         #[command(flatten)]
         condition: Condition,
-        /// Reserve the record for you for this long
+        /// Hold the record for you for this long
         #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
         hold: Option<Duration>,
+        #[command(flatten)]
+        policy: PolicyOptions,
+        /// Leave the record open to all writers, and keep the right to restrict them with a later put
+        #[arg(long, conflicts_with = "policy")]
+        any_writer: bool,
     },
-    /// Reserve a record that nobody holds, and keep its value
+    /// As an admin, restrict who may write a key before its record exists; without options, show that
+    Reserve {
+        #[command(flatten)]
+        record: RecordReference,
+        #[command(flatten)]
+        policy: PolicyOptions,
+        /// End the reservation
+        #[arg(long, conflicts_with = "policy")]
+        remove: bool,
+    },
+    /// Hold a record that nobody holds, and keep its value
     Claim {
         #[command(flatten)]
         record: RecordReference,
@@ -76,7 +94,7 @@ pub enum Command {
         #[command(flatten)]
         condition: Condition,
     },
-    /// Erase the replaced and deleted values of a record; in a closed realm, also its last value
+    /// Erase the replaced and deleted values of a record; if it is immutable or its realm is closed, also its last value
     Erase(RecordReference),
 }
 
@@ -101,7 +119,12 @@ pub struct Condition {
 
 impl Condition {
     fn with_hold(self, hold: Option<Duration>) -> WriteOptions {
-        WriteOptions { expected: self.expect, hold, override_hold: self.override_hold }
+        WriteOptions {
+            expected: self.expect,
+            hold,
+            override_hold: self.override_hold,
+            protection: None,
+        }
     }
 }
 
@@ -122,6 +145,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     | Command::Get(RecordReference { circle, .. })
     | Command::Erase(RecordReference { circle, .. })
     | Command::Put { record: RecordReference { circle, .. }, .. }
+    | Command::Reserve { record: RecordReference { circle, .. }, .. }
     | Command::Claim { record: RecordReference { circle, .. }, .. }
     | Command::Delete { record: RecordReference { circle, .. }, .. }) = &command;
     let (realm, circle) = circle.resolve(&client).await?;
@@ -138,9 +162,24 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let query = RecordListQuery { prefix: Some(prefix), after, limit, min_commit: None };
             return list_records(&access, &query, session).await;
         }
-        Command::Put { record, value, condition, hold } => {
+        Command::Put { record, value, condition, hold, policy, any_writer } => {
             let value = value.read_content().await?.into();
-            access.write_record(&record.key, Some(value), condition.with_hold(hold)).await?
+            let protection =
+                policy.resolve_policy(&client).await?.or(any_writer.then(Default::default));
+            let options = WriteOptions { protection, ..condition.with_hold(hold) };
+            access.write_record(&record.key, Some(value), options).await?
+        }
+        Command::Reserve { record, policy, remove } => {
+            let policy = policy.resolve_policy(&client).await?;
+            if policy.is_some() || remove {
+                let committed = client.reserve_record(realm, circle, &record.key, policy).await?;
+                return session.output.print_commit(&committed);
+            }
+            let reservation = client.get_reservation(realm, circle, &record.key).await?;
+            let text = reservation
+                .as_ref()
+                .map_or("not reserved".to_owned(), |it| format_policy(&it.policy));
+            return session.output.print(&json!({ "reservation": reservation }), text);
         }
         Command::Claim { record, hold, expect, extend } => {
             let options = ClaimOptions { expected: expect, hold, is_extension: extend };
@@ -178,8 +217,7 @@ async fn list_records(
         listing = spool_listing(access, query).await?;
     }
     let SpooledListing { mut file, summary, mut changes, .. } = listing;
-    let header = ["KEY", "VERSION", "HOLD ENDS", "VALUE"];
-    let mut printer = ListingPrinter::new(session.output, "records", header);
+    let mut printer = ListingPrinter::new(session.output, "records", HEADER);
     file.rewind().context(SPOOL_ERROR)?;
     let mut lines = BufReader::new(file).lines().peekable();
     while let Some(line) = lines.next() {
@@ -219,13 +257,14 @@ async fn spool_listing(
     Ok(SpooledListing { file, summary, changes, lacks_claim })
 }
 
-fn format_row(view: &RecordView) -> [String; 4] {
+pub(super) fn format_row(view: &RecordView) -> [String; 5] {
     let hold_end = view.hold.map(|hold| format_expiry(Some(hold.until))).unwrap_or_default();
     let value = format_content(&view.value, view.body_status);
     let ellipsis = if value.chars().count() > PREVIEW_LENGTH { "…" } else { "" };
     [
         format_name(&view.key, view.hashed_key),
         view.version.to_string(),
+        view.author.as_ref().map(format_author).unwrap_or_default(),
         hold_end,
         format!("{value:.PREVIEW_LENGTH$}{ellipsis}"),
     ]

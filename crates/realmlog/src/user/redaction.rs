@@ -27,7 +27,7 @@ pub async fn redact_events(
     Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
 }
 
-/// Redacts every write of `key` that has a body, except the current value in an open realm.
+/// Redacts every write of `key` that has a body, except a mutable current value in an open realm.
 /// Returns their number.
 pub async fn erase_record_values(
     client: &Client,
@@ -54,8 +54,9 @@ pub async fn erase_record_values(
         }
     }
     if !client.get_realm(realm).await?.settings.closed {
+        let record = client.get_record(realm, circle, key).await?;
         let current =
-            client.get_record(realm, circle, key).await?.and_then(|record| record.event_id);
+            record.filter(|record| !record.is_immutable()).and_then(|record| record.event_id);
         writes.retain(|event| Some(event.event_id) != current);
     }
     redact_events(client, realm, &writes).await?;

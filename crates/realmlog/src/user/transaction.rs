@@ -31,17 +31,21 @@ pub struct Arguments {
     idempotency_key: Option<String>,
 }
 
-pub async fn run(arguments: Arguments, session: &Session) -> Result<()> {
-    let json = ContentSource::from_file(arguments.file).read_bytes(MAX_FILE_BYTES + 1).await?;
+pub(super) async fn read_operations(file: PathBuf) -> Result<Vec<OperationInput>> {
+    let json = ContentSource::from_file(file).read_bytes(MAX_FILE_BYTES + 1).await?;
     require!(
         json.len() <= MAX_FILE_BYTES,
         RequestTooLarge,
         "--file exceeds {MAX_FILE_BYTES} bytes"
     );
     let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&json);
-    let inputs: Vec<OperationInput> = serde_json::from_slice(json).map_err(|error| {
+    Ok(serde_json::from_slice(json).map_err(|error| {
         reject!(InvalidRequest, "--file is no JSON array of operations: {error}")
-    })?;
+    })?)
+}
+
+pub async fn run(arguments: Arguments, session: &Session) -> Result<()> {
+    let inputs = read_operations(arguments.file).await?;
     let (client, seen_versions) = (session.create_client()?, session.create_seen_versions(false));
     let realm = client.resolve_realm(&arguments.realm).await?;
     let access = TransactionAccess { client: &client, seen_versions: &seen_versions, realm };

@@ -6,7 +6,7 @@ from .connection import Connection
 from .contexts import connect
 from .credential import Credential
 from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError
-from .operations import Check, Delete, Operation, Post, Put
+from .operations import Check, Delete, Operation, Post, Protect, Put, Reserve
 from .transactions import Transaction, TransactionResult
 from .types import (
     Author,
@@ -24,6 +24,9 @@ from .types import (
     RecordPage,
     Role,
     StaleReason,
+    StoredPolicy,
+    Task,
+    WritePolicy,
 )
 
 __all__ = [
@@ -45,16 +48,21 @@ __all__ = [
     "InvalidResponseError",
     "Operation",
     "Post",
+    "Protect",
     "Put",
     "Realm",
     "RealmList",
     "RealmlogError",
     "Record",
     "RecordPage",
+    "Reserve",
     "Role",
     "StaleReason",
+    "StoredPolicy",
+    "Task",
     "Transaction",
     "TransactionResult",
     "UnknownOutcomeError",
+    "WritePolicy",
     "connect",
 ]

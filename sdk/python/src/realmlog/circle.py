@@ -12,13 +12,20 @@ from .connection import Request
 from .errors import RealmlogError, UnknownOutcomeError
 from .idempotency import hash_key
 from .names import check_circle_name, check_record_key, encode_text, parse_id
-from .operations import Operation, Post
+from .operations import BodilessAction, Operation, Post, Protect, Put, Reserve, encode_policy
 from .pages import encode_time_bound, fetch_events
 from .protocol import CIRCLE_DESCRIPTOR, RECORD_BODY, ZERO_HASH, Fields, hash_record_key
 from .records import fetch_record, fetch_records, follow_records
 from .session import RealmSession
 from .submission import Draft
 from .subscription import StaleHandler, follow_events
+from .tasks import (
+    DEFAULT_MAX_ATTEMPTS,
+    change_task,
+    claim_free_tasks,
+    complete_claimed_task,
+    fetch_dead_tasks,
+)
 from .transactions import Committer, Transaction, TransactionResult
 from .types import (
     Committed,
@@ -33,6 +40,9 @@ from .types import (
     Record,
     RecordPage,
     Role,
+    StoredPolicy,
+    Task,
+    WritePolicy,
     encode_content,
     parse_event,
 )
@@ -75,6 +85,7 @@ class Circle:
         self.id = circle_id
         self._session = session
         self._writer = writer
+        self._committer = Committer(session, writer, self)
         self._secret: str | None = None
         self._secret_request: asyncio.Task[str] | None = None
 
@@ -104,8 +115,7 @@ class Circle:
         For 24 hours, the same operations of this actor under `idempotency_key` return the first
         receipts, and others fail with `idempotency_conflict`.
         """
-        committer = Committer(self._session, self._writer, self)
-        return await committer.commit_transaction(operations, idempotency_key)
+        return await self._committer.commit_transaction(operations, idempotency_key)
 
     async def run_transaction(
         self,
@@ -119,8 +129,7 @@ class Circle:
         Otherwise run it again, until `retry_timeout`. An exception commits nothing. `request`
         describes the function's arguments: another under `idempotency_key` is a conflict.
         """
-        committer = Committer(self._session, self._writer, self)
-        return await committer.run_transaction(function, idempotency_key, request)
+        return await self._committer.run_transaction(function, idempotency_key, request)
 
     async def edit_message(self, post: str, content: Content) -> Committed:
         """Replace the content of this person's message, whose post has the event id `post`."""
@@ -248,13 +257,23 @@ class Circle:
         expected: ExpectedVersion | None = None,
         hold_until: int | None = None,
         override_hold: bool = False,
+        protection: WritePolicy | None = None,
     ) -> Committed:
         """Write a record whose version is `expected`. Without `hold_until`, end any own hold.
 
         `expected` is required for a record that this client has read or claimed. For any other, the
         default is `"any"`, which overwrites.
+
+        `protection` restricts the record's writers until it is deleted. It fails with `not_author`
+        unless this put creates the record, or this person has set its current protection.
         """
         check_record_key(key)
+        if protection is not None:
+            hold = None
+            if hold_until is not None:
+                hold = max(0, hold_until - await self._session.get_realm_time()) / 1000
+            put = Put(key, value, expected=expected, hold=hold, override_hold=override_hold)
+            return await self._committer.commit_operations(put, Protect(key, protection))
         return await self._write_record(
             key, encode_content(value), expected, hold_until, override_hold
         )
@@ -264,6 +283,76 @@ class Circle:
     ) -> Committed:
         """Delete a record whose version is `expected`, which has the default of `put_record`."""
         return await self._write_record(key, None, expected, None, override_hold)
+
+    async def reserve_record(self, key: str, policy: WritePolicy | None) -> Committed:
+        """As an admin, restrict the writers of a record that does not exist. `None` ends that."""
+        return await self._committer.commit_operations(Reserve(key, policy))
+
+    async def get_reservation(self, key: str) -> StoredPolicy | None:
+        """Return the reservation of `key`, whether or not its record exists."""
+        response = await self._session.fetch_json(f"/circles/{self.id}/record", key=key)
+        reservation: StoredPolicy | None = response.get("reservation")
+        return reservation
+
+    async def set_max_hold(self, max_hold: float) -> Committed:
+        """As an admin, limit the later holds and delays in this circle. The default is 31 days."""
+        action = {"type": "circle.set_max_hold", "max_hold_ms": round(max_hold * 1000)}
+        return await self._committer.commit_operations(BodilessAction(action))
+
+    async def claim_next(
+        self,
+        prefix: str = "",
+        *,
+        hold: float,
+        max_attempts: int = DEFAULT_MAX_ATTEMPTS,
+        timeout: float = 0,
+    ) -> Task | None:
+        """Hold the oldest free record of `prefix`. Return `None` if there is none within `timeout`.
+
+        A task is dead once its claim number `max_attempts` has ended without its completion.
+        """
+        tasks = await claim_free_tasks(self._committer, prefix, 1, hold, max_attempts, timeout)
+        return tasks[0] if tasks else None
+
+    async def claim_tasks(
+        self,
+        prefix: str = "",
+        *,
+        limit: int,
+        hold: float,
+        max_attempts: int = DEFAULT_MAX_ATTEMPTS,
+        timeout: float = 0,
+    ) -> list[Task]:
+        """Like `claim_next`, for up to `limit` tasks."""
+        return await claim_free_tasks(self._committer, prefix, limit, hold, max_attempts, timeout)
+
+    async def complete_task(
+        self, task: Task, operations: Sequence[Operation] = ()
+    ) -> CommittedTransaction | None:
+        """Delete `task` and commit `operations` together. Return `None` if the claim is lost.
+
+        It is lost once it was released, or the task has been claimed or written since.
+        """
+        return await complete_claimed_task(self._committer, task, operations)
+
+    async def extend_task(self, task: Task, *, hold: float) -> bool:
+        """Hold `task` for `hold` seconds from now. Return `False` if the claim is lost."""
+        return await change_task(self._committer, "extend", task, hold)
+
+    async def release_task(self, task: Task, *, delay: float = 0) -> bool:
+        """Let workers claim `task` after `delay`. Return `False` if the claim is lost."""
+        return await change_task(self._committer, "release", task, delay or None)
+
+    async def list_dead_tasks(self, prefix: str = "", *, limit: int = sys.maxsize) -> list[Record]:
+        """Return the records whose last attempt has ended, in no particular order."""
+        return await fetch_dead_tasks(self._committer, prefix, limit)
+
+    async def retry_task(self, record: Record) -> bool:
+        """Make a dead task the newest of its queue. Return `False` if `record` is outdated."""
+        return (
+            await self._replace_record(record.key, record.version, record.get_bytes(), None)
+            is not None
+        )
 
     async def update_record(
         self, record: Record, value: Content, *, hold: float | None = None
@@ -323,18 +412,28 @@ class Circle:
 
     async def explain_action(
         self,
-        action: Literal["read", "message.post", "record.put", "record.delete", "record.check"]
+        action: Literal[
+            "read",
+            "message.post",
+            "record.put",
+            "record.delete",
+            "record.check",
+            "record.protect",
+            "record.reserve",
+        ]
         | Fields,
         *,
         key: str | None = None,
         idempotency_key: str | None = None,
     ) -> Explanation:
         """Ask whether `action` would be allowed, and if not why. `key` selects a record."""
-        fields = {"type": action} if isinstance(action, str) else action
+        fields: Fields = {"type": action} if isinstance(action, str) else action
         if isinstance(action, str) and action.startswith("record."):
             fields = create_record_action(
                 action, ZERO_HASH if key is None else await self.hash_record_key(key)
             )
+            if action in ("record.protect", "record.reserve"):
+                fields["policy"] = encode_policy(WritePolicy())
         session = self._session
         body = {
             "realm": self.realm_id,

@@ -6,6 +6,7 @@ from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
 
+from .errors import RealmlogError
 from .types import Record
 
 # The watch normally reports the winner's write sooner. This covers a hold that has ended by the
@@ -47,6 +48,10 @@ class CandidatePool:
         available = [item for item in self._candidates.values() if item.available_at <= now]
         return random.choice(available) if available else None
 
+    def remove_candidate(self, candidate: Candidate) -> None:
+        if self._candidates.get(candidate.record.key) is candidate:
+            del self._candidates[candidate.record.key]
+
     async def wait_for_change(self, now: int) -> None:
         """Return when a record becomes pending, a hold ends or the watch fails."""
         next_time = min((item.available_at for item in self._candidates.values()), default=None)
@@ -73,7 +78,16 @@ async def claim_pending_records(
             candidate = pool.select_candidate(now)
             if candidate is None:
                 await pool.wait_for_change(now)
-            elif claimed := await claim_record(candidate.record):
+                continue
+            try:
+                claimed = await claim_record(candidate.record)
+            except RealmlogError as error:
+                # Another writer's protected record must not end this worker.
+                if error.code != "not_author":
+                    raise
+                pool.remove_candidate(candidate)
+                continue
+            if claimed:
                 candidate.available_at = claimed.hold_until or 0
                 yield claimed
             else:

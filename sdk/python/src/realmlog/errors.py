@@ -21,9 +21,11 @@ class RealmlogError(Exception):
         self.retryable = retryable
 
 
-def name_operation(error: RealmlogError, index: int) -> RealmlogError:
-    """Return a copy of `error` that names the operation at `index` of a transaction."""
-    message = f"operation {index}: {str(error).removeprefix(f'{error.code}: ')}"
+def name_operation(error: RealmlogError, index: int | None) -> RealmlogError:
+    """Return a copy of `error` that names the operation at `index` of a transaction, or none."""
+    message = str(error).removeprefix(f"{error.code}: ")
+    message = message.removeprefix(f"operation {error.operation_index}: ")
+    message = message if index is None else f"operation {index}: {message}"
     named = RealmlogError(error.code, message, retryable=error.retryable)
     named.operation_index = index
     return named

@@ -116,7 +116,24 @@ RECORD_BODY = define_struct(key=STRING, value=BYTES)
 DISPLAY_NAME = define_struct(realm=HASH, text=STRING)
 PERSON_LABEL = define_struct(person=IDENTITY, text=STRING)
 CIRCLE_DESCRIPTOR = define_struct(secret=HASH, name=STRING)
-RECORD_CHECK = define_struct(key=HASH, expected=EXPECTED)
+WRITE_POLICY = define_struct(
+    writers=define_selection(define_struct(organization=HASH, person=define_option(HASH))),
+    excludes_agents=BOOL,
+    is_immutable=BOOL,
+)
+TASK_FIELDS = {"key": HASH, "expected": EXPECTED, "attempt": U32}
+ACTION = define_tagged_enum(
+    {
+        **ACTION_VARIANTS,
+        "record.check": define_struct(key=HASH, expected=EXPECTED),
+        "record.protect": define_struct(key=HASH, policy=WRITE_POLICY),
+        "record.reserve": define_struct(key=HASH, policy=define_option(WRITE_POLICY)),
+        "circle.set_max_hold": define_struct(max_hold_ms=U64),
+        "task.claim": define_struct(**TASK_FIELDS, hold_until=U64, is_last_attempt=BOOL),
+        "task.extend": define_struct(**TASK_FIELDS, hold_until=U64),
+        "task.release": define_struct(**TASK_FIELDS, available_at=U64),
+    }
+)
 EVENT = define_struct(
     realm=HASH,
     circle=HASH,
@@ -124,7 +141,7 @@ EVENT = define_struct(
     basis=BASIS,
     nonce=define_hex(8),
     not_after=define_option(U64),
-    action=define_tagged_enum({**ACTION_VARIANTS, "record.check": RECORD_CHECK}),
+    action=ACTION,
     body=define_option(BODY_DIGEST),
 )
 # A link precedes the action, which has this offset in an event without `not_after`.

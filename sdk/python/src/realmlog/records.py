@@ -24,9 +24,18 @@ from .subscription import StaleHandler, follow_events
 from .types import Event, Record, parse_content, parse_event
 
 
+def parse_record_fields(view: Fields) -> Fields:
+    fields = {name: view.get(name) for name in ("author", "event_id", "protection", "reservation")}
+    return fields | {
+        "value": parse_content(view["value"]),
+        "version": view["version"],
+        "hold_until": view["hold"] and view["hold"]["until"],
+        "attempt_count": view["task"]["attempt_count"] if "task" in view else 0,
+    }
+
+
 def parse_record(key: str, view: Fields) -> Record:
-    hold_until = view["hold"] and view["hold"]["until"]
-    return Record(key, parse_content(view["value"]), view["version"], hold_until)
+    return Record(key, **parse_record_fields(view))
 
 
 def verify_record_body(record: Record, view: Fields) -> None:
@@ -135,9 +144,8 @@ async def follow_records(
 async def find_erased_record(
     session: RealmSession, event: Event, known: dict[str, tuple[str, int]]
 ) -> Record | None:
-    """Return the record whose current value `event` erases. Only a closed realm allows that."""
-    is_in_log = int(event.cursor.partition(".")[2]) < MAX_ENTRIES_PER_COMMIT
-    if is_in_log or event.action["type"] != "message.redact":
+    """Return the record whose current value `event` erases: it is immutable or its realm closed."""
+    if event.action["type"] != "message.redact" or not known:
         return None
     try:
         put = parse_event((await session.fetch_json(f"/events/{event.action['post']}"))["event"])
@@ -148,8 +156,14 @@ async def find_erased_record(
     if put.action["type"] != "record.put" or put.message_id != event.message_id:
         return None
     key, version = known.get(put.action["key"], ("", -1))
-    is_current = version == compute_record_version(put.cursor)
-    return Record(key, None, version, put.action["hold_until"]) if is_current else None
+    if version != compute_record_version(put.cursor):
+        return None
+    # The redaction of a mutable value takes effect with the record's next write.
+    if int(event.cursor.partition(".")[2]) < MAX_ENTRIES_PER_COMMIT:
+        record = await fetch_record(session, put.circle, key, put.action["key"])
+        return record if record and record.version == version and record.value is None else None
+    hold_until = put.action["hold_until"]
+    return Record(key, None, version, hold_until, author=put.author, event_id=put.event_id)
 
 
 def convert_event(event: Event, prefix: str, known: dict[str, tuple[str, int]]) -> Record | None:
@@ -162,8 +176,11 @@ def convert_event(event: Event, prefix: str, known: dict[str, tuple[str, int]]) 
     version = compute_record_version(event.cursor)
     if key is None or not key.startswith(prefix) or version <= known_version:
         return None
+    author, event_id = event.author, event.event_id
     if is_deleted:
         known.pop(action["key"], None)
-        return Record(key, None, version, is_deleted=True)
+        return Record(key, None, version, is_deleted=True, author=author, event_id=event_id)
     known[action["key"]] = key, version
-    return Record(key, event.content, version, action["hold_until"])
+    return Record(
+        key, event.content, version, action["hold_until"], author=author, event_id=event_id
+    )

@@ -13,11 +13,28 @@ from .idempotency import (
     resolve_refusal,
 )
 from .names import check_record_key, encode_text
-from .operations import Check, Delete, Operation, Post, Put
-from .protocol import RECORD_BODY, Fields
+from .operations import (
+    BodilessAction,
+    Check,
+    Delete,
+    Operation,
+    Post,
+    Protect,
+    Put,
+    convert_operation,
+)
+from .protocol import ACTION, RECORD_BODY, ZERO_HASH, Fields
 from .session import RealmSession
 from .submission import Draft
-from .types import CommittedTransaction, Content, ExpectedVersion, Record, encode_content
+from .types import (
+    Committed,
+    CommittedTransaction,
+    Content,
+    ExpectedVersion,
+    Record,
+    WritePolicy,
+    encode_content,
+)
 from .writer import Writer, check_body_length
 
 if TYPE_CHECKING:
@@ -39,14 +56,26 @@ class TransactionResult(Generic[T]):
     committed: CommittedTransaction | None
 
 
-def describe_operation(operation: Operation, circle: str) -> Fields:
+def describe_operation(
+    operation: Put | Delete | Check | Post | BodilessAction, circle: str
+) -> Fields:
     """Return what a fingerprint covers of `operation`."""
     fields: Fields = {"circle": circle, "key": "", "content": b"", "expected": "any"}
     fields |= {"permission": "read", "hold_ms": None, "override_hold": False}
     if isinstance(operation, Post):
         return fields | {"permission": "message.post", "content": encode_content(operation.content)}
-    encode_text("the key", operation.key)
-    fields["key"] = operation.key
+    has_key = not isinstance(operation, BodilessAction) or operation.key is not None
+    fields["key"] = operation.key if has_key else ""
+    encode_text("the key", fields["key"])
+    if isinstance(operation, BodilessAction):
+        if operation.duration is not None:
+            fields["hold_ms"] = round(operation.duration * 1000)
+        action = {**operation.action, "key": ZERO_HASH, "hold_until": 0, "available_at": 0}
+        try:
+            return fields | {"content": ACTION.encode(action)}
+        except (ValueError, TypeError, OverflowError) as error:
+            message = f"cannot encode action {operation.action}: {error!r}"
+            raise RealmlogError("invalid_request", message) from error
     if operation.expected is not None:
         fields["expected"] = operation.expected
     if not isinstance(operation, Check):
@@ -88,6 +117,15 @@ class Committer:
                 self.session.seen_versions.observe_write(record, is_held=is_held)
         return committed
 
+    async def commit_operations(self, *operations: Operation) -> Committed:
+        """Return the first receipt. An error has no index, since the caller lists nothing."""
+        try:
+            return (await self.commit_transaction(operations, None)).operations[0]
+        except RealmlogError as error:
+            if error.operation_index is None:
+                raise
+            raise name_operation(error, None) from None
+
     async def create_drafts(
         self, operations: Sequence[Operation]
     ) -> tuple[list[Fields], list[Draft]]:
@@ -97,8 +135,9 @@ class Committer:
             )
             raise RealmlogError("invalid_request", message)
         descriptions, drafts = [], []
-        for index, operation in enumerate(operations):
+        for index, item in enumerate(operations):
             try:
+                operation = convert_operation(item)
                 circle = self.select_circle(operation.circle)
                 descriptions.append(describe_operation(operation, circle.id))
                 drafts.append(await self._create_draft(operation, circle, descriptions[-1]))
@@ -112,7 +151,22 @@ class Committer:
             raise RealmlogError("request_too_large", message)
         return descriptions, drafts
 
-    async def _create_draft(self, operation: Operation, circle: "Circle", fields: Fields) -> Draft:
+    async def _create_draft(
+        self,
+        operation: Put | Delete | Check | Post | BodilessAction,
+        circle: "Circle",
+        fields: Fields,
+    ) -> Draft:
+        if isinstance(operation, BodilessAction):
+            parameters = dict(operation.action)
+            if operation.key is not None:
+                parameters["key"] = await circle.hash_record_key(operation.key)
+            if operation.time_field:
+                hold_ms = fields["hold_ms"]
+                parameters[operation.time_field] = (
+                    0 if hold_ms is None else await self.session.get_realm_time() + hold_ms
+                )
+            return Draft(circle.id, parameters, None)
         if isinstance(operation, Post):
             return Draft(circle.id, {"type": "message.post"}, fields["content"])
         key, expected = operation.key, operation.expected
@@ -209,6 +263,7 @@ class Transaction:
         self._circles: dict[str, Circle] = {}
         self._reads: dict[tuple[str, str], Record | None] = {}
         self._writes: dict[tuple[str, str], Record | None] = {}
+        self._protections: dict[tuple[str, str], WritePolicy] = {}
         self._posts: list[Post] = []
 
     async def get_record(self, key: str, *, circle: "Circle | None" = None) -> Record | None:
@@ -218,14 +273,25 @@ class Transaction:
             self._reads.setdefault(name, await self._circles[name[0]].get_record(key))
         return self._writes[name] if name in self._writes else self._reads[name]
 
-    def put_record(self, key: str, value: Content, *, circle: "Circle | None" = None) -> None:
-        """Write a record at the commit."""
-        self._writes[self._name_record(key, circle)] = Record(key, encode_content(value), 0)
+    def put_record(
+        self,
+        key: str,
+        value: Content,
+        *,
+        protection: WritePolicy | None = None,
+        circle: "Circle | None" = None,
+    ) -> None:
+        """Write a record at the commit. For `protection`, see `Circle.put_record`."""
+        name = self._name_record(key, circle)
+        self._writes[name] = Record(key, encode_content(value), 0)
+        if protection is not None:
+            self._protections[name] = protection
 
     def delete_record(self, key: str, *, circle: "Circle | None" = None) -> None:
         """Delete a record at the commit. One that has not been read must exist then."""
         name = self._name_record(key, circle)
         self._writes[name] = None
+        self._protections.pop(name, None)
         if name in self._reads and self._reads[name] is None:
             del self._writes[name]
 
@@ -251,6 +317,8 @@ class Transaction:
                 operations.append(Delete(key, expected=expected, circle=circle))
             else:
                 operations.append(Put(key, record.get_bytes(), expected=expected, circle=circle))
+            if name in self._protections:
+                operations.append(Protect(key, self._protections[name], circle=circle))
         return [*operations, *self._posts]
 
     async def has_current_reads(self) -> bool:

@@ -2,6 +2,7 @@
 
 import base64
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NotRequired, TypedDict
 
@@ -171,9 +172,31 @@ class EventPage:
     has_more: bool
 
 
+@dataclass(frozen=True, slots=True)
+class WritePolicy:
+    """Who may put, delete or claim a record. The default restricts nobody."""
+
+    writers: Sequence[Identity | str] | None = None
+    """Up to 16 persons, or ids of organizations."""
+    excludes_agents: bool = False
+    is_immutable: bool = False
+
+
+class StoredPolicy(TypedDict):
+    """A protection or reservation. `author` is the record's creator, or the admin who reserved."""
+
+    author: Identity
+    writers: Literal["any"] | list[Fields]
+    excludes_agents: bool
+    is_immutable: bool
+
+
 @dataclass(slots=True)
 class Record:
-    """One version of a record. `value` is `None` if it is deleted, gone or malformed."""
+    """One version of a record. `value` is `None` if it is deleted, gone or malformed.
+
+    The changes that `watch_records` yields have no `protection`, `reservation` or `attempt_count`.
+    """
 
     key: str
     value: bytes | None
@@ -182,6 +205,13 @@ class Record:
     is_deleted: bool = False
     has_more: bool = field(default=False, compare=False)
     """Whether the next item of `watch_records` is another change of the same transaction."""
+    author: Author | None = field(default=None, compare=False, repr=False)
+    """The signer of `event_id`, which is the put. Both are `None` in the result of a write."""
+    event_id: str | None = field(default=None, compare=False, repr=False)
+    protection: StoredPolicy | None = field(default=None, compare=False, repr=False)
+    reservation: StoredPolicy | None = field(default=None, compare=False, repr=False)
+    attempt_count: int = field(default=0, compare=False, repr=False)
+    """How often this version has been claimed as a task."""
 
     @property
     def text(self) -> str:
@@ -194,6 +224,14 @@ class Record:
             message = f"version {self.version} of record {self.key!r} is gone or malformed"
             raise RealmlogError("no_content", message)
         return self.value or b""
+
+
+@dataclass(slots=True)
+class Task(Record):
+    """A claimed record. `version` and `attempt_count` name the claim."""
+
+    is_last_attempt: bool = False
+    """Whether the task is dead if this attempt does not complete it."""
 
 
 @dataclass(slots=True)

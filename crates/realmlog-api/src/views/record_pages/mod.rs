@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use realmlog_client::{BodyStatus, Head, RecordPage, RecordView};
 use realmlog_core::VerifiedBundle;
 use realmlog_ledger::{LogId, SizedCache};
-use realmlog_protocol::{CircleId, CircleSecret, Cursor, EventId, Record, RecordKey, require};
+use realmlog_protocol::{CircleId, CircleSecret, EventId, RecordKey, require};
 
 use self::indexer::{IndexStatus, Indexer, MAX_KEY_BYTES};
 use self::key_index::{KeyIndex, NextKey, SortKey, select_first_text};
@@ -20,7 +20,7 @@ use crate::error::{ApiError, Result};
 use crate::extract::MAX_PAGE_BYTES;
 use crate::read_pool::INDEXING_TIMEOUT;
 use crate::reader::RealmSource;
-use crate::views::build_head;
+use crate::views::{RecordState, build_head};
 
 /// Keys that one attempt looks up under the realm's lock, which delays the realm's commits.
 const MAX_LOOKUPS: usize = 1_024;
@@ -47,10 +47,10 @@ pub(crate) struct RecordPageRequest {
 /// The records of a page as of `head`.
 struct Selection {
     head: Head,
-    records: Vec<(SortKey, RecordKey, Record)>,
+    records: Vec<(SortKey, RecordState)>,
     has_more: bool,
     /// The next record, if the selection has reached it.
-    successor: Option<Box<(SortKey, RecordKey, Record)>>,
+    successor: Option<Box<(SortKey, RecordState)>>,
 }
 
 enum Attempt {
@@ -145,15 +145,15 @@ impl RealmSource<'_> {
         self.read_state(|state| {
             state.check_read(&request.bundle, &request.circle)?;
             let head = build_head(state)?;
-            let circle =
-                state.get_circle(&request.circle).filter(|_| head.commit_number == commit_number);
-            let Some(circle) = circle else { return Ok(Attempt::Incomplete) };
+            if head.commit_number != commit_number {
+                return Ok(Attempt::Incomplete);
+            }
             let find_record = |key: &SortKey| {
                 let hashed_key = match key {
                     SortKey::Text(text) => secret?.hash_record_key(text),
                     SortKey::Unknown(hashed_key) => *hashed_key,
                 };
-                Some((hashed_key, circle.records.get(&hashed_key)?.clone()))
+                RecordState::read(state, request.circle, hashed_key)
             };
             Ok(select_records(&mut indexer.keys, request, start, head, find_record))
         })
@@ -167,15 +167,12 @@ impl RealmSource<'_> {
         Selection { head, records, has_more, successor }: Selection,
         indexer: &Mutex<Indexer>,
     ) -> Result<Option<RecordPage>> {
-        let get_position = |record: &Record| Cursor::from_record_version(record.version);
-        let mut positions = Vec::from_iter(records.iter().map(|(.., record)| get_position(record)));
-        positions.sort_unstable();
-        let entries = self.ledger.read_entries(&self.realm, &positions, usize::MAX)?;
+        let (indexed_keys, records): (Vec<_>, _) = records.into_iter().unzip();
         let (mut views, mut is_valid, mut last_put) = (Vec::new(), true, None);
-        for (indexed_key, hashed_key, record) in records {
-            let entry =
-                &entries[positions.partition_point(|position| *position < get_position(&record))];
-            let view = self.build_record_view(hashed_key, record, entry)?;
+        for (indexed_key, (view, entry)) in
+            indexed_keys.into_iter().zip(self.build_record_views(records)?)
+        {
+            let hashed_key = view.hashed_key;
             require!(
                 view.body_status != BodyStatus::Unavailable,
                 ReplicaBehind,
@@ -194,7 +191,7 @@ impl RealmSource<'_> {
             last_put = Some((entry, view.key.is_some()));
             views.push(view);
         }
-        let create_token = |(put, has_key)| self.create_token(put, has_key, successor.as_deref());
+        let create_token = |(put, has_key)| self.create_token(&put, has_key, successor.as_deref());
         let next = last_put.filter(|_| has_more).map(create_token).transpose()?;
         let has_transactions = self.read_state(|state| {
             Ok(state.get_settings().is_some_and(|settings| settings.rules_version > 1))
@@ -209,9 +206,9 @@ fn select_records(
     request: &RecordPageRequest,
     start: Option<&PageStart>,
     head: Head,
-    find_record: impl Fn(&SortKey) -> Option<(RecordKey, Record)>,
+    find_record: impl Fn(&SortKey) -> Option<RecordState>,
 ) -> Attempt {
-    let (mut records, mut byte_count) = (Vec::<(SortKey, _, _)>::new(), 0);
+    let (mut records, mut byte_count) = (Vec::<(SortKey, _)>::new(), 0);
     let (after, mut successor) = (start.map(|start| &start.key), None);
     let mut included_key = start.filter(|start| start.is_included).map(|start| start.key.clone());
     included_key
@@ -228,15 +225,15 @@ fn select_records(
         };
         match find_record(&key) {
             None => keys.remove_key(&key),
-            Some((hashed_key, record))
+            Some(record)
                 if records.len() == request.max_records || byte_count >= MAX_PAGE_BYTES =>
             {
-                successor = Some(Box::new((key, hashed_key, record)));
+                successor = Some(Box::new((key, record)));
                 break;
             }
-            Some((hashed_key, record)) => {
-                byte_count += record.body.length as usize;
-                records.push((key, hashed_key, record));
+            Some(state) => {
+                byte_count += state.record.body.length as usize;
+                records.push((key, state));
             }
         }
     }

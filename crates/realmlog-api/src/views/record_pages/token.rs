@@ -6,12 +6,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::StoredEntry;
 use realmlog_protocol::{
-    Action, CircleId, Cursor, EventId, Hash, Record, RecordKey, decode, encode, reject, require,
+    Action, CircleId, Cursor, EventId, Hash, RecordKey, decode, encode, reject, require,
 };
 
 use super::key_index::SortKey;
 use crate::error::{ApiError, Result};
 use crate::reader::RealmSource;
+use crate::views::RecordState;
 
 /// Tells a [`PageToken`] from the id of a put, which earlier releases issue.
 const MARKER: [u8; 7] = [0; 7];
@@ -62,10 +63,10 @@ impl RealmSource<'_> {
         &self,
         last_put: &StoredEntry,
         has_key: bool,
-        successor: Option<&(SortKey, RecordKey, Record)>,
+        successor: Option<&(SortKey, RecordState)>,
     ) -> Result<EventId> {
-        let (successor_key, successor_version) =
-            successor.map_or((RecordKey::ZERO, 0), |(_, key, record)| (*key, record.version));
+        let (successor_key, successor_version) = successor
+            .map_or((RecordKey::ZERO, 0), |(_, state)| (state.hashed_key, state.record.version));
         let bytes = encode(&PageToken {
             marker: MARKER,
             boundary: match successor {

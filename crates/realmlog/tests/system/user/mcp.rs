@@ -55,7 +55,7 @@ async fn agent_works_through_every_tool() {
     names.sort();
     assert_eq!(
         names,
-        ["claim", "explain", "get", "list", "post", "put", "read", "transact", "wait"]
+        ["claim", "explain", "get", "list", "post", "put", "read", "task", "transact", "wait"]
     );
 
     assert_eq!(

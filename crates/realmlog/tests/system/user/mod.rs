@@ -20,12 +20,14 @@ mod mirror_policy;
 mod names;
 mod pages;
 mod pipelining;
+mod policies;
 mod record_pages;
 mod removals;
 mod sdk;
 mod staleness;
 mod subscriptions;
 mod tampering;
+mod tasks;
 mod transactions;
 mod workers;
 

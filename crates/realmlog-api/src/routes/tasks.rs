@@ -1,0 +1,78 @@
+//! The free and the dead tasks of a queue.
+
+use std::time::Duration;
+
+use axum::Json;
+use realmlog_client::{EventQuery, FreeTaskQuery, MAX_CLAIMED_TASKS, RecordListQuery, RecordPage};
+use realmlog_protocol::{CircleId, RealmId, require};
+use utoipa_axum::routes;
+
+use super::Routes;
+use crate::error::Result;
+use crate::extract::{Path, Query, State, resolve_limit};
+use crate::reader::{Reader, RealmSource};
+use crate::views::{FreeTaskRequest, RecordPageRequest};
+
+/// The SDKs probe a node that has not answered within 250 ms.
+const WAIT_TIMEOUT: Duration = Duration::from_millis(200);
+/// Bounds the reads of an idle worker in a realm that commits other events all the time.
+const MIN_WAIT: Duration = Duration::from_millis(20);
+
+pub(super) fn list_routes() -> Routes {
+    Routes::new().routes(routes!(propose_free_tasks)).routes(routes!(list_dead_tasks))
+}
+
+/// Proposes the oldest free records of a prefix for a `task.claim`, and withholds them from other
+/// callers for a second. If the page is empty and `next` is not null, repeat the request.
+#[utoipa::path(get, path = "/v1/realms/{realm}/circles/{circle}/free-tasks",
+    params(("realm" = String, Path), ("circle" = String, Path), FreeTaskQuery),
+    responses((status = OK, body = RecordPage)))]
+async fn propose_free_tasks(
+    state: State,
+    reader: Reader,
+    Path((realm, circle)): Path<(RealmId, CircleId)>,
+    Query(query): Query<FreeTaskQuery>,
+) -> Result<Json<RecordPage>> {
+    let limit = query.limit.unwrap_or(1);
+    require!(
+        (1..=MAX_CLAIMED_TASKS).contains(&limit),
+        InvalidRequest,
+        "`limit` is {limit}, expected 1 to {MAX_CLAIMED_TASKS}"
+    );
+    let (bundle, prefix) = (reader.bundle.clone(), query.prefix.unwrap_or_default());
+    let position = EventQuery { min_commit: query.min_commit, ..EventQuery::default() };
+    let read_page = async |lost_count: usize| {
+        let (bundle, prefix) = (bundle.clone(), prefix.clone());
+        let request = FreeTaskRequest { bundle, circle, prefix, limit, lost_count };
+        let read = move |source: &RealmSource<'_>, _| source.propose_tasks(&request);
+        reader.read_page(&state, realm, position, read).await
+    };
+    let page = read_page(query.lost_count.unwrap_or(0).min(limit)).await?;
+    if !(query.wait && page.records.is_empty() && page.next.is_none()) {
+        return Ok(page);
+    }
+    let commit = state.hub.wait_for_commit(realm, Some(page.head.commit_number + 1));
+    let _ = tokio::join!(tokio::time::timeout(WAIT_TIMEOUT, commit), tokio::time::sleep(MIN_WAIT));
+    read_page(0).await
+}
+
+/// Returns a page of the records whose last attempt has ended, in the order of their hashed keys.
+#[utoipa::path(get, path = "/v1/realms/{realm}/circles/{circle}/dead-tasks",
+    params(("realm" = String, Path), ("circle" = String, Path), RecordListQuery),
+    responses((status = OK, body = RecordPage)))]
+async fn list_dead_tasks(
+    state: State,
+    reader: Reader,
+    Path((realm, circle)): Path<(RealmId, CircleId)>,
+    Query(query): Query<RecordListQuery>,
+) -> Result<Json<RecordPage>> {
+    let request = RecordPageRequest {
+        bundle: reader.bundle.clone(),
+        circle,
+        prefix: query.prefix.unwrap_or_default(),
+        after: query.after,
+        max_records: resolve_limit(query.limit)?,
+    };
+    let query = EventQuery { min_commit: query.min_commit, ..EventQuery::default() };
+    reader.read_page(&state, realm, query, move |source, _| source.read_dead_tasks(&request)).await
+}

@@ -1,0 +1,180 @@
+//! One node's order of the tasks of one prefix. It only advises: the station judges every claim.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use realmlog_protocol::{RecordKey, Timestamp};
+
+/// A proposed task is withheld from other callers for this long, or until its claim commits.
+const PROPOSAL_MILLISECONDS: u64 = 1_000;
+/// Each lost claim widens the window by this many tasks, and each proposal narrows it by one. About
+/// one claim in eight is therefore lost while several nodes propose the same queue.
+const WINDOW_GROWTH: usize = 8;
+const MAX_WINDOW: usize = 16_384;
+/// The order is strict again this long after the last lost claim.
+const WINDOW_MILLISECONDS: u64 = 1_000;
+/// What a task costs in the three maps.
+const TASK_BYTES: usize = 160;
+
+/// What the state says about a task that the queue considers free.
+pub(super) enum Availability {
+    Free,
+    /// The task is held or delayed until this time.
+    At(Timestamp),
+    /// Its policy admits only other workers.
+    Denied,
+    /// The version is replaced, deleted, immutable or in its last attempt.
+    Never,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// The version of each task, and its time in `waiting` or 0.
+    tasks: HashMap<RecordKey, (u64, Timestamp)>,
+    /// By version, which is the order of the puts.
+    free: BTreeMap<u64, RecordKey>,
+    waiting: BTreeMap<(Timestamp, u64), RecordKey>,
+    /// How many of the oldest free tasks a proposal may pass over.
+    window: usize,
+    window_end: Timestamp,
+}
+
+impl Queue {
+    pub fn count_bytes(&self) -> usize {
+        self.tasks.len() * TASK_BYTES
+    }
+
+    pub fn count_free_tasks(&self) -> usize {
+        self.free.len()
+    }
+
+    pub fn get_window(&self) -> usize {
+        self.window
+    }
+
+    /// Adds or moves a task. A `time` of 0 makes it free.
+    pub fn insert_task(&mut self, key: RecordKey, version: u64, time: Timestamp) {
+        self.remove_task(&key);
+        self.tasks.insert(key, (version, time));
+        match time {
+            0 => self.free.insert(version, key),
+            _ => self.waiting.insert((time, version), key),
+        };
+    }
+
+    pub fn remove_task(&mut self, key: &RecordKey) -> Option<u64> {
+        let (version, time) = self.tasks.remove(key)?;
+        match time {
+            0 => self.free.remove(&version),
+            _ => self.waiting.remove(&(time, version)),
+        };
+        Some(version)
+    }
+
+    /// Makes a task of this queue wait until `time`.
+    pub fn delay_task(&mut self, key: RecordKey, time: Timestamp) {
+        if let Some(version) = self.remove_task(&key) {
+            self.insert_task(key, version, time);
+        }
+    }
+
+    /// Frees the tasks whose time has come, and adapts the window to a worker's lost claims.
+    pub fn advance_time(&mut self, time: Timestamp, lost_count: usize) {
+        while let Some((&(end, version), &key)) = self.waiting.first_key_value()
+            && end <= time
+        {
+            self.insert_task(key, version, 0);
+        }
+        if time >= self.window_end {
+            self.window = 0;
+        }
+        if lost_count > 0 {
+            self.window = (self.window + lost_count * WINDOW_GROWTH).min(MAX_WINDOW);
+            self.window_end = time.saturating_add(WINDOW_MILLISECONDS);
+        }
+    }
+
+    /// Returns the version of the first task to propose, for a uniform `random` number in `0.0..1.0`.
+    /// Its square favors old tasks, so that none is passed over for long.
+    pub fn select_start(&self, random: f64) -> u64 {
+        let offset = self.window.min(self.free.len()) as f64 * random * random;
+        self.free.keys().nth(offset as usize).copied().unwrap_or(0)
+    }
+
+    /// Looks at the first free task from version `start`. Returns its version and key, and whether
+    /// it is now proposed.
+    pub fn propose_task(
+        &mut self,
+        start: u64,
+        time: Timestamp,
+        check_task: impl FnOnce(RecordKey, u64) -> Availability,
+    ) -> Option<(u64, Option<RecordKey>)> {
+        let (&version, &key) = self.free.range(start..).next()?;
+        match check_task(key, version) {
+            Availability::Free => {
+                self.insert_task(key, version, time.saturating_add(PROPOSAL_MILLISECONDS));
+                self.window = self.window.saturating_sub(1);
+                return Some((version, Some(key)));
+            }
+            Availability::At(end) => self.insert_task(key, version, end),
+            Availability::Denied => {}
+            Availability::Never => _ = self.remove_task(&key),
+        }
+        Some((version, None))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use realmlog_protocol::Hash;
+
+    use super::*;
+
+    fn create_queue(count: u8) -> Queue {
+        let mut queue = Queue::default();
+        (1..=count).rev().for_each(|byte| queue.insert_task(build_key(byte), byte.into(), 0));
+        queue
+    }
+
+    fn build_key(byte: u8) -> RecordKey {
+        RecordKey(Hash([byte; 32]))
+    }
+
+    fn propose_version(queue: &mut Queue, time: Timestamp, lost_count: usize) -> Option<u64> {
+        queue.advance_time(time, lost_count);
+        let start = queue.select_start(0.99);
+        queue.propose_task(start, time, |_, _| Availability::Free).map(|(version, _)| version)
+    }
+
+    #[test]
+    fn proposes_the_oldest_task_once_until_its_proposal_or_its_delay_ends() {
+        let mut queue = create_queue(3);
+        assert_eq!([1, 1].map(|time| propose_version(&mut queue, time, 0)), [Some(1), Some(2)]);
+        queue.delay_task(build_key(1), 5_000);
+        queue.remove_task(&build_key(3));
+        let versions =
+            [1_000, 1_001, 1_001, 5_000].map(|time| propose_version(&mut queue, time, 0));
+        assert_eq!(versions, [None, Some(2), None, Some(1)]);
+    }
+
+    #[test]
+    fn lost_claims_widen_the_window_for_one_second() {
+        let mut queue = create_queue(100);
+        assert_eq!(propose_version(&mut queue, 1, 2), Some(16));
+        assert_eq!(propose_version(&mut queue, 1_000, 0), Some(15));
+        assert_eq!(propose_version(&mut queue, 1_001, 0), Some(1));
+    }
+
+    #[test]
+    fn only_a_denied_task_stays_free_for_other_workers() {
+        let mut queue = create_queue(3);
+        let verdicts = [Availability::Never, Availability::At(9), Availability::Denied];
+        for (version, verdict) in (1..).zip(verdicts) {
+            assert_eq!(queue.propose_task(0, 1, |_, _| verdict), Some((version, None)));
+        }
+        assert_eq!(
+            [1, 1, 9].map(|time| propose_version(&mut queue, time, 0)),
+            [Some(3), None, Some(2)]
+        );
+    }
+}

@@ -1,0 +1,267 @@
+//! Queues: the records of a prefix, which workers claim oldest first.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use realmlog_protocol::{CircleId, ErrorCode, ExpectedVersion, RealmId};
+use serde::Serialize;
+use tokio::time::Instant;
+
+use super::idempotency::build_upgrade_error;
+use super::transactions::remove_operation_index;
+use crate::{
+    Client, ClientError, CommittedTransaction, FreeTaskQuery, Operation, RecordListQuery,
+    RecordPage, RecordView, Result, TaskChange,
+};
+
+/// The claims of a task after which it is dead, unless the worker chooses another number.
+pub const DEFAULT_MAX_ATTEMPTS: u32 = 10;
+
+/// How to claim tasks. A hold's [`Duration`] converts to it.
+#[derive(Clone, Copy, Debug)]
+pub struct ClaimOptions {
+    /// How long no other worker can claim the task.
+    pub hold: Duration,
+    /// A task is dead once a claim with this attempt number, or a higher one, has ended.
+    pub max_attempts: u32,
+    /// How long to wait for a task if none is free.
+    pub timeout: Duration,
+}
+
+impl From<Duration> for ClaimOptions {
+    fn from(hold: Duration) -> Self {
+        Self { hold, max_attempts: DEFAULT_MAX_ATTEMPTS, timeout: Duration::ZERO }
+    }
+}
+
+/// Names one attempt at a task.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TaskClaim {
+    /// The record's circle.
+    pub circle: CircleId,
+    /// The record's key.
+    pub key: String,
+    /// The record's version, which no claim changes.
+    pub version: u64,
+    /// 1 for the first claim of that version.
+    pub attempt: u32,
+}
+
+/// A claimed task.
+#[derive(Clone, Debug)]
+pub struct Task {
+    /// Pass it to complete, extend or release the task.
+    pub claim: TaskClaim,
+    /// The record's value.
+    pub value: Bytes,
+    /// Whether the task is dead if this attempt does not complete it.
+    pub is_last_attempt: bool,
+    /// The record as it was before the claim, with its author.
+    pub record: RecordView,
+}
+
+/// Returns whether another write or claim has come first.
+fn is_lost(error: &ClientError) -> bool {
+    matches!(error.code(), ErrorCode::VersionConflict | ErrorCode::RecordHeld)
+}
+
+impl Client {
+    /// Claims the oldest free record whose key starts with `prefix`. See [`Self::claim_tasks`].
+    pub async fn claim_next(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        prefix: &str,
+        options: impl Into<ClaimOptions>,
+    ) -> Result<Option<Task>> {
+        Ok(self.claim_tasks(realm, circle, prefix, 1, options).await?.pop())
+    }
+
+    /// Claims up to `limit` of the oldest free records whose key starts with `prefix`, without
+    /// listing the rest. The result is empty only if none is free at the station's head, or none has
+    /// become free within the timeout.
+    pub async fn claim_tasks(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        prefix: &str,
+        limit: usize,
+        options: impl Into<ClaimOptions>,
+    ) -> Result<Vec<Task>> {
+        let (options, start_time, mut has_station_head) = (options.into(), Instant::now(), false);
+        let mut query = FreeTaskQuery {
+            prefix: Some(prefix.to_owned()),
+            limit: Some(limit),
+            ..Default::default()
+        };
+        loop {
+            query.min_commit = self.get_min_commit(realm);
+            let page = self.fetch_task_page(realm, circle, "free-tasks", &query).await?;
+            query.lost_count = Some(page.records.len());
+            if !page.records.is_empty() {
+                let tasks = self.claim_candidates(realm, circle, page.records, options).await?;
+                if !tasks.is_empty() {
+                    return Ok(tasks);
+                }
+            } else if page.next.is_none() {
+                if !has_station_head {
+                    self.get_station_head(realm).await?;
+                } else if start_time.elapsed() >= options.timeout {
+                    return Ok(Vec::new());
+                }
+                (has_station_head, query.wait) = (true, start_time.elapsed() < options.timeout);
+            }
+        }
+    }
+
+    async fn fetch_task_page(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        route: &str,
+        query: &(impl Serialize + Sync),
+    ) -> Result<RecordPage> {
+        let path = format!("/v1/realms/{realm}/circles/{circle}/{route}");
+        let page: RecordPage = match self.get_json(&path, query).await {
+            Err(error) if error.code() == ErrorCode::NotFound => return Err(build_upgrade_error()),
+            result => result?,
+        };
+        self.observe_head(realm, &page.head);
+        Ok(page)
+    }
+
+    /// Returns the claims that have committed. Fails only if none has, and not all were lost.
+    async fn claim_candidates(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        records: Vec<RecordView>,
+        ClaimOptions { hold, max_attempts, .. }: ClaimOptions,
+    ) -> Result<Vec<Task>> {
+        let claim_record = async |record: RecordView| {
+            let (Some(key), Some(value)) = (record.key.clone(), record.value.clone()) else {
+                return Err(ClientError::from_response("a proposed task has no key or value"));
+            };
+            let attempt = record.task.map_or(0, |task| task.attempt_count).saturating_add(1);
+            let claim = TaskClaim { circle, key, version: record.version, attempt };
+            let is_last_attempt = attempt >= max_attempts;
+            let is_claimed = self
+                .change_task(realm, &claim, TaskChange::Claim { hold, is_last_attempt })
+                .await?;
+            Ok(is_claimed.then_some(Task { claim, value: value.0, is_last_attempt, record }))
+        };
+        let (mut tasks, mut failure) = (Vec::new(), None);
+        for result in join_all(records.into_iter().map(claim_record)).await {
+            match result {
+                Ok(task) => tasks.extend(task),
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.filter(|_| tasks.is_empty()).map_or(Ok(tasks), Err)
+    }
+
+    async fn change_task(
+        &self,
+        realm: RealmId,
+        claim: &TaskClaim,
+        change: TaskChange,
+    ) -> Result<bool> {
+        match self.commit_operation(realm, Operation::Task { claim: claim.clone(), change }).await {
+            Err(error) if is_lost(&error) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Holds the task for `hold` from now. Returns `false` if the claim is lost: it was released, or
+    /// the task has been claimed or written since.
+    pub async fn extend_task(
+        &self,
+        realm: RealmId,
+        claim: &TaskClaim,
+        hold: Duration,
+    ) -> Result<bool> {
+        self.change_task(realm, claim, TaskChange::Extend { hold }).await
+    }
+
+    /// Lets workers claim the task after `delay`, unless this was its last attempt. Returns `false`
+    /// if the claim is lost.
+    pub async fn release_task(
+        &self,
+        realm: RealmId,
+        claim: &TaskClaim,
+        delay: Duration,
+    ) -> Result<bool> {
+        self.change_task(realm, claim, TaskChange::Release { delay }).await
+    }
+
+    /// Deletes the task and commits `operations` in one transaction. The result and a refusal's
+    /// index count only `operations`. Returns `None` and commits nothing if the claim is lost.
+    pub async fn complete_task(
+        &self,
+        realm: RealmId,
+        claim: &TaskClaim,
+        operations: &[Operation],
+    ) -> Result<Option<CommittedTransaction>> {
+        let change = TaskChange::Release { delay: Duration::ZERO };
+        let completion = [
+            Operation::Task { claim: claim.clone(), change },
+            Operation::delete(claim.circle, &claim.key, ExpectedVersion::Exact(claim.version)),
+        ];
+        match self.commit_transaction(realm, &[&completion, operations].concat(), None).await {
+            Ok(mut transaction) => {
+                transaction.operations.drain(..completion.len());
+                Ok(Some(transaction))
+            }
+            Err(ClientError::RefusedOperation { operation_index, reason })
+                if operation_index >= completion.len() =>
+            {
+                let operation_index = operation_index - completion.len();
+                Err(ClientError::RefusedOperation { operation_index, reason })
+            }
+            Err(error) if is_lost(&error) => Ok(None),
+            Err(error) => Err(remove_operation_index(error)),
+        }
+    }
+
+    /// Lists the records whose last attempt has ended, in no particular order.
+    pub async fn list_dead_tasks(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        prefix: &str,
+        limit: usize,
+    ) -> Result<Vec<RecordView>> {
+        let mut query = RecordListQuery { prefix: Some(prefix.to_owned()), ..Default::default() };
+        let mut records = Vec::new();
+        while records.len() < limit {
+            query.limit = Some((limit - records.len()).min(crate::DEFAULT_PAGE_ITEMS));
+            query.min_commit = self.get_min_commit(realm);
+            let page = self.fetch_task_page(realm, circle, "dead-tasks", &query).await?;
+            records.extend(page.records);
+            query.after = page.next;
+            if query.after.is_none() {
+                break;
+            }
+        }
+        Ok(records)
+    }
+
+    /// Writes a dead task again, which makes it the newest of its queue and gives it new attempts.
+    /// Returns `false` if it has been written since `record` was read.
+    pub async fn retry_task(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        record: &RecordView,
+    ) -> Result<bool> {
+        let (Some(key), Some(value)) = (&record.key, &record.value) else {
+            return Err(ClientError::NotFound("the task's value is gone".into()));
+        };
+        let expected = ExpectedVersion::Exact(record.version);
+        match self.put_record(realm, circle, key, value.0.clone(), expected).await {
+            Err(error) if is_lost(&error) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The tasks of one circle, as `realmlog task` and the tool `task` claim and finish them.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use realmlog_client::{Client, Task, TaskClaim};
+use realmlog_protocol::{CircleId, RealmId, Rejection, reject, require};
+use serde_json::{Value, json};
+
+/// Reads the `VERSION.ATTEMPT` that [`describe_task`] gives as `claim`.
+pub fn parse_claim(circle: CircleId, key: String, text: &str) -> Result<TaskClaim> {
+    let numbers = text
+        .split_once('.')
+        .and_then(|(left, right)| Some((left.parse().ok()?, right.parse().ok()?)));
+    let (version, attempt) = numbers.ok_or_else(|| {
+        reject!(
+            InvalidRequest,
+            "the claim is {text:?}, expected the VERSION.ATTEMPT of a claimed task"
+        )
+    })?;
+    Ok(TaskClaim { circle, key, version, attempt })
+}
+
+pub fn describe_task(Task { claim, is_last_attempt, record, .. }: &Task) -> Value {
+    json!({
+        "key": claim.key,
+        "claim": format!("{}.{}", claim.version, claim.attempt),
+        "attempt_count": claim.attempt,
+        "is_last_attempt": is_last_attempt,
+        "author": record.author,
+        "value": record.value,
+    })
+}
+
+pub(crate) fn reject_lost_claim(TaskClaim { key, attempt, .. }: &TaskClaim) -> Rejection {
+    reject!(
+        VersionConflict,
+        "attempt {attempt} of task {key:?} is lost: it was released, or the task has been claimed or written since"
+    )
+}
+
+pub async fn extend_task(
+    client: &Client,
+    realm: RealmId,
+    claim: &TaskClaim,
+    hold: Duration,
+) -> Result<()> {
+    Ok(client
+        .extend_task(realm, claim, hold)
+        .await?
+        .then_some(())
+        .ok_or_else(|| reject_lost_claim(claim))?)
+}
+
+pub async fn release_task(
+    client: &Client,
+    realm: RealmId,
+    claim: &TaskClaim,
+    delay: Duration,
+) -> Result<()> {
+    Ok(client
+        .release_task(realm, claim, delay)
+        .await?
+        .then_some(())
+        .ok_or_else(|| reject_lost_claim(claim))?)
+}
+
+/// Fails unless the record `key` is a dead task.
+pub async fn retry_task(
+    client: &Client,
+    realm: RealmId,
+    circle: CircleId,
+    key: &str,
+) -> Result<()> {
+    client.get_station_head(realm).await?;
+    client.synchronize_realm_clock(realm).await?;
+    let record = client.get_record(realm, circle, key).await?;
+    let record = record.ok_or_else(|| reject!(NotFound, "record {key:?} does not exist"))?;
+    let is_dead = record.task.is_some_and(|task| task.is_last_attempt)
+        && record.hold.is_none_or(|hold| hold.until <= client.get_realm_time(realm));
+    require!(
+        is_dead && client.retry_task(realm, circle, &record).await?,
+        VersionConflict,
+        "task {key:?} is not dead"
+    );
+    Ok(())
+}

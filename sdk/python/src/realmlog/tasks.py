@@ -1,0 +1,125 @@
+"""Queues: the records of a prefix, which workers claim oldest first."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from dataclasses import replace
+
+from .errors import RealmlogError, name_operation
+from .idempotency import build_upgrade_error
+from .operations import BodilessAction, Delete, Operation
+from .pages import MAX_PAGE_ITEMS
+from .protocol import Fields
+from .records import parse_record, parse_record_fields
+from .transactions import Committer
+from .types import CommittedTransaction, Record, Task
+
+DEFAULT_MAX_ATTEMPTS = 10
+LOST_CLAIM_CODES = ("version_conflict", "record_held")
+
+
+def build_task_operation(name: str, task: Task, duration: float | None) -> BodilessAction:
+    action = {
+        "type": f"task.{name}",
+        "expected": task.version,
+        "attempt": task.attempt_count,
+        "is_last_attempt": task.is_last_attempt,
+    }
+    time_field = "available_at" if name == "release" else "hold_until"
+    return BodilessAction(action, task.key, time_field, duration)
+
+
+async def fetch_task_page(committer: Committer, route: str, **query: object) -> Fields:
+    try:
+        path = f"/circles/{committer.circle.id}/{route}"
+        page: Fields = await committer.session.fetch_json(path, **query)
+    except RealmlogError as error:
+        if error.code == "not_found":
+            raise build_upgrade_error() from error
+        raise
+    return page
+
+
+async def change_task(committer: Committer, name: str, task: Task, duration: float | None) -> bool:
+    """Commit `task.NAME`, and return `False` if another write or claim has come first."""
+    hold_until = None
+    if name != "release" and duration is not None:
+        hold_until = await committer.session.get_realm_time() + round(duration * 1000)
+    try:
+        await committer.commit_operations(build_task_operation(name, task, duration))
+    except RealmlogError as error:
+        if error.code in LOST_CLAIM_CODES:
+            return False
+        raise
+    task.hold_until = hold_until
+    return True
+
+
+async def claim_free_tasks(
+    committer: Committer, prefix: str, limit: int, hold: float, max_attempts: int, timeout: float
+) -> list[Task]:
+    deadline, has_station_head = time.monotonic() + timeout, False
+    query: Fields = {"prefix": prefix, "limit": limit}
+    while True:
+        page = await fetch_task_page(committer, "free-tasks", **query)
+        query["lost_count"] = len(page["records"])
+        if page["records"]:
+            if tasks := await claim_candidates(committer, page["records"], hold, max_attempts):
+                return tasks
+        elif page["next"] is None:
+            if not has_station_head:
+                await committer.session.get_station_head()
+            elif time.monotonic() >= deadline:
+                return []
+            has_station_head = True
+            query["wait"] = "true" if time.monotonic() < deadline else None
+
+
+async def claim_candidates(
+    committer: Committer, views: list[Fields], hold: float, max_attempts: int
+) -> list[Task]:
+    """Return the claims that have committed. Fail only if none has, and not all were lost."""
+    tasks = [Task(view["key"], **parse_record_fields(view)) for view in views]
+    for task in tasks:
+        task.attempt_count += 1
+        task.is_last_attempt = task.attempt_count >= max_attempts
+    claims = (change_task(committer, "claim", task, hold) for task in tasks)
+    results = await asyncio.gather(*claims, return_exceptions=True)
+    claimed = [task for task, result in zip(tasks, results, strict=True) if result is True]
+    for result in results:
+        if isinstance(result, BaseException) and not claimed:
+            raise result
+    return claimed
+
+
+async def complete_claimed_task(
+    committer: Committer, task: Task, operations: Sequence[Operation]
+) -> CommittedTransaction | None:
+    completion: list[Operation] = [
+        build_task_operation("release", task, None),
+        Delete(task.key, expected=task.version),
+    ]
+    try:
+        committed = await committer.commit_transaction([*completion, *operations], None)
+    except RealmlogError as error:
+        if error.operation_index is None:
+            raise
+        index = error.operation_index - len(completion)
+        if index < 0 and error.code in LOST_CLAIM_CODES:
+            return None
+        raise name_operation(error, None if index < 0 else index) from None
+    return replace(committed, operations=committed.operations[len(completion) :])
+
+
+async def fetch_dead_tasks(committer: Committer, prefix: str, limit: int) -> list[Record]:
+    records: list[Record] = []
+    after = None
+    while len(records) < limit:
+        page_limit = min(limit - len(records), MAX_PAGE_ITEMS)
+        page = await fetch_task_page(
+            committer, "dead-tasks", prefix=prefix, after=after, limit=page_limit
+        )
+        records += [parse_record(view["key"], view) for view in page["records"]]
+        if (after := page["next"]) is None:
+            break
+    return records
