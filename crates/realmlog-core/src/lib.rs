@@ -9,6 +9,7 @@
 //!
 //! Either stage can answer [`Pending`], which is never a verdict: supply what is missing and retry.
 
+mod applied;
 mod commit_log;
 mod control;
 mod error;
@@ -20,6 +21,7 @@ mod table;
 pub mod testing;
 mod verify;
 
+pub use applied::{AppliedCommit, ChangeCursor, RealmHead};
 pub use commit_log::Head;
 pub use control::{
     AgentLineage, ControlCommit, ControlOutcome, ControlState, LiveGrant, RevocationHistory,

@@ -34,7 +34,6 @@ impl Pacer {
 }
 
 #[cfg(test)]
-#[expect(clippy::disallowed_methods, reason = "an Instant has no other constructor")]
 mod tests {
     use super::*;
 

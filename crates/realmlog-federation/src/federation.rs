@@ -19,7 +19,6 @@ use realmlog_transport::{Link, NodeId, Transport};
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
-use crate::evidence::Urgency;
 use crate::intake::Input;
 use crate::key_epochs::KeyEpochs;
 use crate::wire::{CommitReference, EvidenceRequest, MisbehaviourProof};
@@ -109,6 +108,7 @@ impl Federation {
             key_epochs: KeyEpochs(transport.directory().clone()),
             evidence_shares: ledgers.mirror.create_disk_shares(),
             station_shares: crate::dropping::StationShares::new(&ledgers),
+            outbound: crate::outbound::Outbound::new(config.relay),
             config,
             ledgers,
             evidence_cache,
@@ -121,7 +121,6 @@ impl Federation {
             policy: Default::default(),
             inbound: Default::default(),
             initial_heads: Default::default(),
-            outbound: Default::default(),
             intake: Default::default(),
             siblings: Default::default(),
             catch_up: Default::default(),
@@ -157,7 +156,7 @@ impl Federation {
             context.schedule_body_repair(head.realm);
         }
         context.spawn_task(context.clone().run_intake());
-        context.spawn_task(context.clone().run_publisher());
+        context.start_publisher();
         context.spawn_task(context.clone().run_maintenance());
         context.spawn_task(context.clone().run_mirror_repair());
         context.spawn_task(context.clone().watch_directory());
@@ -215,7 +214,7 @@ impl Federation {
 
     /// Queues the part of the closures of `ids` that `peer` has not been sent, at high priority.
     pub fn push_evidence(&self, peer: OrganizationId, ids: &[EvidenceId]) {
-        self.0.push_evidence(peer, ids, Urgency::Immediate);
+        self.0.push_evidence(peer, ids);
     }
 
     /// Verifies and stores the pushed evidence that may include `ids`, which the station lacks.

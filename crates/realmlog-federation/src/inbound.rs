@@ -10,6 +10,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use page_admission::{MAX_CALLERS_PER_REALM, PageAdmission};
 use parking_lot::Mutex;
+use realmlog_engine::publisher::Input;
 use realmlog_protocol::{OrganizationId, decode, encode, reject};
 use realmlog_transport::{
     Channel, Frame, Handler, Link, NodeId, Responder, Session, TokenBucket, create_frame_handler,
@@ -252,7 +253,9 @@ impl Context {
             Message::AssignRelay { realm, targets } => {
                 self.accept_relay_assignment(sender, realm, targets)
             }
-            Message::BypassRelay(realm) => self.bypass_relay(sender, &realm),
+            Message::BypassRelay(realm) => {
+                self.send_publisher_input(Input::RelayReported { realm, target: sender })
+            }
             Message::Proof(proof) => self.spawn_peer_task(link, payload.len(), async move {
                 context.receive_proof(link, &proof).await
             }),

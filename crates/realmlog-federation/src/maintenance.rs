@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use realmlog_engine::publisher::Input;
 use realmlog_transport::{Link, Session};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -35,10 +36,9 @@ impl Context {
                 self.resubscribe_after_failed_claims();
                 self.recheck_heads_ahead();
             }
-            self.send_heads_for_comparison(round);
+            self.send_publisher_input(Input::Maintenance);
             self.prove_member_forks();
             self.maintain_links_of_late_transfers();
-            self.send_cursors();
             self.store_urgent_evidence();
             self.store_pooled_evidence();
             self.flush_sibling_outbox();

@@ -5,46 +5,13 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
+use realmlog_engine::index_set::IndexSet;
+use realmlog_engine::publisher::Audience;
 use realmlog_ledger::{AppliedBatch, RealmOrganizations};
 use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_transport::Link;
 
 use crate::context::Context;
-
-/// A set of peer indexes.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct PeerSet(Vec<u64>);
-
-impl PeerSet {
-    pub fn insert(&mut self, index: usize) {
-        if self.0.len() <= index / 64 {
-            self.0.resize(index / 64 + 1, 0);
-        }
-        self.0[index / 64] |= 1 << (index % 64);
-    }
-
-    pub fn contains(&self, index: usize) -> bool {
-        self.get_word(index / 64) >> (index % 64) & 1 == 1
-    }
-
-    pub fn is_superset(&self, other: &Self) -> bool {
-        other.0.iter().enumerate().all(|(index, word)| word & !self.get_word(index) == 0)
-    }
-
-    fn get_word(&self, word_index: usize) -> u64 {
-        self.0.get(word_index).copied().unwrap_or(0)
-    }
-}
-
-/// The other organizations that receive a realm: its members and its station.
-pub(crate) struct Audience {
-    pub station: OrganizationId,
-    /// The first commit that `station` certifies.
-    pub tenure_start: u64,
-    /// Sorted.
-    pub organizations: Vec<OrganizationId>,
-    pub indexes: PeerSet,
-}
 
 /// What the audiences reflect, besides the commits that the ledgers' listeners report.
 #[derive(Default)]
@@ -54,12 +21,18 @@ struct AudienceInputs {
     directory_organizations: HashSet<OrganizationId>,
 }
 
+/// A dense index for every organization that has shared a realm since this process started.
+#[derive(Default)]
+struct Peers {
+    indexes: HashMap<OrganizationId, usize>,
+    by_index: Vec<OrganizationId>,
+}
+
 #[derive(Default)]
 pub(crate) struct Topology {
     /// Locked throughout a rebuild, so that a second caller waits for its result.
     inputs: Mutex<AudienceInputs>,
-    /// A dense index for every organization that has shared a realm since this process started.
-    peer_indexes: Mutex<HashMap<OrganizationId, usize>>,
+    peers: Mutex<Peers>,
     audiences: Mutex<HashMap<RealmId, Arc<Audience>>>,
 }
 
@@ -79,11 +52,15 @@ impl Topology {
     }
 
     pub fn find_peer_index(&self, organization: &OrganizationId) -> Option<usize> {
-        self.peer_indexes.lock().get(organization).copied()
+        self.peers.lock().indexes.get(organization).copied()
+    }
+
+    pub fn get_peer(&self, peer_index: usize) -> OrganizationId {
+        self.peers.lock().by_index[peer_index]
     }
 
     pub fn list_organizations(&self) -> Vec<OrganizationId> {
-        let mut organizations: Vec<_> = self.peer_indexes.lock().keys().copied().collect();
+        let mut organizations = self.peers.lock().by_index.clone();
         organizations.sort_unstable();
         organizations
     }
@@ -101,9 +78,11 @@ impl Context {
         }
         self.transport.directory().get_organization(&organization)?;
         self.transport.maintain_link(organization);
-        let mut peer_indexes = self.topology.peer_indexes.lock();
-        let next_index = peer_indexes.len();
-        Some(*peer_indexes.entry(organization).or_insert(next_index))
+        let Peers { indexes, by_index } = &mut *self.topology.peers.lock();
+        Some(*indexes.entry(organization).or_insert_with(|| {
+            by_index.push(organization);
+            by_index.len() - 1
+        }))
     }
 
     /// Rebuilds every audience if a ledger's content has been replaced, which no listener reports.
@@ -162,9 +141,7 @@ impl Context {
 
     /// Returns whether `peer` is now a member or the station of `realm`.
     pub fn is_current_receiver(&self, realm: &RealmId, peer: &OrganizationId) -> bool {
-        self.topology
-            .get_audience(realm)
-            .is_some_and(|audience| audience.organizations.binary_search(peer).is_ok())
+        self.topology.get_audience(realm).is_some_and(|audience| audience.contains(peer))
     }
 
     fn rebuild_audience(&self, realm: &RealmId) {
@@ -176,10 +153,11 @@ impl Context {
         else {
             return;
         };
-        let mut indexes = PeerSet::default();
+        let mut indexes = IndexSet::default();
         organizations
             .retain(|id| self.register_peer(*id).map(|index| indexes.insert(index)).is_some());
-        audiences
-            .insert(*realm, Arc::new(Audience { station, tenure_start, organizations, indexes }));
+        let station_index = self.topology.find_peer_index(&station);
+        let audience = Audience { station, station_index, tenure_start, organizations, indexes };
+        audiences.insert(*realm, Arc::new(audience));
     }
 }

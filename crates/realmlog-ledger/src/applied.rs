@@ -2,21 +2,12 @@
 
 use std::sync::Arc;
 
-use realmlog_core::VerifiedCommit;
-use realmlog_protocol::{Body, CircleId, CommitCertificate, CommitHeader, Hash, RealmId};
+pub use realmlog_core::AppliedCommit;
+use realmlog_protocol::{CircleId, CommitCertificate, CommitHeader, Hash, RealmId};
 
 use crate::changes::ChangeCursor;
 use crate::commit_facts::{CommitFacts, EntryBody};
 use crate::realm::{Realm, RealmHead};
-
-/// A commit that a ledger has applied or built.
-#[derive(Debug)]
-pub struct AppliedCommit {
-    /// The commit.
-    pub commit: VerifiedCommit,
-    /// One item per entry.
-    pub bodies: Vec<Option<Body>>,
-}
 
 /// Consecutive commits of one realm.
 #[derive(Clone, Debug, Default)]

@@ -2,20 +2,11 @@
 //!
 //! Reading a head takes no realm's lock, so it never waits for a writer of lower priority.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
+pub use realmlog_core::ChangeCursor;
 use realmlog_protocol::{OrganizationId, RealmId};
 
 use crate::realm::{Realm, RealmHead};
-
-/// A position in one ledger's sequence of changes. The default precedes every change.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ChangeCursor {
-    /// Drawn at random whenever the ledger is opened, installed or reset.
-    pub epoch: u64,
-    /// Increases with every change within the epoch.
-    pub sequence: u64,
-}
 
 /// One bit for each organization that a realm has or had. Organizations can share a bit.
 #[derive(Clone, Copy, Default)]

@@ -7,10 +7,9 @@ use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RecursiveRwLock;
+pub use realmlog_core::RealmHead;
 use realmlog_core::{CommitSummary, RealmState, StateDelta};
-use realmlog_protocol::{
-    Basis, CommitHeader, Generation, Hash, OrganizationId, RealmId, Timestamp, encode,
-};
+use realmlog_protocol::{CommitHeader, Generation, OrganizationId, RealmId, encode};
 use realmlog_store::KeyHasher;
 use serde::{Deserialize, Serialize};
 
@@ -25,32 +24,6 @@ use crate::redactions::{EarlyRedactions, create_redaction_version};
 const RECENT_COMMIT_AGE_MS: u64 = 15_000;
 const MIN_RECENT_COMMITS: usize = 22;
 const MAX_RECENT_COMMITS: usize = 65_535;
-
-/// The last commit of a realm.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RealmHead {
-    /// The realm's id.
-    pub realm: RealmId,
-    /// The organization that certifies the next commit.
-    pub station: OrganizationId,
-    /// The commit's number.
-    pub number: u64,
-    /// The commit's hash.
-    pub commit_hash: Hash,
-    /// The state digest after the commit.
-    pub state_digest: Hash,
-    /// The commit's timestamp.
-    pub timestamp: Timestamp,
-    /// Entries in the log, this commit's included.
-    pub event_count: u64,
-}
-
-impl RealmHead {
-    /// Returns the basis of an event that follows this commit.
-    pub fn get_basis(&self) -> Basis {
-        Basis { commit_number: self.number, state_digest: self.state_digest }
-    }
-}
 
 /// The log bytes of one realm, without index entries and shared evidence.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

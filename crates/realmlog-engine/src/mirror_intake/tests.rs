@@ -86,7 +86,6 @@ struct Fixture {
 }
 
 impl Fixture {
-    #[expect(clippy::disallowed_methods, reason = "an Instant has no other constructor")]
     fn new() -> Self {
         Self {
             machine: MirrorIntake::default(),

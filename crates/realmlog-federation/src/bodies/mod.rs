@@ -1,4 +1,4 @@
-//! Bodies that travel apart from their commits, and the rule of who may receive a body.
+//! Bodies that travel apart from their commits.
 
 mod denials;
 mod early;
@@ -8,34 +8,15 @@ mod stored;
 
 pub(crate) use denials::find_removed_organization;
 pub(crate) use early::EarlyBodies;
-use realmlog_core::{RealmState, VerifiedCommit, VerifiedEntry};
+use realmlog_core::RealmState;
+pub(crate) use realmlog_engine::entitlement::{is_entitled_to_circle, list_entries};
 use realmlog_ledger::{BodyStatus, StoredEntry};
-use realmlog_protocol::{Body, CircleId, Cursor, OrganizationId, RealmId};
+use realmlog_protocol::{Body, Cursor, OrganizationId, RealmId};
 pub(crate) use repair::BodyRepairs;
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{MAX_PAGE_BYTES, MAX_REQUEST_ITEMS};
-
-/// A circle's bodies go only to the station and to organizations with a member in the circle.
-pub(crate) fn is_entitled_to_circle(
-    state: &RealmState,
-    organization: &OrganizationId,
-    circle: &CircleId,
-) -> bool {
-    state.has_organization_in_circle(organization, circle)
-        || state.get_settings().is_some_and(|settings| settings.station == *organization)
-}
-
-/// Returns the entries of `commit` with their positions.
-pub(crate) fn list_entries(
-    commit: &VerifiedCommit,
-) -> impl Iterator<Item = (Cursor, &VerifiedEntry)> {
-    let commit_number = commit.get_header().number;
-    (0..)
-        .zip(commit.get_entries())
-        .map(move |(entry_index, entry)| (Cursor { commit_number, entry_index }, entry))
-}
 
 /// Returns one item for each of the first `cursors`, up to the page size. The list ends at an error
 /// of `read_body`, because the receiver takes `None` to mean that the body is gone.

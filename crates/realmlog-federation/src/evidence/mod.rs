@@ -17,8 +17,8 @@ use std::sync::Arc;
 
 pub(crate) use fetch::EvidenceFetcher;
 pub(crate) use pools::EvidencePools;
-pub(crate) use push::Urgency;
 pub(crate) use quota::SenderAccount;
+pub(crate) use realmlog_engine::publisher::Urgency;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 pub(crate) use serve::EvidenceSource;
 

@@ -1,96 +1,54 @@
-//! Sends the own organization's evidence to each peer once, ahead of its first use there.
+//! Sends each peer the evidence that it has not been offered.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use realmlog_protocol::{EvidenceId, OrganizationId, RealmId, encode};
+use realmlog_engine::publisher::{Audience, EvidencePushes, EvidenceUse, Urgency};
+use realmlog_protocol::{EvidenceId, OrganizationId, RealmId};
 use realmlog_transport::{Link, Priority, UNTIL_NEXT_TICK};
 
-use super::{is_revocation, walk_dependencies};
 use crate::context::Context;
-use crate::wire::{Message, STREAM_CHANNEL};
-
-/// A peer that lacks more of a revocation log than this fetches the rest.
-const MAX_PUSHED_REVOCATIONS: usize = 64;
-const MAX_OBJECTS_PER_MESSAGE: usize = 512;
-
-/// When the receiver verifies pushed evidence.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Urgency {
-    /// A station needs it for the events that follow.
-    Immediate,
-    /// A member needs it only once those events have committed.
-    Pooled,
-}
+use crate::wire::{STREAM_CHANNEL, write_evidence_message};
 
 impl Context {
-    /// Pushes the evidence of each use to every organization of its realm. While the realm's station
-    /// is unreachable nothing is offered, so that the event's next admission pushes it to all.
+    /// Pushes the evidence of each use to every organization of its realm that lacks it.
     pub fn push_evidence_for_realms(&self, uses: &[(RealmId, [EvidenceId; 3])]) {
-        let mut ids_by_peer = BTreeMap::<(Urgency, OrganizationId), Vec<EvidenceId>>::new();
         let audiences = self.topology.find_shared_audiences(uses.iter().map(|(realm, _)| realm));
-        for ((_, ids), audience) in uses.iter().zip(audiences) {
-            let Some(audience) = audience else { continue };
-            let is_reachable = || {
-                audience.station == self.organization
-                    || self.transport.get_session(Link::Organization(audience.station)).is_some()
-            };
-            let mut offers = self.evidence_source.offers.lock();
-            for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
-                if !offers.get(id).is_some_and(|peers| peers.is_superset(&audience.indexes))
-                    && is_reachable()
-                {
-                    for organization in &audience.organizations {
-                        let urgency = if *organization == audience.station {
-                            Urgency::Immediate
-                        } else {
-                            Urgency::Pooled
-                        };
-                        ids_by_peer.entry((urgency, *organization)).or_default().push(*id);
-                    }
-                }
-            }
-        }
-        for ((urgency, organization), ids) in ids_by_peer {
-            self.push_evidence(organization, &ids, urgency);
-        }
+        let uses = uses.iter().zip(&audiences).filter_map(|((_, ids), audience)| {
+            Some(EvidenceUse { audience: audience.as_ref()?, ids })
+        });
+        let is_station_reachable = |audience: &Audience| {
+            audience.station == self.organization
+                || self.transport.get_session(Link::Organization(audience.station)).is_some()
+        };
+        // Held until the messages are queued, so that a concurrent caller's events cannot pass them.
+        let mut offers = self.evidence_source.offers.lock();
+        self.send_pushes(
+            offers.offer_uses(uses, is_station_reachable, |id| self.read_evidence(id)),
+        );
     }
 
-    /// Pushes what `organization` has not been offered of the closures of `ids`. An offer stands
-    /// even if the message is lost: it entitles the peer to fetch the object.
-    pub fn push_evidence(
-        &self,
-        organization: OrganizationId,
-        ids: &[EvidenceId],
-        urgency: Urgency,
-    ) {
+    /// Pushes what `organization` has not been offered of the closures of `ids`.
+    pub fn push_evidence(&self, organization: OrganizationId, ids: &[EvidenceId]) {
         let Some(peer_index) = self.register_peer(organization) else { return };
-        // Held until the message is queued, so that a concurrent caller's events cannot pass it.
         let mut offers = self.evidence_source.offers.lock();
-        let mut revocation_count = 0;
-        let roots = ids.iter().copied().filter(|id| *id != EvidenceId::ZERO);
-        let objects = walk_dependencies(roots, |id| {
-            if offers.get(id).is_some_and(|peers| peers.contains(peer_index)) {
-                return None;
-            }
-            let object = self.read_evidence(id)?;
-            let mut peers = offers.remove(id).unwrap_or_default();
-            peers.insert(peer_index);
-            offers.insert(*id, peers);
-            revocation_count += usize::from(is_revocation(&object));
-            (!is_revocation(&object) || revocation_count <= MAX_PUSHED_REVOCATIONS)
-                .then_some(object)
-        });
-        let session = self.transport.get_session(Link::Organization(organization));
-        let Some(session) = session.filter(|_| self.config.push_evidence) else { return };
-        let channel = STREAM_CHANNEL.with_priority(Priority::High);
-        for chunk in objects.chunks(MAX_OBJECTS_PER_MESSAGE) {
-            let (message, delay) = match urgency {
-                Urgency::Immediate => (Message::Evidence(chunk.to_vec()), Duration::ZERO),
-                Urgency::Pooled => (Message::PooledEvidence(chunk.to_vec()), UNTIL_NEXT_TICK),
+        self.send_pushes(offers.offer_to_peer(ids, peer_index, |id| self.read_evidence(id)));
+    }
+
+    fn send_pushes(&self, mut pushes: EvidencePushes) {
+        let (channel, mut payload) = (STREAM_CHANNEL.with_priority(Priority::High), Vec::new());
+        for (peer_index, urgency, objects) in pushes.list_messages() {
+            let link = Link::Organization(self.topology.get_peer(peer_index));
+            let session = self.transport.get_session(link);
+            let Some(session) = session.filter(|_| self.config.push_evidence) else { continue };
+            let delay = match urgency {
+                Urgency::Immediate => Duration::ZERO,
+                Urgency::Pooled => UNTIL_NEXT_TICK,
             };
-            if session.send_lazily(channel, &encode(&message), delay).is_ok() {
-                self.counters.evidence_objects_pushed.add(chunk.len());
+            let object_count = objects.len();
+            payload.clear();
+            write_evidence_message(urgency, objects, &mut payload);
+            if session.send_lazily(channel, &payload, delay).is_ok() {
+                self.counters.evidence_objects_pushed.add(object_count);
             }
         }
     }

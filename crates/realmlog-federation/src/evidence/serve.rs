@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet, HashSetExt};
 use parking_lot::Mutex;
+use realmlog_engine::publisher::EvidenceOffers;
 use realmlog_ledger::EvidenceReader;
 use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId, RealmId};
 use realmlog_store::codec::write_borsh;
@@ -12,7 +13,6 @@ use realmlog_store::codec::write_borsh;
 use super::SharedObject;
 use crate::cache::{GenerationalCache, UseCounts};
 use crate::context::Context;
-use crate::topology::PeerSet;
 use crate::wire::{
     CommitReference, EvidenceRequest, MAX_ANCESTOR_COUNT, MAX_SEGMENT_LENGTH, Response,
 };
@@ -22,7 +22,6 @@ const OBJECT_CACHE_CAPACITY: usize = 1 << 15;
 const MAX_CACHED_OBJECT_BYTES: usize = 4 << 10;
 /// A bundle part from a control realm of about 100,000 grants.
 const TYPICAL_OBJECT_BYTES: usize = 1_280;
-const OFFER_CAPACITY: usize = 1 << 16;
 const NAMED_GRANT_CAPACITY: usize = 1 << 16;
 /// How long a request waits for a follower to apply the commit that the caller already has.
 const NAMING_COMMIT_TIMEOUT: Duration = Duration::from_millis(900);
@@ -41,8 +40,7 @@ struct Caller<'a> {
 pub(crate) struct EvidenceSource {
     objects: Mutex<GenerationalCache<EvidenceId, SharedObject, OBJECT_CACHE_CAPACITY>>,
     build_counts: UseCounts,
-    /// The peers to which each of the own organization's objects has been pushed.
-    pub(super) offers: Mutex<GenerationalCache<EvidenceId, PeerSet, OFFER_CAPACITY>>,
+    pub(super) offers: Mutex<EvidenceOffers>,
     /// The bundle parts that a commit is known to name, directly or as an ancestor.
     named_grants: Mutex<GenerationalCache<(CommitReference, EvidenceId), (), NAMED_GRANT_CAPACITY>>,
 }
@@ -188,10 +186,8 @@ impl Context {
                     || request.named_by.as_ref().and_then(find_last_visible).is_some()
             }
             EvidenceObject::Grant(_) => {
-                let is_offered = |index| {
-                    let mut offers = self.evidence_source.offers.lock();
-                    offers.get(&request.id).is_some_and(|peers| peers.contains(index))
-                };
+                let is_offered =
+                    |index| self.evidence_source.offers.lock().is_offered(&request.id, index);
                 request.named_by.is_some_and(|commit| {
                     find_last_visible(&commit) >= Some(commit.number)
                         && self.is_grant_named_by(commit, request.id, read_commits)

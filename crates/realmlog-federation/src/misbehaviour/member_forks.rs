@@ -56,7 +56,7 @@ impl Context {
             .into_iter()
             .chain([member])
         {
-            self.push_evidence(receiver, &[certificate_id], crate::evidence::Urgency::Immediate);
+            self.push_evidence(receiver, &[certificate_id]);
             self.send_message(Link::Organization(receiver), &Message::Proof(proof.clone()));
         }
         let incident = Incident {

@@ -80,7 +80,7 @@ impl Context {
         if self.is_gateway() && self.siblings.has_unannounced_commits.swap(false, Ordering::AcqRel)
         {
             for link in self.list_sibling_links() {
-                self.answer_subscription(link, Default::default());
+                self.list_heads_for_sibling(link);
             }
         }
     }
@@ -113,10 +113,7 @@ impl Context {
         for link in self.list_sibling_links() {
             let delay =
                 self.intake.access_machine(|machine, now| machine.get_copy_delay(link, now));
-            if let Some(stream) = self.outbound.state.lock().streams.get_mut(&link) {
-                stream.send_payload_lazily(payload, delay);
-                self.detect_overflow(stream);
-            }
+            self.send_to_sibling(link, payload, delay);
         }
     }
 }

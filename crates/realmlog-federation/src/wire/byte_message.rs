@@ -1,6 +1,7 @@
-//! Builds and reads the messages and the response that hold one byte string, without copying it.
+//! Builds and reads the messages and the response whose content is already encoded.
 
 use bytes::Bytes;
+use realmlog_engine::publisher::Urgency;
 
 /// The variant index and the string's length.
 const HEADER_BYTES: usize = 5;
@@ -21,6 +22,20 @@ impl ByteMessage {
         (tag == self as u8 && u32::from_le_bytes(length) as usize == content.len())
             .then(|| payload.slice(HEADER_BYTES..))
     }
+}
+
+/// Appends the [`super::Message`] that pushes the Borsh-encoded `objects`.
+pub(crate) fn write_evidence_message<'a>(
+    urgency: Urgency,
+    objects: impl ExactSizeIterator<Item = &'a [u8]>,
+    output: &mut Vec<u8>,
+) {
+    output.push(match urgency {
+        Urgency::Immediate => 5,
+        Urgency::Pooled => 12,
+    });
+    output.extend_from_slice(&(objects.len() as u32).to_le_bytes());
+    objects.for_each(|object| output.extend_from_slice(object));
 }
 
 /// A reusable buffer with room for a message's header.
@@ -59,10 +74,28 @@ impl MessageBuffer {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use realmlog_core::testing::TestOrganization;
     use realmlog_protocol::encode;
 
     use super::*;
     use crate::wire::{Message, Response};
+
+    #[test]
+    fn evidence_messages_equal_the_borsh_encoding() {
+        let objects = TestOrganization::new(1, &Default::default()).evidence;
+        let encoded = Vec::from_iter(objects.iter().map(encode));
+        let objects = Vec::from_iter(objects.into_iter().map(Arc::new));
+        for (urgency, message) in [
+            (Urgency::Immediate, Message::Evidence(objects.clone())),
+            (Urgency::Pooled, Message::PooledEvidence(objects)),
+        ] {
+            let mut payload = Vec::new();
+            write_evidence_message(urgency, encoded.iter().map(Vec::as_slice), &mut payload);
+            assert_eq!(payload, encode(&message));
+        }
+    }
 
     #[test]
     fn payloads_equal_the_borsh_encoding() {

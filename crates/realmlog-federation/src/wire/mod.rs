@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use bounds::create_frame_budget;
-pub(crate) use byte_message::{ByteMessage, MessageBuffer};
+pub(crate) use byte_message::{ByteMessage, MessageBuffer, write_evidence_message};
 use bytes::Bytes;
 pub(crate) use compact::{decode_compact_run, encode_applied_run};
 pub use compact::{decode_compact_runs, encode_compact_run};
@@ -22,7 +22,7 @@ pub use erasure::{
     ERASURE_CHANNEL, ErasureSummary, RedactionPage, RedactionRequest, StationRetention,
 };
 pub use lookup::{LOOKUP_CHANNEL, LookupRequest, LookupResponse};
-use realmlog_ledger::RealmHead;
+pub use realmlog_engine::heads::{AnnouncedHead, HeadsKind};
 pub use realmlog_ledger::{ChangeCursor, RevocationSegment};
 use realmlog_protocol::{
     Body, CertifiedRun, CommitCertificate, CommitHeader, Cursor, EvidenceId, EvidenceObject, Hash,
@@ -95,37 +95,6 @@ pub enum Message {
     PooledEvidence(#[borsh(deserialize_with = "bounds::read_list")] Vec<Arc<EvidenceObject>>),
     /// Runs that a sibling has applied, as one [`realmlog_ledger::CopyFrame`].
     CopiedRuns(Vec<u8>),
-}
-
-/// Why heads are announced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum HeadsKind {
-    /// All realms that the sender publishes to the receiver, which fetches what it lacks.
-    Complete,
-    /// Realms whose commits will not be pushed. The receiver fetches what it lacks.
-    Changed,
-    /// Realms whose commits are on their way through a relay.
-    Relayed,
-    /// A member's heads of mirrored realms, which expose forks and withheld commits.
-    Comparison,
-}
-
-/// An unsigned claim about the last commit of a realm that the receiver may see.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct AnnouncedHead {
-    pub realm: RealmId,
-    pub number: u64,
-    /// Absent if the commit is not the sender's head, as for a removed organization.
-    pub state_digest: Option<Hash>,
-    /// Entries in the log through that commit, or 0 if unknown. It only selects the link of a pull.
-    pub event_count: u64,
-}
-
-impl From<&RealmHead> for AnnouncedHead {
-    fn from(head: &RealmHead) -> Self {
-        let RealmHead { realm, number, state_digest, event_count, .. } = *head;
-        Self { realm, number, state_digest: Some(state_digest), event_count }
-    }
 }
 
 /// Commits, and the bodies to which the receiver is entitled.

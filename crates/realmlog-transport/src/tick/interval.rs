@@ -72,6 +72,10 @@ impl IntervalPolicy {
         (self.is_loaded && self.interval >= MIN_INTERVAL).then_some(self.interval)
     }
 
+    pub fn get_interval(&self) -> Duration {
+        self.interval
+    }
+
     /// Returns the end of the read that should find the responses to the latest tick's requests, if
     /// their peers are at the usual distance.
     pub fn get_response_deadline(&self, tick_time: Instant) -> Instant {

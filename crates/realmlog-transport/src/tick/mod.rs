@@ -9,8 +9,8 @@ mod interval;
 mod round_trip;
 mod socket;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -51,6 +51,7 @@ struct Shared {
     scheduled_sessions: Mutex<Vec<Session>>,
     lazy_sessions: Mutex<Vec<(Session, Instant)>>,
     tick_count: AtomicU64,
+    end_hook: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 /// Keeps the tick open, so that the holder's output shares the tick's socket writes.
@@ -63,10 +64,7 @@ impl Drop for TickHold {
         if shared.hold_count.fetch_sub(1, Ordering::SeqCst) == 1 {
             shared.wakeup.notify_one();
         }
-        // Work that has missed its tick does not wait for the next one.
-        if !shared.is_open.load(Ordering::SeqCst) {
-            self.0.flush_sessions();
-        }
+        self.0.flush_late_output();
     }
 }
 
@@ -85,6 +83,7 @@ impl Ticker {
             scheduled_sessions: Mutex::default(),
             lazy_sessions: Mutex::default(),
             tick_count: AtomicU64::new(0),
+            end_hook: OnceLock::new(),
         }))
     }
 
@@ -96,6 +95,22 @@ impl Ticker {
     /// Returns whether work may start now: in an open tick, or at any time on an idle node.
     pub fn is_due(&self) -> bool {
         !self.is_paced() || self.0.is_open.load(Ordering::SeqCst)
+    }
+
+    /// Returns whether the node is paced and a tick is open, whose end hook has yet to run.
+    pub fn is_in_paced_tick(&self) -> bool {
+        self.is_paced() && self.0.is_open.load(Ordering::SeqCst)
+    }
+
+    /// Returns the time between ticks, if the node is paced.
+    pub fn get_interval(&self) -> Option<Duration> {
+        self.is_paced().then(|| self.0.policy.lock().get_interval())
+    }
+
+    /// Sets the function that runs at the end of every tick, just before the socket writes, and once
+    /// more when pacing ends. Only the first call has an effect.
+    pub fn set_end_hook(&self, hook: impl Fn() + Send + Sync + 'static) {
+        let _ = self.0.end_hook.set(Box::new(hook));
     }
 
     /// Returns when the response to a request that is sent now counts as late, if the node is paced.
@@ -133,6 +148,14 @@ impl Ticker {
     pub fn flush_sessions(&self) {
         let sessions = std::mem::take(&mut *self.0.scheduled_sessions.lock());
         sessions.iter().for_each(Session::start_flush);
+    }
+
+    /// Writes the queued frames unless an open tick will. Output that has missed its tick does not
+    /// wait for the next one.
+    pub fn flush_late_output(&self) {
+        if !self.0.is_open.load(Ordering::SeqCst) {
+            self.flush_sessions();
+        }
     }
 
     pub(crate) fn schedule_session(&self, session: Session) {
@@ -226,6 +249,7 @@ impl Ticker {
         }
         shared.is_open.store(false, Ordering::SeqCst);
         shared.tick_count.fetch_add(1, Ordering::Relaxed);
+        shared.end_hook.get().into_iter().for_each(|hook| hook());
         round_trip::probe_if_due(self, &shared.scheduled_sessions.lock());
         self.flush_sessions();
     }

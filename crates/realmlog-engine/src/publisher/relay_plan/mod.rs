@@ -1,6 +1,5 @@
 //! The station's division of one realm's members into groups, each served through a relay. A relay
-//! receives from the station or, in a tree of three levels, from another relay. It has no I/O, lock
-//! or clock.
+//! receives from the station or, in a tree of three levels, from another relay.
 //!
 //! A relay is replaced if it receives much later than the other relays, which **probes** behind the
 //! station's frames show, or if most of its targets **report** it. A change affects one group and its

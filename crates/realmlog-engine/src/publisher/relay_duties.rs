@@ -1,4 +1,4 @@
-//! The targets to which this node relays. It has no I/O, lock or clock.
+//! The targets to which this node relays.
 //!
 //! A station sends each run either to a relay or to its targets, so a target that is withdrawn must
 //! still get the runs that the relay has received. Without them it would have to pull.

@@ -24,7 +24,7 @@ pub(super) fn list_parents(member_count: usize, fan_out: usize) -> Vec<Option<us
 /// The station sends a circle's body itself to each target whose relay is outside that circle, so the
 /// largest quarter comes first, in an order that differs per realm. The largest 3% come last, because
 /// their gateways have the most traffic of their own.
-pub(in crate::outbound) fn order_by_preference(
+pub(in crate::publisher) fn order_by_preference(
     realm: &RealmId,
     mut member_counts: Vec<(OrganizationId, u32)>,
 ) -> Vec<OrganizationId> {

@@ -11,7 +11,7 @@ const MIN_HEAVY_INTERVALS: u32 = 6;
 const MIN_CONGESTED_INTERVALS: u32 = 4;
 
 #[derive(Default)]
-pub(in crate::outbound) struct Bandwidth {
+pub(in crate::publisher) struct Bandwidth {
     interval_byte_count: usize,
     /// The highest recent rate of one copy, which decays by a tenth per interval.
     bytes_per_second: f64,

@@ -1,0 +1,250 @@
+//! Sends the own organization's evidence to each peer once, ahead of its first use there.
+//!
+//! This is apart from the [`super::Publisher`], so that an admission never waits for a publication.
+
+use std::ops::{Deref, Range};
+
+use realmlog_protocol::{EvidenceId, EvidenceObject};
+
+use super::Audience;
+use crate::cache::GenerationalCache;
+use crate::index_set::IndexSet;
+
+const OFFER_CAPACITY: usize = 1 << 16;
+/// A peer that lacks more of a revocation log than this fetches the rest.
+const MAX_PUSHED_REVOCATIONS: usize = 64;
+const MAX_OBJECTS_PER_MESSAGE: usize = 512;
+
+/// When the receiver verifies pushed evidence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A station needs it for the events that follow.
+    Immediate,
+    /// A member needs it only once those events have committed.
+    Pooled,
+}
+
+/// An admitted event's evidence, and who receives that event. A zero id is ignored.
+pub struct EvidenceUse<'a> {
+    pub audience: &'a Audience,
+    pub ids: &'a [EvidenceId],
+}
+
+/// The peers to which each object has been offered. An offer stands even if its message is lost: it
+/// entitles the peer to fetch the object.
+#[derive(Default)]
+pub struct EvidenceOffers(GenerationalCache<EvidenceId, IndexSet, OFFER_CAPACITY>);
+
+impl EvidenceOffers {
+    pub fn is_offered(&mut self, id: &EvidenceId, peer_index: usize) -> bool {
+        self.0.get(id).is_some_and(|peers| peers.contains(peer_index))
+    }
+
+    /// Offers the closure of each use to its audience. While the realm's station is unreachable
+    /// nothing is offered, so that the event's next admission pushes it to all.
+    pub fn offer_uses<'a, Object: Deref<Target = EvidenceObject>>(
+        &mut self,
+        uses: impl Iterator<Item = EvidenceUse<'a>>,
+        is_station_reachable: impl Fn(&Audience) -> bool,
+        read_object: impl Fn(&EvidenceId) -> Option<Object>,
+    ) -> EvidencePushes {
+        let mut new_uses = Vec::new();
+        for EvidenceUse { audience, ids } in uses {
+            for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
+                if !self.0.get(id).is_some_and(|peers| peers.is_superset(&audience.indexes))
+                    && is_station_reachable(audience)
+                {
+                    new_uses.push((*id, audience));
+                }
+            }
+        }
+        let mut pushes = EvidencePushes::default();
+        // Stations come first, so that their messages hold the dependencies that they need.
+        for (id, audience) in &new_uses {
+            let station = IndexSet::from_iter(audience.station_index);
+            self.offer_closure(*id, station, Urgency::Immediate, &read_object, &mut pushes);
+        }
+        for (id, audience) in new_uses {
+            let members = audience.indexes.clone();
+            self.offer_closure(id, members, Urgency::Pooled, &read_object, &mut pushes);
+        }
+        pushes
+    }
+
+    /// Offers the closures of `ids` to one peer, which needs them at once.
+    pub fn offer_to_peer<Object: Deref<Target = EvidenceObject>>(
+        &mut self,
+        ids: &[EvidenceId],
+        peer_index: usize,
+        read_object: impl Fn(&EvidenceId) -> Option<Object>,
+    ) -> EvidencePushes {
+        let mut pushes = EvidencePushes::default();
+        for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
+            let peer = IndexSet::from_iter([peer_index]);
+            self.offer_closure(*id, peer, Urgency::Immediate, &read_object, &mut pushes);
+        }
+        pushes
+    }
+
+    /// Walks the closure of `root` once for all `peers`. A peer leaves the walk at an object that it has
+    /// been offered.
+    fn offer_closure<Object: Deref<Target = EvidenceObject>>(
+        &mut self,
+        root: EvidenceId,
+        peers: IndexSet,
+        urgency: Urgency,
+        read_object: impl Fn(&EvidenceId) -> Option<Object>,
+        pushes: &mut EvidencePushes,
+    ) {
+        enum Step<Object> {
+            Visit(EvidenceId),
+            Push(Object),
+        }
+        let (mut steps, mut revocation_count) = (Vec::<(Step<Object>, _)>::new(), 0);
+        let mut first_step = Some((Step::Visit(root), peers));
+        while let Some((step, mut peers)) = first_step.take().or_else(|| steps.pop()) {
+            let id = match step {
+                Step::Visit(id) => id,
+                Step::Push(object) => {
+                    pushes.add_object(&object, &peers, urgency);
+                    continue;
+                }
+            };
+            let offered_peers = self.0.get(&id);
+            offered_peers.iter().for_each(|offered_peers| peers.remove_all(offered_peers));
+            let object: Option<Object> = if peers.is_empty() { None } else { read_object(&id) };
+            let Some(object) = object else { continue };
+            match offered_peers {
+                Some(offered_peers) => offered_peers.insert_all(&peers),
+                None => self.0.insert(id, peers.clone()),
+            }
+            if matches!(*object, EvidenceObject::Revocation(_)) {
+                revocation_count += 1;
+                if revocation_count > MAX_PUSHED_REVOCATIONS {
+                    continue;
+                }
+            }
+            let dependencies = object.list_dependencies();
+            steps.push((Step::Push(object), peers.clone()));
+            steps.extend(dependencies.map(|id| (Step::Visit(id), peers.clone())));
+        }
+    }
+}
+
+struct Push {
+    urgency: Urgency,
+    peer_index: usize,
+    byte_range: Range<usize>,
+}
+
+/// The objects to be sent. All receivers of an object share its encoding.
+#[derive(Default)]
+#[must_use]
+pub struct EvidencePushes {
+    encoded_objects: Vec<u8>,
+    pushes: Vec<Push>,
+}
+
+impl EvidencePushes {
+    fn add_object(&mut self, object: &EvidenceObject, peers: &IndexSet, urgency: Urgency) {
+        let start = self.encoded_objects.len();
+        borsh::to_writer(&mut self.encoded_objects, object).expect("a Vec accepts every write");
+        let byte_range = start..self.encoded_objects.len();
+        let build_push = |peer_index| Push { urgency, peer_index, byte_range: byte_range.clone() };
+        self.pushes.extend(peers.iter().map(build_push));
+    }
+
+    /// Yields each message's peer index, urgency and Borsh-encoded objects, dependencies first.
+    pub fn list_messages(
+        &mut self,
+    ) -> impl Iterator<Item = (usize, Urgency, impl ExactSizeIterator<Item = &[u8]>)> {
+        let get_key = |push: &Push| (push.urgency, push.peer_index);
+        self.pushes.sort_by_key(get_key);
+        let groups = self.pushes.chunk_by(move |left, right| get_key(left) == get_key(right));
+        groups.flat_map(|group| group.chunks(MAX_OBJECTS_PER_MESSAGE)).map(|pushes| {
+            let objects = pushes.iter().map(|push| &self.encoded_objects[push.byte_range.clone()]);
+            (pushes[0].peer_index, pushes[0].urgency, objects)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use foldhash::HashMap;
+    use realmlog_protocol::{GrantId, OrganizationId, RevocationEntry};
+
+    use super::*;
+
+    /// A revocation log, in which each entry depends on the one before.
+    struct Log {
+        ids: Vec<EvidenceId>,
+        objects: HashMap<EvidenceId, EvidenceObject>,
+    }
+
+    impl Log {
+        fn new(length: u64) -> Self {
+            let mut log = Self { ids: vec![EvidenceId::ZERO], objects: HashMap::default() };
+            for count in 1..=length {
+                let (organization, grant) = (OrganizationId::ZERO, GrantId::ZERO);
+                let previous = log.ids[log.ids.len() - 1];
+                let entry = RevocationEntry { organization, count, previous, grant };
+                let object = EvidenceObject::Revocation(entry);
+                log.ids.push(object.compute_id());
+                log.objects.insert(object.compute_id(), object);
+            }
+            log
+        }
+    }
+
+    fn build_audience(station_index: usize, indexes: &[usize]) -> Audience {
+        Audience {
+            station: OrganizationId::ZERO,
+            station_index: Some(station_index),
+            tenure_start: 0,
+            organizations: Vec::new(),
+            indexes: indexes.iter().copied().collect(),
+        }
+    }
+
+    fn list_counts(mut pushes: EvidencePushes) -> Vec<(usize, Urgency, Vec<u64>)> {
+        let decode_count = |bytes: &[u8]| match borsh::from_slice(bytes).unwrap() {
+            EvidenceObject::Revocation(entry) => entry.count,
+            object => panic!("expected a revocation entry, got {object:?}"),
+        };
+        let messages = pushes.list_messages();
+        messages
+            .map(|(peer, urgency, objects)| (peer, urgency, objects.map(decode_count).collect()))
+            .collect()
+    }
+
+    #[test]
+    fn each_peer_gets_only_what_it_lacks_with_dependencies_first() {
+        let (mut offers, log) = (EvidenceOffers::default(), Log::new(3));
+        let read_object = |id: &EvidenceId| log.objects.get(id);
+        let pushes = offers.offer_to_peer(&log.ids[2..3], 1, read_object);
+        assert_eq!(list_counts(pushes), [(1, Urgency::Immediate, vec![1, 2])]);
+
+        let audience = &build_audience(2, &[0, 1, 2]);
+        let mut offer_head = |is_reachable| {
+            let uses = [EvidenceUse { audience, ids: &log.ids[3..] }].into_iter();
+            list_counts(offers.offer_uses(uses, |_| is_reachable, read_object))
+        };
+        assert_eq!(offer_head(false), []);
+        let expected = [
+            (2, Urgency::Immediate, vec![1, 2, 3]),
+            (0, Urgency::Pooled, vec![1, 2, 3]),
+            (1, Urgency::Pooled, vec![3]),
+        ];
+        assert_eq!(offer_head(true), expected);
+        assert_eq!(offer_head(true), []);
+        assert!(offers.is_offered(&log.ids[1], 0) && !offers.is_offered(&log.ids[1], 3));
+    }
+
+    #[test]
+    fn only_the_end_of_a_long_revocation_log_is_pushed() {
+        let log = Log::new(100);
+        let pushes =
+            EvidenceOffers::default().offer_to_peer(&log.ids[100..], 0, |id| log.objects.get(id));
+        assert_eq!(list_counts(pushes), [(0, Urgency::Immediate, Vec::from_iter(37..=100))]);
+    }
+}
