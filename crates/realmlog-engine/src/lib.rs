@@ -7,6 +7,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods))]
 
 pub mod cache;
+pub mod connection;
 pub mod entitlement;
 pub mod heads;
 pub mod index_set;

@@ -7,11 +7,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::dialer::{connect_tls, exchange_greetings};
-use crate::framing::{Channel, Priority};
 use crate::handshake::{Purpose, SessionInfo};
 use crate::session_table::DUPLICATE_REPORT_DURATION;
 use crate::tls::get_peer_key;
 use crate::transport::{Shared, Transport};
+use realmlog_engine::connection::framing::{Channel, Priority};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 

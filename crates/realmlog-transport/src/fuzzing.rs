@@ -2,8 +2,8 @@
 
 use realmlog_protocol::decode;
 
-use crate::framing::{Decoder, Received};
 use crate::{DirectoryEntry, gossip, handshake, reachability, root_gossip};
+use realmlog_engine::connection::framing::{Decoder, Received};
 
 /// Decodes `bytes` as a stream of chunks, and as each kind of message.
 pub fn decode_messages(bytes: &[u8]) {

@@ -15,13 +15,13 @@ use realmlog_crypto::Hash;
 use realmlog_protocol::{OrganizationId, encode};
 
 use crate::directory::{Directory, EntryVersion};
-use crate::framing::{Channel, Priority};
 use crate::handler::{Frame, Handler};
 use crate::link::Link;
 use crate::records::DirectoryEntry;
 use crate::root_gossip::exchange_roots;
 use crate::session::Session;
 use crate::transport::Transport;
+use realmlog_engine::connection::framing::{Channel, Priority};
 
 pub(crate) const GOSSIP_CHANNEL: Channel = Channel::new(0, Priority::Low);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);

@@ -6,9 +6,9 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::RwLock;
 
-use crate::framing::{CHANNEL_COUNT, Channel};
 use crate::peer_limits::PeerLimiter;
 use crate::session::{Responder, Session};
+use realmlog_engine::connection::framing::{CHANNEL_COUNT, Channel};
 
 /// One received frame.
 #[derive(Debug)]

@@ -10,7 +10,6 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_crypto::Hash;
 use realmlog_protocol::{KeyStanding, Signed};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::Instant;
 
 use crate::link::{Link, NodeId, NodeIndex};
@@ -128,7 +127,7 @@ impl Greeting {
             local_node: shared.local_node,
             peer,
             link,
-            is_outbound: matches!(stream, TlsStream::Client(_)),
+            is_outbound: stream.tls.is_client(),
             record,
             tls_key,
             protocol_version: get_protocol_version(stream)?,
@@ -144,20 +143,17 @@ pub(crate) async fn write_message(
     message: &impl BorshSerialize,
 ) -> io::Result<()> {
     let payload = borsh::to_vec(message)?;
-    stream.write_all(&[&(payload.len() as u32).to_le_bytes(), &payload[..]].concat()).await?;
-    stream.flush().await
+    stream.write_bytes(&[&(payload.len() as u32).to_le_bytes(), &payload[..]].concat()).await
 }
 
 pub(crate) async fn read_message<T: BorshDeserialize>(stream: &mut TlsStream) -> io::Result<T> {
-    let length = stream.read_u32_le().await?;
+    let length = borsh::from_slice::<u32>(&stream.read_bytes(size_of::<u32>()).await?)?;
     if length > MAX_MESSAGE_BYTES {
         return Err(io::Error::other(format!(
             "greeting length {length} exceeds {MAX_MESSAGE_BYTES}"
         )));
     }
-    let mut payload = vec![0; length as usize];
-    stream.read_exact(&mut payload).await?;
-    borsh::from_slice(&payload)
+    borsh::from_slice(&stream.read_bytes(length as usize).await?)
 }
 
 #[cfg(test)]

@@ -15,7 +15,6 @@ mod directory;
 mod duplicates;
 mod error;
 mod faults;
-mod framing;
 #[doc(hidden)]
 pub mod fuzzing;
 mod gossip;
@@ -34,6 +33,7 @@ mod session_table;
 pub mod testing;
 mod tick;
 mod tls;
+mod tls_stream;
 mod token_bucket;
 mod transfer;
 mod transport;
@@ -43,11 +43,11 @@ pub use descriptors::DescriptorBudget;
 pub use directory::Directory;
 pub use error::{DirectoryError, TransportError};
 pub use faults::{LinkFaults, LinkRule, PeerSelector};
-pub use framing::{Channel, MAX_FRAME_BYTES, Priority};
 pub use handler::{Frame, Handler, create_call_handler, create_frame_handler};
 pub use io_threads::IoThreads;
 pub use link::{Link, NodeId, NodeIndex};
 pub use reachability::BOTH_UNREACHABLE_MESSAGE;
+pub use realmlog_engine::connection::framing::{Channel, MAX_FRAME_BYTES, Priority};
 pub use records::{
     AddressRecord, ConsortiumMembership, ConsortiumRoot, DirectoryEntry, MemberList, NodeAddress,
     OrganizationRecord, check_organization_name,

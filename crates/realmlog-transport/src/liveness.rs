@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::framing::{Received, Signal};
+use realmlog_engine::connection::framing::{Received, Signal};
 
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const KEEPALIVE_TICKS: u32 = 3;

@@ -9,10 +9,10 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::OrganizationId;
 
-use crate::framing::MAX_FRAME_BYTES;
 use crate::handler::Frame;
 use crate::session::Session;
 use crate::token_bucket::TokenBucket;
+use realmlog_engine::connection::framing::MAX_FRAME_BYTES;
 
 /// Fits every message of a fixed size.
 const SMALL_PAYLOAD_BYTES: usize = 4 << 10;

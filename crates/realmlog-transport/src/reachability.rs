@@ -19,7 +19,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::callbacks::open_by_callback;
 use crate::dialer::{connect_tls, exchange_greetings};
-use crate::framing::{Channel, Priority};
 use crate::gossip::select_random_links;
 use crate::handler::{Frame, Handler};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Purpose};
@@ -27,6 +26,7 @@ use crate::link::{Link, NodeId};
 use crate::session::Session;
 use crate::tls::ProtocolVersion;
 use crate::transport::{Shared, Transport};
+use realmlog_engine::connection::framing::{Channel, Priority};
 
 /// Follows the error of an outbound-only node that cannot connect to another organization.
 pub const BOTH_UNREACHABLE_MESSAGE: &str = "this node accepts no connection either, so the two \

@@ -8,11 +8,11 @@ use foldhash::HashMap;
 use realmlog_protocol::{Signed, encode};
 
 use crate::directory::Directory;
-use crate::framing::{Channel, Priority};
 use crate::gossip::{GossipResult, REQUEST_TIMEOUT, decode_message};
 use crate::handler::{Frame, Handler};
 use crate::records::ConsortiumRoot;
 use crate::session::Session;
+use realmlog_engine::connection::framing::{Channel, Priority};
 
 pub(crate) const ROOT_GOSSIP_CHANNEL: Channel = Channel::new(1, Priority::Low);
 

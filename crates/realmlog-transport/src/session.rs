@@ -1,11 +1,11 @@
 //! The sending side of one connection: bounded queues and outstanding requests.
 
 use std::borrow::Cow;
+use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::Waker;
 use std::time::Duration;
-use std::{fmt, io};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -17,12 +17,14 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::error::TransportError;
-use crate::framing::{Channel, Encoder, FrameKind, MAX_FRAME_BYTES, Received};
 use crate::handshake::SessionInfo;
 use crate::link::{Link, NodeId};
 use crate::liveness::{Action, Liveness};
 use crate::tick::{TickSocket, Ticker};
 use crate::tls::ProtocolVersion;
+use realmlog_engine::connection::framing::{
+    Channel, Encoder, FrameKind, MAX_FRAME_BYTES, Received,
+};
 
 /// The most bytes that one session queues at one priority.
 pub const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -372,24 +374,19 @@ impl Session {
     }
 
     /// Moves about `byte_limit` bytes of plaintext to `output`, if a flush is due.
-    pub(crate) fn drain_chunks(
-        &self,
-        output: &mut impl io::Write,
-        byte_limit: usize,
-    ) -> io::Result<()> {
+    pub(crate) fn drain_chunks(&self, output: &mut Vec<u8>, byte_limit: usize) {
         let mut state = self.0.state.lock();
         if state.flush_state != FlushState::Flushing {
-            return Ok(());
+            return;
         }
         let queued_bytes = state.encoder.queued_bytes();
-        state.encoder.drain_chunks(output, byte_limit)?;
+        state.encoder.drain_chunks(output, byte_limit);
         state.drained_bytes += (queued_bytes - state.encoder.queued_bytes()) as u64;
         if state.encoder.queued_bytes() == 0 {
             state.flush_state = FlushState::Empty;
         }
         drop(state);
         self.0.queue_drained.notify_waiters();
-        Ok(())
     }
 
     pub(crate) fn record_receipt(&self, received: Received, byte_count: usize) {

@@ -7,11 +7,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use realmlog_protocol::{Signable, SigningKey, StationIdentity, VerifyingKey};
 
-use crate::release_probe::RELEASE_PROBE_CHANNEL;
 use crate::{
     AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_TICK_INTERVAL, DirectoryEntry, Frame,
     NodeAddress, NodeIndex, ProtocolVersion, Session, Transport, TransportConfig,
 };
+use realmlog_engine::connection::RELEASE_PROBE_CHANNEL;
 
 /// A consortium whose transports all know each other. Dropping it shuts them down.
 ///

@@ -7,21 +7,25 @@ use std::io;
 use std::sync::Arc;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
+use realmlog_engine::connection::TlsSession;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{
     CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
 };
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{
+    AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage, UnbufferedServerConnection,
+};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
     ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
 };
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+pub(crate) use crate::tls_stream::TlsStream;
 
 /// The version of the greeting, the framing and the messages of every channel. ALPN selects it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,15 +44,13 @@ impl ProtocolVersion {
 const ALPN_PROTOCOLS: [(ProtocolVersion, &[u8]); 2] =
     [(ProtocolVersion::V3, b"realmlog/3"), (ProtocolVersion::V2, b"realmlog/2")];
 
-pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
-
 /// A node's TLS key. It is generated at start and never stored.
 pub(crate) struct TlsEndpoint {
     /// The DER-encoded SubjectPublicKeyInfo.
     pub public_key: Vec<u8>,
     pub max_protocol_version: ProtocolVersion,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    client_config: Arc<ClientConfig>,
+    server_config: Arc<ServerConfig>,
 }
 
 impl TlsEndpoint {
@@ -84,29 +86,30 @@ impl TlsEndpoint {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { public_key, max_protocol_version, connector, acceptor })
+        let (client_config, server_config) = (Arc::new(client), Arc::new(server));
+        Ok(Self { public_key, max_protocol_version, client_config, server_config })
     }
 
     pub async fn connect(&self, socket: TcpStream) -> io::Result<TlsStream> {
-        socket.set_nodelay(true)?;
         let server_name = ServerName::from(socket.peer_addr()?.ip());
-        check_protocol(self.connector.connect(server_name, socket).await?.into())
+        let tls = UnbufferedClientConnection::new(self.client_config.clone(), server_name);
+        run_handshake(socket, tls.map_err(io::Error::other)?.into()).await
     }
 
     pub async fn accept(&self, socket: TcpStream) -> io::Result<TlsStream> {
-        socket.set_nodelay(true)?;
-        check_protocol(self.acceptor.accept(socket).await?.into())
+        let tls = UnbufferedServerConnection::new(self.server_config.clone());
+        run_handshake(socket, tls.map_err(io::Error::other)?.into()).await
     }
 }
 
-fn check_protocol(stream: TlsStream) -> io::Result<TlsStream> {
+async fn run_handshake(socket: TcpStream, tls: TlsSession) -> io::Result<TlsStream> {
+    let stream = TlsStream::run_handshake(socket, tls).await?;
     get_protocol_version(&stream).map(|_| stream)
 }
 
 /// rustls refuses a peer that names only other protocols, but accepts one that names none.
 pub(crate) fn get_protocol_version(stream: &TlsStream) -> io::Result<ProtocolVersion> {
-    let selected_name = stream.get_ref().1.alpn_protocol();
+    let selected_name = stream.tls.get_state().alpn_protocol();
     let protocol = ALPN_PROTOCOLS.iter().find(|(_, name)| Some(*name) == selected_name);
     let error = || io::Error::other("the peer named no ALPN protocol; expected realmlog/3");
     protocol.map(|(version, _)| *version).ok_or_else(error)
@@ -114,20 +117,7 @@ pub(crate) fn get_protocol_version(stream: &TlsStream) -> io::Result<ProtocolVer
 
 /// Returns the key that the peer proved to hold, as a DER-encoded SubjectPublicKeyInfo.
 pub(crate) fn get_peer_key(stream: &TlsStream) -> Option<&[u8]> {
-    stream.get_ref().1.peer_certificates()?.first().map(AsRef::as_ref)
-}
-
-pub(crate) fn split_stream(stream: TlsStream) -> (TcpStream, rustls::Connection) {
-    match stream {
-        TlsStream::Client(stream) => {
-            let (socket, tls) = stream.into_inner();
-            (socket, tls.into())
-        }
-        TlsStream::Server(stream) => {
-            let (socket, tls) = stream.into_inner();
-            (socket, tls.into())
-        }
-    }
+    stream.tls.get_state().peer_certificates()?.first().map(AsRef::as_ref)
 }
 
 /// Accepts any raw public key whose handshake signature is valid.
@@ -199,30 +189,4 @@ impl ClientCertVerifier for KeyPossessionVerifier {
 }
 
 #[cfg(test)]
-mod tests {
-    use tokio::net::TcpListener;
-
-    use super::*;
-
-    /// Returns whether the dialer and the acceptor have accepted the connection.
-    async fn run_handshake(dialer: &TlsEndpoint, acceptor: &TlsEndpoint) -> (bool, bool) {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let outbound = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (inbound, _) = listener.accept().await.unwrap();
-        let (outbound, inbound) = tokio::join!(dialer.connect(outbound), acceptor.accept(inbound));
-        (outbound.is_ok(), inbound.is_ok())
-    }
-
-    #[tokio::test]
-    async fn peer_without_alpn_is_refused_in_both_directions() {
-        let [endpoint, mut peer] =
-            [(); 2].map(|()| TlsEndpoint::generate(ProtocolVersion::LATEST).unwrap());
-        assert_eq!(run_handshake(&endpoint, &peer).await, (true, true));
-        let mut client = ClientConfig::clone(peer.connector.config());
-        let mut server = ServerConfig::clone(peer.acceptor.config());
-        (client.alpn_protocols, server.alpn_protocols) = Default::default();
-        (peer.connector, peer.acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        assert!(!run_handshake(&endpoint, &peer).await.0);
-        assert!(!run_handshake(&peer, &endpoint).await.1);
-    }
-}
+mod tests;

@@ -7,11 +7,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::error::TransportError;
-use crate::framing::{Channel, Priority};
 use crate::session::Session;
+use realmlog_engine::connection::framing::{Channel, Priority};
 
 /// Has no handler in any version.
 const DELIVERY_PROBE_CHANNEL: Channel = Channel::new(2, Priority::High);
@@ -36,6 +36,24 @@ impl Session {
             match response.await {
                 Ok(_) | Err(TransportError::NoResponse) => Ok(()),
                 Err(error) => Err(error),
+            }
+        }
+    }
+
+    /// Returns once nothing has arrived for `duration`, although the peer was probed after a quarter
+    /// of it. A node that is merely busy with a request answers the probe.
+    pub async fn wait_until_silent(&self, duration: Duration) {
+        loop {
+            let received_bytes = self.get_traffic().received_bytes;
+            let is_silent = || self.get_traffic().received_bytes == received_bytes;
+            sleep(duration / 4).await;
+            if is_silent() {
+                let _ = timeout(duration * 3 / 4, self.confirm_delivery(Priority::High)).await;
+                // A node that was itself stalled reads its sockets first.
+                tokio::task::yield_now().await;
+                if is_silent() {
+                    return;
+                }
             }
         }
     }

@@ -25,7 +25,6 @@ use crate::directory::Directory;
 use crate::duplicates::{DUPLICATE_CHANNEL, DuplicateNotices};
 use crate::error::{DirectoryError, TransportError};
 use crate::faults::{FaultState, LinkFaults};
-use crate::framing::Channel;
 use crate::gossip::{GOSSIP_CHANNEL, GossipHandler, run_gossip};
 use crate::handler::{Audience, Handler, HandlerTable};
 use crate::handshake::{Purpose, SessionInfo};
@@ -42,6 +41,7 @@ use crate::session::Session;
 use crate::session_table::{LinkStatus, SessionTable};
 use crate::tick::{PROBE_CHANNEL, Ticker, answer_probes};
 use crate::tls::{ProtocolVersion, TlsEndpoint};
+use realmlog_engine::connection::framing::Channel;
 
 /// The reason with which a node closes and refuses the sessions of a withdrawn organization.
 pub const WITHDRAWAL_REASON: &str = "the consortium has withdrawn the organization's membership";

@@ -8,9 +8,9 @@ use tokio::time::Instant;
 
 use super::Ticker;
 use crate::error::TransportError;
-use crate::framing::{Channel, Priority};
 use crate::handler::Frame;
 use crate::session::Session;
+use realmlog_engine::connection::framing::{Channel, Priority};
 
 /// A request with an empty response. A request of one byte announces another one.
 pub(crate) const PROBE_CHANNEL: Channel = Channel::new(22, Priority::High);

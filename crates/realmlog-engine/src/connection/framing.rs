@@ -1,4 +1,4 @@
-//! The plaintext wire format inside TLS. No I/O.
+//! The plaintext wire format inside TLS.
 //!
 //! Each priority is its own byte stream of frames: one byte (kind in the top 2 bits, channel number
 //! in the low 6), a varint request id unless the frame is one-way, a varint length and the payload.
@@ -7,13 +7,13 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
-use std::io::{self, IoSlice, Write};
+use std::io;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 /// The largest payload of one frame.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
-pub(crate) const CHANNEL_COUNT: usize = 64;
+pub const CHANNEL_COUNT: usize = 64;
 
 const PRIORITY_COUNT: usize = 3;
 const PRIORITIES: [Priority; PRIORITY_COUNT] = [Priority::High, Priority::Normal, Priority::Low];
@@ -59,7 +59,7 @@ impl Channel {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FrameKind {
+pub enum FrameKind {
     OneWay,
     Request(u64),
     Response(u64),
@@ -68,14 +68,14 @@ pub(crate) enum FrameKind {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Signal {
+pub enum Signal {
     Keepalive,
     Ping,
 }
 
 /// Queues frames and emits them as chunks, highest priority first.
 #[derive(Default)]
-pub(crate) struct Encoder {
+pub struct Encoder {
     queues: [Buffer; PRIORITY_COUNT],
     signal: Option<Signal>,
 }
@@ -113,41 +113,34 @@ impl Encoder {
         self.queues.iter().map(|queue| queue.length).sum()
     }
 
-    /// Writes chunks until they total at least `byte_limit` bytes or the queues are empty, in one
-    /// call, which `output` must accept whole. Every priority that has data gets at least one chunk.
-    pub fn drain_chunks(&mut self, output: &mut impl Write, byte_limit: usize) -> io::Result<()> {
-        let signal = self.signal.take().map(|signal| match signal {
-            Signal::Keepalive => KEEPALIVE_HEADER,
-            Signal::Ping => PING_HEADER,
-        });
-        let mut chunks = Vec::from_iter(signal.map(|header| (header.to_be_bytes(), &[][..])));
-        let mut drained_lengths = [0; PRIORITY_COUNT];
-        for (priority_index, queue) in self.queues.iter().enumerate() {
+    /// Appends chunks until they total at least `byte_limit` bytes or the queues are empty. Every
+    /// priority that has data gets at least one chunk.
+    pub fn drain_chunks(&mut self, output: &mut Vec<u8>, byte_limit: usize) {
+        match self.signal.take() {
+            Some(Signal::Keepalive) => output.put_u16(KEEPALIVE_HEADER),
+            Some(Signal::Ping) => output.put_u16(PING_HEADER),
+            None => {}
+        }
+        let mut total_length = 0;
+        let queues = self.queues.iter_mut().enumerate();
+        for (priority_index, queue) in queues.filter(|(_, queue)| queue.length > 0) {
+            let mut drained_length = 0;
             for chunk in queue.list_chunks() {
-                chunks.push((((priority_index << 14 | chunk.len()) as u16).to_be_bytes(), chunk));
-                drained_lengths[priority_index] += chunk.len();
-                if drained_lengths.iter().sum::<usize>() >= byte_limit {
+                output.put_u16((priority_index << 14 | chunk.len()) as u16);
+                output.extend_from_slice(chunk);
+                drained_length += chunk.len();
+                if total_length + drained_length >= byte_limit {
                     break;
                 }
             }
+            queue.consume_bytes(drained_length);
+            total_length += drained_length;
         }
-        let slices: Vec<_> = chunks
-            .iter()
-            .flat_map(|(header, chunk)| [IoSlice::new(header), IoSlice::new(chunk)])
-            .collect();
-        if output.write_vectored(&slices)? != slices.iter().map(|slice| slice.len()).sum::<usize>()
-        {
-            return Err(io::ErrorKind::WriteZero.into());
-        }
-        for (queue, length) in self.queues.iter_mut().zip(drained_lengths) {
-            queue.consume_bytes(length);
-        }
-        Ok(())
     }
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct DecodedFrame {
+pub struct DecodedFrame {
     pub channel: Channel,
     pub kind: FrameKind,
     pub payload: Bytes,
@@ -155,7 +148,7 @@ pub(crate) struct DecodedFrame {
 
 /// Reassembles frames from chunks, each in an allocation of its own.
 #[derive(Default)]
-pub(crate) struct Decoder {
+pub struct Decoder {
     streams: [FrameAssembler; PRIORITY_COUNT],
     first_header_byte: Option<u8>,
     chunk_priority_index: usize,
@@ -164,7 +157,7 @@ pub(crate) struct Decoder {
 
 /// What some received bytes held, beyond keepalives.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Received {
+pub struct Received {
     pub has_data: bool,
     pub has_ping: bool,
 }
@@ -356,9 +349,9 @@ mod tests {
             encoder.push_frame(channel, kind, payload[..].into());
             expected.push(DecodedFrame { channel, kind, payload });
             encoder.push_signal(Signal::Ping);
-            encoder.drain_chunks(&mut wire, 0).unwrap();
+            encoder.drain_chunks(&mut wire, 0);
         }
-        encoder.drain_chunks(&mut wire, usize::MAX).unwrap();
+        encoder.drain_chunks(&mut wire, usize::MAX);
 
         let (mut decoder, mut actual, mut rest) = (Decoder::default(), Vec::new(), &wire[..]);
         while !rest.is_empty() {
@@ -379,13 +372,13 @@ mod tests {
             FrameKind::OneWay,
             vec![0; 1 << 20].into(),
         );
-        encoder.drain_chunks(&mut wire, 0).unwrap();
+        encoder.drain_chunks(&mut wire, 0);
         encoder.push_frame(
             Channel::new(2, Priority::High),
             FrameKind::OneWay,
             b"revocation".into(),
         );
-        encoder.drain_chunks(&mut wire, 0).unwrap();
+        encoder.drain_chunks(&mut wire, 0);
         let frames = decode_frames(&mut Decoder::default(), &wire).unwrap();
         assert_eq!(frames.len(), 1);
         assert_eq!(frames[0].payload, &b"revocation"[..]);
