@@ -117,18 +117,6 @@ impl Context {
         nodes.filter(|node| *node != local_node).map(|node| Link::Sibling(node.index)).collect()
     }
 
-    /// Returns bulk links to the other nodes of `organization`, its gateway last. Organizations
-    /// start at different nodes, which spreads their load.
-    pub fn list_bulk_links(&self, organization: OrganizationId) -> Vec<Link> {
-        let gateway = self.transport.get_session(Link::Organization(organization));
-        let gateway = gateway.map(|session| session.peer());
-        let mut nodes = self.transport.directory().list_nodes(&organization);
-        nodes.retain(|node| *node != self.transport.local_node() && Some(*node) != gateway);
-        let start = usize::from(self.organization.as_bytes()[0]) % nodes.len().max(1);
-        nodes.rotate_left(start);
-        nodes.into_iter().chain(gateway).map(Link::Bulk).collect()
-    }
-
     /// Returns the station of `realm` and some connected members, which may all hold its data.
     pub fn list_fallback_sources(&self, realm: &RealmId) -> Vec<Link> {
         let members = self.sample_connected_members(realm, MAX_FALLBACK_MEMBERS);

@@ -119,6 +119,10 @@ impl Handler for StreamHandler {
     fn handle_session_down(&self, session: &Session) {
         let Some(context) = self.get_context(session) else { return };
         context.close_outbound_stream(session.link());
+        if let Link::Organization(_) = session.link() {
+            // A gateway that has been replaced is likely to be frozen, cut off or restarting.
+            context.evidence_fetcher.penalize_source(Link::Bulk(session.peer()));
+        }
     }
 }
 

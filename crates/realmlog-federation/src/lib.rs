@@ -5,6 +5,7 @@
 //! which verifies and applies. `docs/federation.md` describes the protocol.
 
 mod bodies;
+mod bulk_links;
 mod cache;
 mod config;
 mod context;

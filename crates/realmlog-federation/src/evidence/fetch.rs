@@ -12,7 +12,7 @@ use realmlog_core::HashedEvidence;
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 use realmlog_transport::Link;
 use tokio::sync::{Semaphore, SetOnce};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::large_resolutions::LargeResolutions;
 use super::push_queue::KeyQuota;
@@ -28,6 +28,9 @@ use crate::wire::{EvidenceRequest, MAX_REQUEST_ITEMS, Request, Response};
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A source that hundreds of nodes ask at once answers late. Asking again would add to its load.
 pub(super) const LARGE_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
+/// A source that sends nothing for this long, although it is probed, is not awaited alone. A large
+/// request gets twice as long, because repeating it costs more.
+const MAX_SILENCE: Duration = Duration::from_millis(400);
 const LARGE_REQUESTS_PER_SOURCE: usize = 8;
 /// How long a source that failed or was slow is tried last.
 const FAILURE_PENALTY: Duration = Duration::from_secs(10);
@@ -110,7 +113,7 @@ impl EvidenceFetcher {
         self.state.lock().request_windows.entry(source).or_insert_with(create_window).clone()
     }
 
-    pub(super) fn penalize_source(&self, source: Link) {
+    pub fn penalize_source(&self, source: Link) {
         self.state.lock().penalty_times.insert(source, Instant::now());
     }
 
@@ -140,6 +143,7 @@ impl Context {
         objects: &mut ObjectMap,
     ) -> Result<()> {
         let (mut failed_sources, mut flights) = (HashSet::default(), Vec::<JoinedFlight>::new());
+        let mut dialed_sources = HashSet::default();
         loop {
             flights.retain(|(flight, ids)| {
                 let Some(result) = flight.result.get() else { return true };
@@ -160,9 +164,18 @@ impl Context {
             let mut excluded_sources = failed_sources.clone();
             excluded_sources.extend(flights.iter().map(|(flight, _)| flight.source));
             let candidates = sources.iter().filter(|source| !excluded_sources.contains(*source));
-            let source =
-                self.evidence_fetcher.select_source(candidates, is_large_request(&requests));
+            let source = self
+                .evidence_fetcher
+                .select_source(candidates.clone(), is_large_request(&requests));
             if let Some(source) = source {
+                if matches!(source, Link::Bulk(_))
+                    && self.transport.get_session(source).is_none()
+                    && dialed_sources.insert(source)
+                {
+                    // The objects may arrive meanwhile.
+                    failed_sources.extend(self.dial_source(source, candidates).await);
+                    continue;
+                }
                 for (flight, ids) in self.join_flights(&requests, source, &excluded_sources) {
                     tokio::select! {
                         biased;
@@ -180,6 +193,26 @@ impl Context {
                 }
             }
         }
+    }
+
+    /// Connects to `source` or to another of `candidates` in its organization. Penalizes and returns
+    /// the links that have failed or were overtaken.
+    async fn dial_source(
+        &self,
+        source: Link,
+        candidates: impl Iterator<Item = &Link>,
+    ) -> Vec<Link> {
+        let organization = self.get_link_organization(source);
+        let is_alternative = |link: &&Link| {
+            **link != source
+                && matches!(link, Link::Bulk(node) if node.organization == organization)
+        };
+        let mut links = vec![source];
+        links.extend(candidates.filter(is_alternative));
+        let connected = self.connect_to_first(&links).await;
+        links.truncate(links.iter().take_while(|link| Some(**link) != connected).count());
+        links.iter().for_each(|link| self.evidence_fetcher.penalize_source(*link));
+        links
     }
 
     /// Assigns each request to the flight that already has it, or else to the open one of `source`.
@@ -259,7 +292,7 @@ impl Context {
         let _permit = match is_large_request(requests) {
             true => {
                 let permit = fetcher.get_request_window(source).acquire_owned();
-                wait_with_timeout_callback(permit, HEDGE_DELAY, report_overdue).await.ok()
+                wait_with_callback(permit, sleep(HEDGE_DELAY), report_overdue).await.ok()
             }
             false => None,
         };
@@ -268,7 +301,7 @@ impl Context {
         }
         let request_time = Instant::now();
         let response = self.request_objects(source, requests);
-        let response = wait_with_timeout_callback(response, select_timeout(requests), || {
+        let response = wait_with_callback(response, self.wait_until_late(source, requests), || {
             fetcher.penalize_source(source);
             report_overdue();
         });
@@ -278,6 +311,18 @@ impl Context {
             fetcher.penalize_source(source);
         }
         FlightResult { objects, has_failed }
+    }
+
+    /// Returns once `source` has exceeded the timeout of `requests`, or seems to be frozen.
+    async fn wait_until_late(&self, source: Link, requests: &[EvidenceRequest]) {
+        let max_silence = MAX_SILENCE * if is_large_request(requests) { 2 } else { 1 };
+        let wait_until_silent = async {
+            match self.transport.get_session(source) {
+                Some(session) => session.wait_until_silent(max_silence).await,
+                None => std::future::pending().await,
+            }
+        };
+        let _ = timeout(select_timeout(requests), wait_until_silent).await;
     }
 
     /// Calls `source` and returns the objects that were requested.
@@ -332,17 +377,18 @@ impl Context {
     }
 }
 
-/// Awaits `future`, and calls `on_timeout` if it is still pending after `duration`.
-async fn wait_with_timeout_callback<T>(
+/// Awaits `future`, and calls `on_deadline` if `deadline` completes first.
+async fn wait_with_callback<T>(
     future: impl Future<Output = T>,
-    duration: Duration,
-    on_timeout: impl FnOnce(),
+    deadline: impl Future<Output = ()>,
+    on_deadline: impl FnOnce(),
 ) -> T {
     let mut future = pin!(future);
-    if let Ok(output) = timeout(duration, &mut future).await {
-        return output;
+    tokio::select! {
+        biased;
+        output = &mut future => return output,
+        () = deadline => on_deadline(),
     }
-    on_timeout();
     future.await
 }
 

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use realmlog_transport::testing::TestNetwork;
 use realmlog_transport::{
-    Channel, Frame, LinkFaults, Priority, Session, Transport, TransportError,
+    Channel, Frame, LinkFaults, PeerSelector, Priority, Session, Transport, TransportError,
 };
 
 use crate::support::*;
@@ -69,4 +69,18 @@ async fn call_times_out_if_the_peer_sends_only_keepalives() {
     let call = session.call_with_idle_timeout(CHANNEL, b"", IDLE_TIMEOUT);
     let result = tokio::time::timeout(TIMEOUT, call).await.unwrap();
     assert_eq!(result, Err(TransportError::Timeout(IDLE_TIMEOUT)));
+}
+
+#[tokio::test]
+async fn only_a_peer_that_answers_no_probe_is_silent() {
+    let network = TestNetwork::new();
+    let (nodes, session) = connect_gateways(&network).await;
+    let mut silence = std::pin::pin!(session.wait_until_silent(IDLE_TIMEOUT));
+    tokio::select! {
+        biased;
+        () = tokio::time::sleep(IDLE_TIMEOUT * 3 / 2) => {}
+        () = &mut silence => panic!("an idle peer counts as silent"),
+    }
+    nodes[1].set_faults(LinkFaults::block(PeerSelector::All));
+    tokio::time::timeout(TIMEOUT, silence).await.unwrap();
 }

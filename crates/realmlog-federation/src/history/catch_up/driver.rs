@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use realmlog_protocol::RealmId;
-use realmlog_transport::Link;
+use realmlog_transport::{Link, TransportError};
 use tokio::sync::Notify;
 use tokio::time::sleep_until;
 
@@ -201,14 +201,17 @@ impl Context {
         last_number: u64,
     ) -> Result<()> {
         let mut result = Err(FederationError::NotFound);
-        for link in self.list_bulk_links(self.get_link_organization(source)) {
-            if !matches!((source, link), (Link::Sibling(index), Link::Bulk(node)) if node.index != index)
-            {
-                result = self.pull_commits(realm, link.into(), last_number).await;
-                if matches!(result, Ok(()) | Err(FederationError::RetiredKey)) {
-                    break;
-                }
+        let mut links = self.list_bulk_links(self.get_link_organization(source));
+        links.retain(|link| {
+            !matches!((source, link), (Link::Sibling(index), Link::Bulk(node)) if node.index != index)
+        });
+        while !links.is_empty() {
+            let link = self.connect_to_first(&links).await.ok_or(TransportError::NotConnected)?;
+            result = self.pull_commits(realm, link.into(), last_number).await;
+            if matches!(result, Ok(()) | Err(FederationError::RetiredKey)) {
+                break;
             }
+            links.retain(|other| *other != link);
         }
         result
     }
