@@ -105,6 +105,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [One tick per node](tick.md)
 - [When to write to other organizations](flush-tick.md)
 - [The publisher as a state machine](publisher.md)
+- [A connection as a state machine, and hedging against a frozen node](peer-connection.md)
 - [Cache misses in the live path](cache-misses.md)
 - [Deferring more of a follower's work](follower-deferral.md)
 - [The package's profile-guided build, and huge pages](package-build.md)

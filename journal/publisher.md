@@ -3,7 +3,7 @@
 ## Problem
 
 A profile of `sparse-16.toml` gave publishing 2.1% of all CPU time, pushing evidence 0.5%, and the connections' tasks 12.7%. A station signed, encoded and wrote on every tick,
-and each member then read a frame and verified a signature per station and tick. The code was 50 methods of the federation's `Context`, with a task for publishing and one for relay plans.
+and each member then read a frame and verified a signature per station and tick. The code was about 45 methods of the federation's `Context`, with a task for publishing and one for relay plans.
 
 ## Design
 
@@ -12,7 +12,7 @@ and each member then read a frame and verified a signature per station and tick.
 | Change | Why |
 |---|---|
 | A paced station holds commits for two more ticks | One signature, frame and write then serve three ticks, at both ends |
-| No commit is held beyond 110 ms after an admission | The slowest paths decide p99, and the full size has only about 50 ms to spare. A congested or distant path is published as before |
+| No commit is held beyond 90 ms after an admission | The slowest paths decide p99, and the full size has only about 30 ms to spare. A congested or distant path is published as before |
 | Membership changes and relayed realms are published at once, without the held runs | Clients act on the first, and the second has another hop. The largest stations always have a relayed realm, so publishing everything with it would spare them nothing |
 | The tick calls the publisher just before its writes | No task is woken, and runs share the receipts' writes. A large publication still moves to another thread, and no longer holds the tick open |
 | Receivers share one run, each with a bit set of its circles | Encoding no longer holds the realm's lock, and uses one buffer instead of one per peer |
@@ -22,13 +22,15 @@ and each member then read a frame and verified a signature per station and tick.
 
 ## Measurements
 
-Two federations at the same time, against the previous build, on a machine that other work loaded. No run met the commit limit, so these are ratios and not figures.
+Two federations at the same time, against the previous build, on a machine that other work loaded. Only the third pair met the commit limit, and it includes the [connection's machine](peer-connection.md). All three had a limit of 110 ms.
 
 | Load average; data on | Deliveries per CPU-second | Commit p99, ms | Delivery p50; p99, ms | Socket writes | Signatures made |
 |---|---|---|---|---|---|
 | 119; disk | 1.004 | 473 → 436 | 239 → 254; 569 → 549 | −3% | −8% |
 | 160; tmpfs | 1.019 | 229 → 217 | 122 → 145; 270 → 268 | −12% | −14% |
+| 194; tmpfs | 1.036 | 124 → 122 | 110 → 132; 158 → 187 | −17% | −18% |
 
+The limit became 90 ms because 30 ms more at p99 is all that 100 organizations on many machines have to spare, and the intake takes 16 ms of it.
 In the first run most events were older than 110 ms at their commit, so almost nothing was held. That is the rule's cost: an overloaded station gets no help from it.
 
 ## Not built

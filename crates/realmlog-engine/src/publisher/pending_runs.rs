@@ -18,7 +18,7 @@ use super::{Audience, CommitRun};
 const MAX_HELD_INTERVALS: f64 = 2.5;
 /// No commit is held beyond this time after the admission of one of its events. With a tick before
 /// the admission, the link and the member's ticks, a delivery then takes about 200 ms at most.
-const MAX_EVENT_AGE: Duration = Duration::from_millis(110);
+const MAX_EVENT_AGE: Duration = Duration::from_millis(90);
 /// A publication of either size gains little from growing.
 const FULL_PUBLICATION_BYTES: usize = 256 << 10;
 const FULL_PUBLICATION_DELIVERIES: usize = 4_096;

@@ -310,7 +310,7 @@ fn an_idle_node_publishes_at_once() {
 
 #[test]
 fn the_age_of_an_event_shortens_its_hold() {
-    for (age_ms, expected_tick_count) in [(0, 2), (50, 2), (70, 1), (90, 0), (5_000, 0)] {
+    for (age_ms, expected_tick_count) in [(0, 2), (30, 2), (50, 1), (70, 0), (5_000, 0)] {
         let mut fixture = Fixture::start(false);
         fixture.station.realms[0].time += age_ms;
         fixture.commit_post(0);
