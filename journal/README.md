@@ -27,7 +27,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [The cost of a Raft round](raft-round-cost.md)
 - [Why a Raft batch keeps its second fsync](raft-batch-sync.md)
 - [Why `sparse.toml` misses its commit limit on one machine](commit-latency.md)
-- [Tuning openraft, or a library without I/O](raft-library.md)
+- [From openraft to raft-rs](raft-library.md)
 - [The order of a repeated batch](batch-order.md)
 - [Failover after a leader's process ends](failover.md)
 - [Recovery from stale, empty and damaged disks](stale-disk-recovery.md)

@@ -4,21 +4,24 @@
 //! follower that serves no reads collects its committed proposals and applies them together.
 
 use std::io;
-use std::mem::take;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::sync::{Mutex, Notify};
-use tokio::time::{Instant, timeout};
+use parking_lot::Mutex;
+use tokio::sync::{MutexGuard, Notify};
+use tokio::time::Instant;
 
-use crate::records::{Entry, EntryContent};
+use crate::records::{Entry, EntryContent, get_next_index};
 use crate::replica::Replica;
 use crate::{CommittedProposal, Role};
 
 /// A longer backlog is applied in several calls, between which other tasks run.
 const MAX_APPLY_BYTES: usize = 4 << 20;
+/// Deferred entries stay within the log's cache.
 const MAX_DEFERRED_BYTES: usize = 1 << 20;
+const MAX_DEFERRED_ENTRIES: u64 = 128;
 /// Commits that follow one another within this time count as load.
 const MAX_BUSY_INTERVAL: Duration = Duration::from_millis(80);
 const MAX_DELAY: Duration = Duration::from_millis(250);
@@ -27,86 +30,115 @@ const READER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct ApplyQueue {
-    /// Held while entries are applied, which keeps them in order.
-    backlog: Mutex<Backlog>,
-    last_commit_at: parking_lot::Mutex<Option<Instant>>,
-    last_read_at: parking_lot::Mutex<Option<Instant>>,
-    entries_deferred: Notify,
-    reader_arrived: Notify,
+    /// Held while entries are applied or a snapshot is installed, which keeps them in order.
+    apply_lock: tokio::sync::Mutex<()>,
+    deferral: Mutex<Deferral>,
+    deferral_started: Notify,
+    apply_requested: Notify,
 }
 
 #[derive(Default)]
-struct Backlog {
-    entries: Vec<Entry>,
+struct Deferral {
+    last_commit_at: Option<Instant>,
+    last_read_at: Option<Instant>,
+    entry_count: u64,
     byte_count: usize,
 }
 
 impl ApplyQueue {
-    /// Queues the next committed entry. [`Self::apply_or_defer`] must follow.
-    pub async fn push_entry(&self, replica: &Replica, entry: Entry) -> io::Result<()> {
-        let mut backlog = self.backlog.lock().await;
-        if backlog.byte_count >= MAX_APPLY_BYTES {
-            apply_entries(replica, take(&mut *backlog).entries).await?;
-            tokio::task::yield_now().await;
-        }
-        backlog.byte_count += entry.estimate_bytes();
-        backlog.entries.push(entry);
-        Ok(())
-    }
-
-    /// Applies the queued entries, unless nothing waits for them.
-    pub async fn apply_or_defer(&self, replica: &Replica) -> io::Result<()> {
-        let now = Instant::now();
+    /// Has the newly committed entries of `range` applied, later if nothing waits for them.
+    pub fn record_commit(&self, replica: &Replica, range: Range<u64>, now: Instant) {
         let is_recent =
             |time: Option<Instant>, max_age| time.is_some_and(|time| now - time < max_age);
-        let is_busy = is_recent(self.last_commit_at.lock().replace(now), MAX_BUSY_INTERVAL);
-        let mut backlog = self.backlog.lock().await;
-        let is_foreign_proposal = |entry: &Entry| {
-            matches!(entry.content, EntryContent::Proposal(_))
-                && entry.log_id.ballot.leader != replica.raft_id
+        let mut deferral = self.deferral.lock();
+        let measure_foreign_proposal = |index| {
+            let entry = replica.wal.find_committed_entry(index)?;
+            let is_proposal = matches!(entry.content, EntryContent::Proposal(_));
+            (is_proposal && entry.log_id.ballot.leader != replica.raft_id)
+                .then(|| entry.estimate_bytes())
         };
-        if is_busy
-            && backlog.byte_count < MAX_DEFERRED_BYTES
+        if is_recent(deferral.last_commit_at.replace(now), MAX_BUSY_INTERVAL)
             && replica.node.get_health().role == Role::Follower
-            && !is_recent(*self.last_read_at.lock(), READER_TIMEOUT)
-            && backlog.entries.iter().all(is_foreign_proposal)
+            && !is_recent(deferral.last_read_at, READER_TIMEOUT)
+            && deferral.entry_count + (range.end - range.start) < MAX_DEFERRED_ENTRIES
+            && let Some(byte_count) =
+                range.clone().map(measure_foreign_proposal).sum::<Option<usize>>()
+            && deferral.byte_count + byte_count < MAX_DEFERRED_BYTES
         {
-            self.entries_deferred.notify_one();
-            return Ok(());
+            if deferral.entry_count == 0 {
+                self.deferral_started.notify_one();
+            }
+            deferral.entry_count += range.end - range.start;
+            deferral.byte_count += byte_count;
+        } else {
+            self.request_apply();
         }
-        apply_entries(replica, take(&mut *backlog).entries).await
     }
 
-    pub async fn apply_backlog(&self, replica: &Replica) -> io::Result<()> {
-        let mut backlog = self.backlog.lock().await;
-        apply_entries(replica, take(&mut *backlog).entries).await
+    pub fn request_apply(&self) {
+        self.apply_requested.notify_one();
     }
 
     /// Ends the deferral, because a read barrier is about to wait for the state machine.
     pub fn record_read(&self) {
-        let now = Instant::now();
-        if self.last_read_at.lock().replace(now).is_none_or(|time| now - time >= READER_TIMEOUT) {
-            self.reader_arrived.notify_one();
+        let mut deferral = self.deferral.lock();
+        deferral.last_read_at = Some(Instant::now());
+        if deferral.entry_count > 0 {
+            self.request_apply();
+        }
+    }
+
+    /// Applies all that is committed now. No other entry is applied while the result exists.
+    pub async fn apply_committed_entries(
+        &self,
+        replica: &Replica,
+    ) -> io::Result<MutexGuard<'_, ()>> {
+        let guard = self.apply_lock.lock().await;
+        {
+            let mut deferral = self.deferral.lock();
+            (deferral.entry_count, deferral.byte_count) = (0, 0);
+        }
+        let end = replica.wal.read_state(|state| get_next_index(state.committed));
+        let mut start = get_next_index(replica.node.machine.applied.borrow().last);
+        while start < end {
+            let entries = replica.read_log_entries(start..end, MAX_APPLY_BYTES).await?;
+            if entries.first().is_none_or(|entry| entry.log_id.index != start) {
+                let description = format!("the log lacks the committed entry {start}");
+                replica.node.report_failure(description.clone());
+                return Err(io::Error::other(description));
+            }
+            start += entries.len() as u64;
+            apply_entries(replica, entries).await?;
+            if start < end {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(guard)
+    }
+}
+
+/// Applies committed entries when they are due, until the replica halts. Aborting it would interrupt
+/// the state machine.
+pub(crate) async fn run_apply_loop(replica: Arc<Replica>) {
+    let queue = &replica.apply_queue;
+    loop {
+        let wait_for_deferral_end = async {
+            queue.deferral_started.notified().await;
+            tokio::time::sleep(MAX_DELAY).await;
+        };
+        tokio::select! {
+            biased;
+            () = queue.apply_requested.notified() => {}
+            () = wait_for_deferral_end => {}
+        }
+        // A failure halts the replica.
+        if replica.is_halted() || queue.apply_committed_entries(&replica).await.is_err() {
+            return;
         }
     }
 }
 
-/// Applies deferred entries when they are due, for as long as the replica runs.
-pub(crate) async fn apply_deferred_entries(replica: Arc<Replica>) {
-    loop {
-        replica.apply_queue.entries_deferred.notified().await;
-        let _ = timeout(MAX_DELAY, replica.apply_queue.reader_arrived.notified()).await;
-        // Aborting this task must not interrupt the state machine. A failure halts the replica.
-        let replica = Arc::clone(&replica);
-        let _ =
-            tokio::spawn(async move { replica.apply_queue.apply_backlog(&replica).await }).await;
-    }
-}
-
 async fn apply_entries(replica: &Replica, entries: Vec<Entry>) -> io::Result<()> {
-    if entries.is_empty() {
-        return Ok(());
-    }
     let mut state = replica.node.machine.get_applied();
     state.generation = replica.lineage.generation;
     let (mut proposals, mut proposal_ids) = (Vec::new(), Vec::new());

@@ -2,7 +2,7 @@
 //!
 //! A round starts after every call that it serves. It succeeds once a quorum has confirmed, during
 //! the round, that it has granted no ballot above the leader's. No clock takes part in that.
-//! Voters confirm on the network's task, without involving openraft.
+//! Voters confirm on the network's task, without involving raft-rs.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -142,7 +142,7 @@ pub(crate) fn handle_read_index(replica: &Replica, requester: Requester, ballot:
 }
 
 fn answer_sibling(replica: &Replica, requester: Requester, barrier: ReadBarrier) {
-    replica.deferred_appends.expedite_through(replica, requester.raft_id, barrier.log_index);
+    replica.step_raft(|core| core.expedite_through(requester.raft_id, barrier.log_index));
     replica.send_response(requester, Response::ReadIndex(barrier));
 }
 

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::machine_host::MachineHost;
 use crate::peers::RELEASE_TIMEOUT;
-use crate::raft::{Raft, get_matched_index};
+use crate::raft::RaftCore;
 use crate::records::{RaftId, get_next_index};
 use crate::replica::Replica;
 
@@ -21,10 +21,12 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_URGENT_INTERVAL: Duration = Duration::from_secs(5);
 /// Replaces both while a writer waits for disk space.
 const AWAITED_ROOM_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a purge waits for the followers that are receiving its entries.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(30);
+const PURGE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Bounds the log by size and by age for as long as the replica runs.
-pub(crate) async fn run_compaction(replica: Arc<Replica>, raft: Raft) {
+pub(crate) async fn run_compaction(replica: Arc<Replica>) {
     let (config, machine) = (&replica.node.config, &replica.node.machine);
     let mut checkpoint_current_at = Instant::now();
     let mut shortage_start = None;
@@ -45,19 +47,16 @@ pub(crate) async fn run_compaction(replica: Arc<Replica>, raft: Raft) {
         {
             checkpoint_current_at = now;
         }
-        let expired_end = find_expired_end(&replica, &raft, &mut shortage_start);
+        let expired_end = find_expired_end(&replica, &mut shortage_start);
         // A postponed purge must not delay the next checkpoint.
-        let purge = timeout(MAX_CHECK_INTERVAL, purge_below(&replica, &raft, expired_end));
-        if let Ok(Err(error)) = purge.await {
-            tracing::warn!(%error, "cannot purge the log");
-        }
+        purge_below(&replica, expired_end, MAX_CHECK_INTERVAL).await;
     }
 }
 
 /// Entries outlive their checkpoint, so that a briefly absent sibling needs no snapshot. A leader
 /// keeps more for a sibling that is catching up, which would otherwise need snapshot after snapshot.
 /// While it is short of space, it does so only for [`RELEASE_TIMEOUT`] from `shortage_start`.
-fn find_expired_end(replica: &Replica, raft: &Raft, shortage_start: &mut Option<Instant>) -> u64 {
+fn find_expired_end(replica: &Replica, shortage_start: &mut Option<Instant>) -> u64 {
     let config = &replica.node.config;
     let find_end = |factor| {
         replica.wal.find_expired_end(
@@ -68,14 +67,15 @@ fn find_expired_end(replica: &Replica, raft: &Raft, shortage_start: &mut Option<
     let end_index = find_end(RETENTION_FACTOR);
     let is_catching_up = |id: &RaftId| {
         replica.peers.was_writable_recently(*id)
-            && get_matched_index(raft, *id) < end_index.checked_sub(1)
+            && replica.raft.get_matched_index(*id) < end_index.checked_sub(1)
     };
     if !replica.node.get_health().is_leader() {
         *shortage_start = None;
         return end_index;
     }
     replica.log_pins.retain_members(|id| replica.get_membership().members.contains(id));
-    let pinned_index = replica.log_pins.advance_pins(end_index, |id| get_matched_index(raft, id));
+    let pinned_index =
+        replica.log_pins.advance_pins(end_index, |id| replica.raft.get_matched_index(id));
     let keeps_more = replica.get_membership().members.iter().any(is_catching_up);
     let mut needed_index = if keeps_more { find_end(CATCH_UP_RETENTION_FACTOR) } else { end_index };
     if let Some(pinned_index) = pinned_index {
@@ -88,7 +88,7 @@ fn find_expired_end(replica: &Replica, raft: &Raft, shortage_start: &mut Option<
         return needed_index;
     }
     // A sibling that is as short of space as this leader has no room for a snapshot.
-    let missing_index = find_missing_index(replica, raft).filter(|index| *index < end_index);
+    let missing_index = find_missing_index(replica).filter(|index| *index < end_index);
     *shortage_start = missing_index.map(|_| shortage_start.unwrap_or_else(Instant::now));
     match missing_index.zip(*shortage_start) {
         Some((index, start)) if start.elapsed() < RELEASE_TIMEOUT => index.max(needed_index),
@@ -98,29 +98,30 @@ fn find_expired_end(replica: &Replica, raft: &Raft, shortage_start: &mut Option<
 
 /// Returns the first index in this leader's log that a member lacks, among the members that have
 /// room or may still be releasing history.
-fn find_missing_index(replica: &Replica, raft: &Raft) -> Option<u64> {
+fn find_missing_index(replica: &Replica) -> Option<u64> {
     let first_index = replica.wal.read_state(|state| get_next_index(state.purged));
     let membership = replica.get_membership();
     let members = membership.members.iter().filter(|id| replica.peers.was_writable_recently(**id));
-    let next_indexes = members.filter_map(|id| Some(get_matched_index(raft, *id)? + 1));
+    let next_indexes = members.filter_map(|id| Some(replica.raft.get_matched_index(*id)? + 1));
     next_indexes.filter(|index| *index >= first_index).min()
 }
 
 /// Returns whether a member can catch up from this leader's log, but perhaps not from a successor's.
 /// A leader that has been full for [`RELEASE_TIMEOUT`] waits for nobody.
-pub(crate) fn is_own_log_needed(replica: &Replica, raft: &Raft) -> bool {
+pub(crate) fn is_own_log_needed(replica: &Replica) -> bool {
     let byte_count = replica.node.config.checkpoint_log_bytes;
     let end_index = replica.wal.find_expired_end(Duration::MAX, byte_count);
     let writable_time = *replica.node.last_writable_time.lock();
     writable_time.is_some_and(|time| time.elapsed() < RELEASE_TIMEOUT)
-        && find_missing_index(replica, raft).is_some_and(|index| index < end_index)
+        && find_missing_index(replica).is_some_and(|index| index < end_index)
 }
 
 /// Writes a checkpoint and purges all that it covers.
-pub(crate) async fn compact_log(replica: &Replica, raft: &Raft) -> io::Result<()> {
+pub(crate) async fn compact_log(replica: &Replica) -> io::Result<()> {
     replica.wal.rotate_segment().await?;
     write_checkpoint(replica).await?;
-    purge_below(replica, raft, u64::MAX).await
+    purge_below(replica, u64::MAX, PURGE_TIMEOUT).await;
+    replica.wal.sync().await
 }
 
 async fn write_checkpoint(replica: &Replica) -> io::Result<()> {
@@ -132,30 +133,25 @@ async fn write_checkpoint(replica: &Replica) -> io::Result<()> {
     })
 }
 
-/// Purges the entries below `end_index` that the last checkpoint covers.
-async fn purge_below(replica: &Replica, raft: &Raft, end_index: u64) -> io::Result<()> {
-    let end_index = end_index.min(get_next_index(replica.node.machine.get_checkpoint().last));
-    // A leader postpones the purge of entries that it is sending. If it steps down meanwhile,
-    // openraft resumes only on a request for a higher index.
-    let first_end = end_index.saturating_sub(replica.node.get_health().is_leader().into());
-    for end_index in [first_end, end_index] {
-        if end_index > replica.wal.read_state(|state| get_next_index(state.purged)) {
-            purge_through(raft, end_index - 1).await?;
-        }
+/// Purges the entries below `end_index` that the last checkpoint covers. A leader first waits up to
+/// `max_delay` for the followers that are receiving them.
+async fn purge_below(replica: &Replica, end_index: u64, max_delay: Duration) {
+    let checkpoint_end = get_next_index(replica.node.machine.get_checkpoint().last);
+    let (purged, committed) = replica.wal.read_state(|state| (state.purged, state.committed));
+    // A snapshot is a checkpoint shortly before the log knows of it.
+    let end_index = end_index.min(checkpoint_end).min(get_next_index(committed));
+    if end_index <= get_next_index(purged) {
+        return;
     }
-    Ok(())
-}
-
-async fn purge_through(raft: &Raft, last_index: u64) -> io::Result<()> {
-    let waiter = raft.wait(Some(PURGE_TIMEOUT));
-    raft.trigger().snapshot().await.map_err(io::Error::other)?;
-    let has_snapshot = waiter.metrics(
-        |metrics| metrics.snapshot.is_some_and(|last| last.index >= last_index),
-        "snapshot",
-    );
-    has_snapshot.await.map_err(io::Error::other)?;
-    raft.trigger().purge_log(last_index).await.map_err(io::Error::other)?;
-    let is_purged = waiter
-        .metrics(|metrics| metrics.purged.is_some_and(|last| last.index >= last_index), "purge");
-    is_purged.await.map(drop).map_err(io::Error::other)
+    let deadline = Instant::now() + max_delay;
+    let try_purge = |core: &mut RaftCore| {
+        let must_wait = core.expedite_before_purge(replica, end_index) && Instant::now() < deadline;
+        if !must_wait {
+            replica.wal.purge_below(end_index);
+        }
+        !must_wait
+    };
+    while replica.step_raft(try_purge) == Some(false) {
+        tokio::time::sleep(PURGE_POLL_INTERVAL).await;
+    }
 }

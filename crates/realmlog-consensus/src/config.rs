@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use realmlog_store::disk::Disk;
 
-use crate::{Clock, NodeIndex};
+use crate::{Clock, ConsensusError, NodeIndex};
 
 /// The settings of one replica. Start from [`ConsensusConfig::new`].
 #[derive(Clone, Debug)]
@@ -57,5 +57,15 @@ impl ConsensusConfig {
             snapshot_idle_timeout: Duration::from_secs(30),
             reserved_disk_bytes: 256 << 20,
         }
+    }
+
+    pub(crate) fn check_intervals(&self) -> Result<(), ConsensusError> {
+        let Self { heartbeat_interval, leader_timeout, .. } = self;
+        if (Duration::from_millis(1)..*leader_timeout / 2).contains(heartbeat_interval) {
+            return Ok(());
+        }
+        Err(ConsensusError::InvalidOperation(format!(
+            "heartbeat_interval ({heartbeat_interval:?}) must be at least 1 ms and below half of leader_timeout ({leader_timeout:?})"
+        )))
     }
 }

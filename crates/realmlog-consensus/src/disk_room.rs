@@ -84,6 +84,22 @@ pub(crate) fn reserve_append_room(replica: &Replica, byte_count: usize) -> Optio
     has_room.then(|| budget.reserve_room(byte_count))
 }
 
+/// Returns whether the leader may send entries to `target`. A follower with a full disk gets them only
+/// if no quorum exists without it, or for a short time under a budget: it releases history only once
+/// it has applied the archive's updates.
+pub(crate) fn may_send_entries(replica: &Replica, target: RaftId, has_uncommitted: bool) -> bool {
+    let peers = &replica.peers;
+    // A backlog must not use the file system's reserve. A full leader appends no content, so its
+    // followers keep up with it.
+    if !has_uncommitted && peers.is_file_system_full(target) && !replica.node.is_disk_full() {
+        return false;
+    }
+    peers.is_writable(target)
+        || (peers.was_writable_recently(target)
+            && replica.node.config.disk.get_budget().is_strict())
+        || (peers.is_reachable(target) && !replica.has_writable_quorum())
+}
+
 /// Tells the leader if `request` uses the file system's reserve for entries that have already committed.
 pub(crate) fn report_full_file_system(replica: &Replica, request: &AppendRequest) {
     if replica.node.is_file_system_full()

@@ -57,12 +57,20 @@ fn dispatch_to_replica(running: &RunningReplica, Message { header, request_id, b
     let replica = &running.replica;
     let requester = Requester { raft_id: header.sender, request_id };
     match body {
-        Body::Raft(request) => running.raft_requests.enqueue_request(requester, request),
+        Body::Raft(request) => {
+            _ = replica.step_raft(|core| core.handle_request(replica, requester, request))
+        }
         Body::Snapshot { transfer_id, step } => {
             _ = running.snapshot_steps.try_send(IncomingStep { requester, transfer_id, step })
         }
         Body::ConfirmLeader(ballot) => barrier::handle_confirm_leader(replica, requester, ballot),
         Body::ReadIndex(ballot) => barrier::handle_read_index(replica, requester, ballot),
+        Body::Response(
+            response @ (Response::Appended(_)
+            | Response::Conflict { .. }
+            | Response::HigherVote(_)
+            | Response::Vote { .. }),
+        ) => _ = replica.step_raft(|core| core.handle_response(replica, requester, response)),
         Body::Response(response) => replica.node.responses.deliver_response(request_id, response),
         Body::LeaderDisconnected { vote, last } => {
             failover::handle_leader_disconnected(running, requester, vote, last)

@@ -55,9 +55,8 @@ pub(crate) fn handle_leader_disconnected(
         && (last, to) > (sender_last, sender.raft_id)
         && completes_majority(running, sender.raft_id, from)
     {
-        running
-            .raft_requests
-            .enqueue_request(sender, RaftRequest::TransferLeader { from, to, last });
+        let (replica, request) = (&running.replica, RaftRequest::TransferLeader { from, to, last });
+        replica.step_raft(|core| core.handle_request(replica, sender, request));
     }
 }
 

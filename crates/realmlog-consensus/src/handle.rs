@@ -21,7 +21,7 @@ use crate::replica::RunningReplica;
 use crate::{
     ConsensusConfig, ConsensusError, Health, Member, Network, NodeIndex, PayloadFilter, Priority,
     ReadBarrier, Role, StateMachine, Status, barrier, commands, compaction, dispatch, membership,
-    raft, supervisor,
+    supervisor,
 };
 
 /// Resolves once the proposal is applied locally. Dropping it does not cancel the proposal.
@@ -82,7 +82,7 @@ impl Consensus {
         network: Arc<dyn Network>,
         state_machine: M,
     ) -> Result<(Self, Proposer<M>), ConsensusError> {
-        raft::create_raft_config(&config)?;
+        config.check_intervals()?;
         let open = move || {
             config.disk.create_directory(&config.directory)?;
             check_unsealed(&config)?;
@@ -218,13 +218,11 @@ impl Consensus {
     pub fn expedite_replication(&self) {
         let Some(running) = self.node.get_running() else { return };
         let (replica, applied) = (&running.replica, self.node.machine.get_applied());
-        for member in replica.get_membership().members.iter() {
-            replica.deferred_appends.expedite_through(
-                replica,
-                *member,
-                get_index_or_zero(applied.last),
-            );
-        }
+        let (membership, commit_index) =
+            (replica.get_membership(), get_index_or_zero(applied.last));
+        replica.step_raft(|core| {
+            membership.members.iter().for_each(|id| core.expedite_through(*id, commit_index))
+        });
     }
 
     /// Reports damage with which the state machine cannot continue, which starts recovery.
@@ -248,7 +246,7 @@ impl Consensus {
     /// Writes a checkpoint and removes the entries that it covers from this node's log.
     pub async fn compact_log(&self) -> Result<(), ConsensusError> {
         let running = self.get_running()?;
-        Ok(compaction::compact_log(&running.replica, &running.raft).await?)
+        Ok(compaction::compact_log(&running.replica).await?)
     }
 
     /// Adds `node_index` as a learner. It becomes a voter once it has started empty and caught up.
@@ -329,7 +327,7 @@ fn add_replica_status(status: &mut Status, running: &RunningReplica) {
         node_index: get_node_index(raft_id),
         raft_id,
         is_voter: membership.is_voter(raft_id),
-        matched_index: raft::get_matched_index(&running.raft, raft_id),
+        matched_index: replica.raft.get_matched_index(raft_id),
     };
     status.raft_id = replica.raft_id;
     status.members = membership.members.iter().map(describe_member).collect();

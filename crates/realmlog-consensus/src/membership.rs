@@ -1,14 +1,12 @@
 //! The leader's membership changes and leadership transfer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use openraft::raft::Precondition;
-use openraft::{ChangeMembers, EmptyNode};
-
 use crate::compaction::is_own_log_needed;
-use crate::raft::get_matched_index;
-use crate::records::{Membership, RaftId, generate_raft_id, get_index_or_zero, get_node_index};
+use crate::records::{
+    Membership, RaftId, generate_raft_id, get_index_or_zero, get_next_index, get_node_index,
+};
 use crate::recovery::request_verification;
 use crate::replica::RunningReplica;
 use crate::{ConsensusError, MAX_NODES, NodeIndex};
@@ -17,7 +15,33 @@ use crate::{ConsensusError, MAX_NODES, NodeIndex};
 const MAX_PROMOTION_LAG: u64 = 256;
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 
-type Edit = ChangeMembers<RaftId, EmptyNode>;
+/// A change of the voters and the members.
+#[derive(Debug, Default)]
+struct Edit {
+    /// Replaces the voters. Those that it lacks leave the station.
+    voters: Option<BTreeSet<RaftId>>,
+    removed_learners: BTreeSet<RaftId>,
+    added_learner: Option<RaftId>,
+}
+
+impl Edit {
+    fn replace_voters(voters: BTreeSet<RaftId>) -> Self {
+        Self { voters: Some(voters), ..Self::default() }
+    }
+
+    /// Returns the membership after `base`. New voters first form a joint consensus with the old ones.
+    fn compute_next_membership(&self, base: &Membership) -> Membership {
+        let last_voters = base.voter_sets.last().cloned().unwrap_or_default();
+        let voter_sets = match &self.voters {
+            Some(voters) if *voters != last_voters => vec![last_voters, voters.clone()],
+            _ => vec![last_voters],
+        };
+        let is_learner = |id: &RaftId| !base.is_voter(*id) && !self.removed_learners.contains(id);
+        let learners = base.members.iter().copied().filter(is_learner).chain(self.added_learner);
+        let members = learners.chain(voter_sets.iter().flatten().copied()).collect();
+        Membership { log_id: None, voter_sets, members }
+    }
+}
 
 /// Commits `edit`, unless the membership is no longer `base`.
 async fn commit_edit(
@@ -26,20 +50,42 @@ async fn commit_edit(
     edit: Edit,
 ) -> Result<(), ConsensusError> {
     tracing::info!(?edit, "changing the station's membership");
-    let precondition =
-        Precondition::LastMembershipLogId { last_membership_log_id: base.log_id.map(Into::into) };
-    match tokio::time::timeout(
-        CHANGE_TIMEOUT,
-        running.raft.change_membership_if(edit, false, [precondition]),
-    )
-    .await
-    {
-        Ok(Ok(_)) => Ok(()),
-        Ok(Err(error)) => {
-            Err(ConsensusError::InvalidOperation(format!("cannot change the membership: {error}")))
+    let commit_steps = async {
+        let first = commit_membership(running, base, edit.compute_next_membership(base)).await?;
+        if first.voter_sets.len() > 1 {
+            let second = Edit::default().compute_next_membership(&first);
+            match commit_membership(running, &first, second).await {
+                // `plan_repair` has already appended the same second step.
+                Err(ConsensusError::InvalidOperation(_)) => {
+                    _ = wait_for_stable_membership(running).await?
+                }
+                result => _ = result?,
+            }
         }
-        Err(_) => Err(ConsensusError::OutcomeUnknown),
-    }
+        Ok(())
+    };
+    let result = tokio::time::timeout(CHANGE_TIMEOUT, commit_steps).await;
+    result.unwrap_or(Err(ConsensusError::OutcomeUnknown))
+}
+
+/// Appends `next` after `base`, and returns it with its log id once it is applied.
+async fn commit_membership(
+    running: &RunningReplica,
+    base: &Membership,
+    next: Membership,
+) -> Result<Membership, ConsensusError> {
+    let replica = &running.replica;
+    let log_id = replica.step_raft(|core| core.append_membership(replica, base, next.clone()));
+    let log_id = log_id.ok_or(ConsensusError::Stopped)??;
+    let mut applied = replica.node.machine.applied.subscribe();
+    let applied = applied.wait_for(|applied| get_next_index(applied.last) > log_id.index).await;
+    // The ballot of this entry may have ended, and a later change may have been applied with it.
+    let is_committed = applied.is_ok_and(|applied| {
+        applied.membership.log_id == Some(log_id)
+            || applied.last.is_some_and(|last| last.ballot == log_id.ballot)
+    });
+    let committed = Membership { log_id: Some(log_id), ..next };
+    if is_committed { Ok(committed) } else { Err(ConsensusError::OutcomeUnknown) }
 }
 
 /// Returns whether [`maintain_station`] has anything to do on this leader.
@@ -60,7 +106,7 @@ pub(crate) async fn maintain_station(running: &RunningReplica) -> Result<(), Con
 fn should_step_down(running: &RunningReplica) -> bool {
     running.replica.node.is_disk_full()
         && running.replica.has_writable_quorum()
-        && !is_own_log_needed(&running.replica, &running.raft)
+        && !is_own_log_needed(&running.replica)
 }
 
 fn plan_repair(running: &RunningReplica, membership: &Membership) -> Option<Edit> {
@@ -71,7 +117,7 @@ fn plan_repair(running: &RunningReplica, membership: &Membership) -> Option<Edit
     }
     let voters = membership.voter_sets.last()?;
     if membership.voter_sets.len() > 1 {
-        return Some(Edit::ReplaceAllVoters(voters.clone()));
+        return Some(Edit::replace_voters(voters.clone()));
     }
     for (node_index, report) in replica.node.collect_reports() {
         let ids: BTreeSet<RaftId> = membership.list_ids_of_node(node_index).collect();
@@ -80,30 +126,24 @@ fn plan_repair(running: &RunningReplica, membership: &Membership) -> Option<Edit
             && !ids.contains(&report.raft_id)
             && (!report.has_data || request_verification(replica, report.raft_id))
         {
-            return Some(Edit::Batch(vec![
-                Edit::RemoveNodes(&ids - voters),
-                create_learner_edit(report.raft_id),
-            ]));
+            let added_learner = Some(report.raft_id);
+            return Some(Edit { voters: None, removed_learners: &ids - voters, added_learner });
         }
         // A delayed report can add a learner for a node that has since become a voter.
         if voters.contains(&report.raft_id) && ids.len() > 1 {
-            return Some(Edit::RemoveNodes(&ids - voters));
+            return Some(Edit { removed_learners: &ids - voters, ..Edit::default() });
         }
     }
     let required_index = get_index_or_zero(membership.log_id)
         .max(get_index_or_zero(applied.last).saturating_sub(MAX_PROMOTION_LAG));
     let is_ready = |id: &&RaftId| {
         replica.peers.is_writable(**id)
-            && get_matched_index(&running.raft, **id) >= Some(required_index)
+            && replica.raft.get_matched_index(**id) >= Some(required_index)
     };
     let learner = *membership.members.difference(voters).find(is_ready)?;
     let other_voters =
         voters.iter().copied().filter(|voter| get_node_index(*voter) != get_node_index(learner));
-    Some(Edit::ReplaceAllVoters(other_voters.chain([learner]).collect()))
-}
-
-fn create_learner_edit(raft_id: RaftId) -> Edit {
-    Edit::AddNodes(BTreeMap::from([(raft_id, EmptyNode::default())]))
+    Some(Edit::replace_voters(other_voters.chain([learner]).collect()))
 }
 
 /// Waits until no membership change is in progress, and returns the membership.
@@ -142,7 +182,7 @@ pub(crate) async fn add_node(
             )));
         }
         // No replica has this id. `plan_repair` replaces it with the one that the node offers.
-        let edit = create_learner_edit(generate_raft_id(node_index));
+        let edit = Edit { added_learner: Some(generate_raft_id(node_index)), ..Edit::default() };
         let result = commit_edit(running, &membership, edit).await;
         if result.is_ok() || tokio::time::Instant::now() >= deadline {
             return result;
@@ -169,12 +209,12 @@ pub(crate) async fn remove_node(
             "no reachable majority would remain without node {node_index}"
         )));
     }
-    commit_edit(
-        running,
-        &membership,
-        Edit::Batch(vec![Edit::RemoveVoters(ids.clone()), Edit::RemoveNodes(ids)]),
-    )
-    .await
+    let edit = Edit {
+        voters: remaining.voter_sets.last().cloned(),
+        removed_learners: ids,
+        added_learner: None,
+    };
+    commit_edit(running, &membership, edit).await
 }
 
 /// Hands leadership to the most current other voter, if this replica leads a quorum.
@@ -194,7 +234,7 @@ pub(crate) async fn transfer_leadership_among(
     let (replica, membership) = (&running.replica, running.replica.get_membership());
     let ids = node_indexes.iter().flat_map(|index| membership.list_ids_of_node(*index));
     let applied_index = get_index_or_zero(replica.node.machine.get_applied().last);
-    let is_current = |id| get_matched_index(&running.raft, id) >= Some(applied_index);
+    let is_current = |id| replica.raft.get_matched_index(id) >= Some(applied_index);
     let ids = BTreeSet::from_iter(ids.filter(|id| {
         replica.peers.is_writable(*id) || (is_current(*id) && !replica.has_writable_quorum())
     }));
@@ -220,7 +260,7 @@ pub(crate) fn select_successor(
     let candidates = membership.voter_sets.last().into_iter().flatten().copied();
     candidates
         .filter(|id| is_candidate(*id) && replica.peers.is_reachable(*id))
-        .max_by_key(|id| (replica.peers.is_writable(*id), get_matched_index(&running.raft, *id)))
+        .max_by_key(|id| (replica.peers.is_writable(*id), replica.raft.get_matched_index(*id)))
         .ok_or_else(|| ConsensusError::InvalidOperation("no other voter is reachable".to_owned()))
 }
 
@@ -230,8 +270,10 @@ pub(crate) async fn hand_over_to_voter(
     running: &RunningReplica,
     successor: RaftId,
 ) -> Result<(), ConsensusError> {
-    let node = &running.replica.node;
-    running.raft.trigger().transfer_leader(successor).await.map_err(|_| ConsensusError::Stopped)?;
+    let (replica, node) = (&running.replica, &running.replica.node);
+    replica
+        .step_raft(|core| core.transfer_leadership(replica, successor))
+        .ok_or(ConsensusError::Stopped)?;
     let mut health = node.health.subscribe();
     let has_successor = health.wait_for(|health| !health.is_leader() && health.leader.is_some());
     match tokio::time::timeout(node.config.leader_timeout, has_successor).await {

@@ -15,6 +15,11 @@ const PROTOCOL_VERSION: u8 = 1;
 /// The `request_id` of a request that needs no response.
 pub(crate) const NO_RESPONSE: u64 = 0;
 
+/// Returns the first of a series of request ids. Responses to another series or process match none.
+pub(crate) fn generate_request_id() -> u64 {
+    rand::random_range(1..1 << 63)
+}
+
 /// Precedes every message. All fields are zero if the sender runs no Raft replica.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Header {

@@ -106,6 +106,10 @@ impl PeerTable {
         self.read_peer(raft_id, |peer| peer.received_at).is_some()
     }
 
+    pub fn has_sent_since(&self, raft_id: RaftId, time: Instant) -> bool {
+        self.read_peer(raft_id, |peer| peer.received_at) >= Some(time)
+    }
+
     /// Returns whether a voter has been silent since this replica or another voter started. Only that
     /// voter may know that the other's disk has been rolled back.
     pub fn has_unheard_voter(&self, membership: &Membership, own_id: RaftId) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -12,9 +13,9 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::disk_room::compute_erasure_margin;
 use crate::machine_host::AnyValue;
-use crate::raft::{Raft, WriteCallback};
-use crate::records::{Ballot, Proposal, get_node_index};
+use crate::records::{Ballot, Proposal};
 use crate::replica::Replica;
+use crate::wal::Wal;
 use crate::{ConsensusError, MAX_PROPOSAL_BYTES};
 
 /// Bounds on unapplied proposals. [`Priority::High`] may use twice as much.
@@ -76,14 +77,42 @@ impl State {
 
 pub(crate) struct ProposalQueue {
     state: Mutex<State>,
-    submitter_wakeup: Notify,
+    driver_wakeup: Arc<Notify>,
+    /// Whether proposals wait for the log's queue to shrink.
+    is_submission_paused: AtomicBool,
 }
 
 impl ProposalQueue {
-    pub fn new() -> Self {
+    pub fn new(driver_wakeup: Arc<Notify>) -> Self {
         // A random start keeps the entries of other processes from matching pending proposals.
         let state = State { next_id: rand::random_range(1..1 << 63), ..State::default() };
-        Self { state: Mutex::new(state), submitter_wakeup: Notify::new() }
+        Self {
+            state: Mutex::new(state),
+            driver_wakeup,
+            is_submission_paused: AtomicBool::new(false),
+        }
+    }
+
+    /// Takes the proposals that Raft has not received, unless the queue of `wal` is full.
+    pub fn take_unsubmitted(&self, wal: &Wal) -> Vec<(Ballot, Proposal)> {
+        let mut state = self.state.lock();
+        if state.unsubmitted.is_empty() {
+            return Vec::new();
+        }
+        // Set first, so that a write that completes after the check sees it.
+        self.is_submission_paused.store(true, Ordering::SeqCst);
+        if wal.is_queue_full() {
+            return Vec::new();
+        }
+        self.is_submission_paused.store(false, Ordering::SeqCst);
+        take(&mut state.unsubmitted)
+    }
+
+    /// Call it after each write of the log.
+    pub fn resume_submission(&self) {
+        if self.is_submission_paused.load(Ordering::SeqCst) {
+            self.driver_wakeup.notify_one();
+        }
     }
 
     pub fn take_context(&self, proposal_id: u64) -> Option<AnyValue> {
@@ -220,36 +249,6 @@ fn push_proposal(
         Proposal { proposal_id, time_ms: replica.compute_proposal_time(), payload },
     ));
     drop(state);
-    replica.proposals.submitter_wakeup.notify_one();
+    replica.proposals.driver_wakeup.notify_one();
     result_receiver
-}
-
-/// Passes queued proposals to Raft in order, until Raft stops.
-pub(crate) async fn submit_proposals(replica: Arc<Replica>, raft: Raft) {
-    loop {
-        replica.proposals.submitter_wakeup.notified().await;
-        let proposals = take(&mut replica.proposals.state.lock().unsubmitted);
-        for (ballot, proposal) in proposals {
-            let callback = create_failure_callback(Arc::clone(&replica), proposal.proposal_id);
-            if raft.write(proposal).with_leader(ballot).responder(callback).await.is_err() {
-                return;
-            }
-        }
-    }
-}
-
-/// Reports only failures: the state machine adapter completes a proposal that it applies.
-fn create_failure_callback(replica: Arc<Replica>, proposal_id: u64) -> WriteCallback {
-    use openraft::errors::ClientWriteError;
-
-    WriteCallback::new(move |result| {
-        let error = match result {
-            Ok(_) => return,
-            Err(ClientWriteError::ForwardToLeader(refusal)) => {
-                ConsensusError::NotLeader { leader: refusal.leader_id.map(get_node_index) }
-            }
-            Err(_) => ConsensusError::OutcomeUnknown,
-        };
-        replica.proposals.complete_proposal(proposal_id, Err(error));
-    })
 }

@@ -1,4 +1,4 @@
-//! Raft's values as this crate stores and sends them, independent of openraft's own encoding.
+//! Raft's values as this crate stores and sends them, independent of the library's own encoding.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -14,8 +14,14 @@ pub(crate) type RaftId = u64;
 /// The leader id of entries that were written offline to start a lineage. No replica has it.
 pub(crate) const SEED_LEADER: RaftId = 0;
 
+pub(crate) const INCARNATION_BITS: u32 = 37;
+
 pub(crate) fn generate_raft_id(node_index: NodeIndex) -> RaftId {
-    (rand::random_range(1..1u64 << 37) << NodeIndex::BITS) | u64::from(node_index)
+    (rand::random_range(1..1u64 << INCARNATION_BITS) << NodeIndex::BITS) | u64::from(node_index)
+}
+
+pub(crate) fn get_incarnation(raft_id: RaftId) -> u64 {
+    raft_id >> NodeIndex::BITS
 }
 
 pub(crate) fn get_node_index(raft_id: RaftId) -> NodeIndex {
@@ -47,6 +53,11 @@ pub(crate) struct Vote {
     pub ballot: Ballot,
     /// Whether a quorum is known to have granted `ballot`.
     pub is_committed: bool,
+}
+
+impl Vote {
+    /// What a replica that has never voted reports.
+    pub const NONE: Self = Self { ballot: Ballot { term: 0, leader: 0 }, is_committed: false };
 }
 
 /// Identifies a log entry. Of two logs, the one with the greater last id is the more current.

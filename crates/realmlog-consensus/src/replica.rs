@@ -1,15 +1,16 @@
 //! One Raft replica: the state that lasts as long as one Raft id is in use by this process.
 
 use std::io;
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::apply_queue::{ApplyQueue, apply_deferred_entries};
+use crate::apply_queue::{ApplyQueue, run_apply_loop};
 use crate::barrier::{self, BarrierQueue};
 use crate::clock_jumps::get_uptime_ms;
 use crate::damage_handovers::HandoverCounts;
@@ -20,13 +21,16 @@ use crate::message::{AppendRequest, Body, Header, Message, NO_RESPONSE, Response
 use crate::node::{Node, run_blocking};
 use crate::peers::{CONTACT_TIMEOUT, PeerTable};
 use crate::planted_bug::PlantedBug;
-use crate::proposals::{self, ProposalQueue};
-use crate::raft::{self, DeferredAppends, LogPins, Raft, RequestQueue};
-use crate::records::{Ballot, Lineage, LogId, Membership, RaftId, get_next_index, get_node_index};
+use crate::proposals::ProposalQueue;
+use crate::raft::{LogPins, RaftDriver, run_driver};
+use crate::records::{
+    Ballot, Entry, Lineage, LogId, Membership, RaftId, get_index_or_zero, get_next_index,
+    get_node_index,
+};
 use crate::recovery::{self, DamageCheck, Doubt, StateVerification};
 use crate::rollback_check::{CheckProgress, run_rollback_checks};
 use crate::snapshot::{self, IncomingStep};
-use crate::wal::{LoadedLog, Wal, WalOptions, Witness};
+use crate::wal::{LoadedLog, Wal, WalOptions, Witness, is_corruption};
 use crate::{Health, Role, StateMachineError, compaction};
 
 /// The sender of a request, to which the response goes.
@@ -36,18 +40,18 @@ pub(crate) struct Requester {
     pub request_id: u64,
 }
 
-/// The state that openraft's adapters and this crate's tasks share.
+/// The state that Raft and this crate's tasks share.
 pub(crate) struct Replica {
     pub node: Arc<Node>,
     pub raft_id: RaftId,
     pub lineage: Lineage,
-    pub wal: Wal,
+    pub wal: Arc<Wal>,
+    pub raft: RaftDriver,
     pub peers: Arc<PeerTable>,
     pub proposals: ProposalQueue,
     pub apply_queue: ApplyQueue,
     pub unapplied_room: UnappliedRoom,
     pub barriers: BarrierQueue,
-    pub deferred_appends: DeferredAppends,
     pub log_pins: LogPins,
     /// The highest commit index that this replica has passed to its state machine or to a sibling.
     pub visible_index: AtomicU64,
@@ -69,11 +73,12 @@ pub(crate) struct Replica {
     first_new_index: u64,
     /// The highest ballot that has sent entries or heartbeats, and when it last did.
     leader_contact: Mutex<Option<(Ballot, Instant)>>,
+    weak_self: Weak<Self>,
 }
 
 impl Replica {
     /// Opens `log` for writing. Blocks.
-    fn open(node: Arc<Node>, log: LoadedLog) -> io::Result<Self> {
+    fn open(node: Arc<Node>, log: LoadedLog) -> io::Result<Arc<Self>> {
         let peers = Arc::new(PeerTable::new(&log.state.peer_counters));
         let failed_node = Arc::clone(&node);
         let options = WalOptions {
@@ -85,21 +90,26 @@ impl Replica {
                 failed_node.report_failure(format!("cannot write the log: {error}"))
             }),
         };
-        Ok(Self {
-            raft_id: log.state.raft_id,
-            lineage: log.state.lineage,
-            first_new_index: get_next_index(log.state.last)
-                .max(get_next_index(node.machine.get_applied().last)),
-            wal: Wal::open(&recovery::get_log_directory(&node.config.directory), log, options)?,
+        let (raft_id, lineage) = (log.state.raft_id, log.state.lineage);
+        let directory = recovery::get_log_directory(&node.config.directory);
+        let wal = Arc::new(Wal::open(&directory, log, options)?);
+        wal.continue_checkpoint(node.machine.get_applied().last);
+        let (last, committed) = wal.read_state(|state| (state.last, state.committed));
+        let raft = RaftDriver::new(raft_id, &wal)?;
+        Ok(Arc::new_cyclic(|weak_self| Self {
+            raft_id,
+            lineage,
+            first_new_index: get_next_index(last),
+            proposals: ProposalQueue::new(Arc::clone(&raft.wakeup)),
+            wal,
+            raft,
             node,
             peers,
-            proposals: ProposalQueue::new(),
             apply_queue: ApplyQueue::default(),
             unapplied_room: UnappliedRoom::default(),
             barriers: BarrierQueue::default(),
-            deferred_appends: DeferredAppends::default(),
             log_pins: LogPins::default(),
-            visible_index: AtomicU64::new(0),
+            visible_index: AtomicU64::new(get_index_or_zero(committed)),
             uncheckpointed_bytes: AtomicU64::new(0),
             checkpoint_due: Default::default(),
             handover_counts: Mutex::default(),
@@ -110,12 +120,43 @@ impl Replica {
             is_halted: AtomicBool::new(false),
             is_confirmed: AtomicBool::new(false),
             leader_contact: Mutex::new(None),
+            weak_self: weak_self.clone(),
+        }))
+    }
+
+    pub fn get_weak(&self) -> Weak<Self> {
+        self.weak_self.clone()
+    }
+
+    pub fn get_shared(&self) -> Arc<Self> {
+        self.weak_self.upgrade().expect("a replica exists only in an Arc")
+    }
+
+    /// Like [`Wal::read_entries`], without blocking. A failure halts the replica.
+    pub async fn read_log_entries(
+        &self,
+        range: Range<u64>,
+        max_bytes: usize,
+    ) -> io::Result<Vec<Entry>> {
+        if let Some(entries) = self.wal.read_cached_entries(range.clone(), max_bytes) {
+            return Ok(entries);
+        }
+        let wal = Arc::clone(&self.wal);
+        run_blocking(move || wal.read_entries(range, max_bytes)).await.inspect_err(|error| {
+            match error {
+                _ if self.is_halted() => {}
+                _ if is_corruption(error) => {
+                    self.node.report_doubt(Doubt::CorruptLog, &error.to_string())
+                }
+                _ => self.node.report_failure(format!("cannot read the log: {error}")),
+            }
         })
     }
 
     pub fn halt(&self) {
         self.is_halted.store(true, Ordering::SeqCst);
         self.unapplied_room.release_through(u64::MAX);
+        self.apply_queue.request_apply();
     }
 
     pub fn is_halted(&self) -> bool {
@@ -339,11 +380,9 @@ impl Replica {
     }
 }
 
-/// A [`Replica`] with its Raft instance and tasks.
+/// A [`Replica`] with its tasks.
 pub(crate) struct RunningReplica {
     pub replica: Arc<Replica>,
-    pub raft: Raft,
-    pub raft_requests: RequestQueue,
     pub snapshot_steps: mpsc::Sender<IncomingStep>,
     pub disconnection_reports: DisconnectionReports,
     tasks: Mutex<JoinSet<()>>,
@@ -353,29 +392,19 @@ impl RunningReplica {
     /// Opens `log`, applies its committed entries and starts Raft.
     pub async fn start(node: &Arc<Node>, log: LoadedLog) -> io::Result<Self> {
         let node = Arc::clone(node);
-        let replica = Arc::new(run_blocking(move || Replica::open(node, log)).await?);
-        // openraft completes a snapshot's purge only if the log does not end in a higher term.
-        let last = replica.wal.read_state(|state| state.last);
-        if let (Some(last), Some(applied)) = (last, replica.node.machine.get_applied().last)
-            && last.index < applied.index
-            && last > applied
-        {
-            replica.wal.purge_through(applied).await?;
-        }
-        let raft = raft::start_raft(&replica).await?;
+        let replica = run_blocking(move || Replica::open(node, log)).await?;
+        drop(replica.apply_queue.apply_committed_entries(&replica).await?);
+        replica.start_raft();
         replica.update_confirmation();
+        tokio::spawn(run_apply_loop(Arc::clone(&replica)));
         let mut tasks = JoinSet::new();
-        let raft_requests = RequestQueue::start(&replica, &raft, &mut tasks);
-        let snapshot_steps = snapshot::start_receiver(&replica, &raft, &mut tasks);
-        tasks.spawn(proposals::submit_proposals(Arc::clone(&replica), raft.clone()));
-        tasks.spawn(apply_deferred_entries(Arc::clone(&replica)));
+        let snapshot_steps = snapshot::start_receiver(&replica, &mut tasks);
+        tasks.spawn(run_driver(Arc::clone(&replica)));
         tasks.spawn(run_rollback_checks(Arc::clone(&replica)));
         tasks.spawn(barrier::run_rounds(Arc::clone(&replica)));
-        tasks.spawn(compaction::run_compaction(Arc::clone(&replica), raft.clone()));
+        tasks.spawn(compaction::run_compaction(Arc::clone(&replica)));
         Ok(Self {
             replica,
-            raft,
-            raft_requests,
             snapshot_steps,
             disconnection_reports: Mutex::default(),
             tasks: Mutex::new(tasks),
@@ -389,12 +418,8 @@ impl RunningReplica {
         tasks.shutdown().await;
         self.replica.proposals.abandon_all();
         self.replica.barriers.fail_all();
-        // Closing the log first releases a Raft task that waits for disk space.
+        self.replica.raft.stop_replication();
         let replica = Arc::clone(&self.replica);
-        let result = run_blocking(move || replica.wal.close()).await;
-        if let Err(error) = self.raft.shutdown().await {
-            tracing::debug!(%error, "Raft had already stopped");
-        }
-        result
+        run_blocking(move || replica.wal.close()).await
     }
 }

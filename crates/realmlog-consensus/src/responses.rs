@@ -8,10 +8,10 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use crate::message::Response;
+use crate::message::{Response, generate_request_id};
 
 /// Further unread responses to one request id are dropped, like lost messages.
-pub(crate) const MAX_QUEUED_RESPONSES: usize = 256;
+const MAX_QUEUED_RESPONSES: usize = 256;
 
 pub(crate) struct ResponseRouter {
     next_request_id: AtomicU64,
@@ -27,8 +27,7 @@ pub(crate) struct ResponseQueue {
 
 impl ResponseRouter {
     pub fn new() -> Arc<Self> {
-        // A random start keeps responses to an earlier process from matching new requests.
-        let next_request_id = AtomicU64::new(rand::random_range(1..1 << 63));
+        let next_request_id = AtomicU64::new(generate_request_id());
         Arc::new(Self { next_request_id, senders: Mutex::default() })
     }
 

@@ -21,8 +21,7 @@ use crate::disk_room::{discard_outdated_state, wait_for_snapshot_room};
 use crate::machine_host::{AppliedState, MachineHost};
 use crate::message::{Body, NO_RESPONSE, Response, SnapshotStep};
 use crate::node::run_blocking;
-use crate::raft::{self, Raft};
-use crate::records::{RaftId, Vote, get_node_index};
+use crate::records::{LogId, RaftId, Vote, get_next_index, get_node_index};
 use crate::recovery::{collect_damaged_items, remove_directory};
 use crate::replica::{Replica, Requester};
 use crate::{ConsensusConfig, MessageClass, SnapshotFile, StateMachineError};
@@ -45,12 +44,12 @@ struct Sender<'a> {
     transfer_id: u64,
 }
 
-/// Sends the last checkpoint to `target` and returns the target's vote after it has installed it.
+/// Sends the last checkpoint to `target` and returns the target's vote and the checkpoint's last entry.
 pub(crate) async fn send_snapshot(
     replica: &Replica,
     target: RaftId,
     vote: Vote,
-) -> io::Result<Vote> {
+) -> io::Result<(Vote, Option<LogId>)> {
     let sender = Sender { replica, target, transfer_id: rand::random() };
     sender.send_step(SnapshotStep::Begin).await?;
     let snapshot = replica.run_machine_operation(MachineHost::export_snapshot).await?;
@@ -77,8 +76,9 @@ pub(crate) async fn send_snapshot(
         Err(StateMachineError::Corrupt(reason)) => sender.handle_damage(reason).await?,
         result => result.map_err(|error| sender.handle_read_error(io::Error::other(error)))?,
     }
+    let last = AppliedState::decode(&snapshot.metadata).map_err(io::Error::other)?.last;
     match sender.send_step(SnapshotStep::Install { vote, metadata: snapshot.metadata }).await? {
-        Response::SnapshotInstalled(vote) => Ok(vote),
+        Response::SnapshotInstalled(vote) => Ok((vote, last)),
         _ => Err(io::Error::other("unexpected response to a snapshot installation")),
     }
 }
@@ -205,7 +205,6 @@ pub(crate) struct IncomingStep {
 
 struct Receiver {
     replica: Arc<Replica>,
-    raft: Raft,
     transfer_id: Option<u64>,
     files: IncomingFiles,
     /// Whether a chunk has arrived since the directory was last emptied.
@@ -215,13 +214,11 @@ struct Receiver {
 /// Starts the task that executes incoming steps in order.
 pub(crate) fn start_receiver(
     replica: &Arc<Replica>,
-    raft: &Raft,
     tasks: &mut JoinSet<()>,
 ) -> mpsc::Sender<IncomingStep> {
     let (step_sender, mut steps) = mpsc::channel(2 * MAX_CHUNKS_IN_FLIGHT);
     let mut receiver = Receiver {
         replica: Arc::clone(replica),
-        raft: raft.clone(),
         transfer_id: None,
         files: IncomingFiles::default(),
         has_files: false,
@@ -307,17 +304,39 @@ impl Receiver {
     }
 
     async fn install_snapshot(&self, vote: Vote, metadata: &Bytes) -> io::Result<Response> {
-        let snapshot =
-            raft::create_snapshot(AppliedState::decode(metadata).map_err(io::Error::other)?);
-        let response = self
-            .raft
-            .install_full_snapshot(vote.into(), snapshot)
-            .await
-            .map_err(io::Error::other)?;
-        let directory = get_incoming_directory(&self.replica.node.config);
+        let state = AppliedState::decode(metadata).map_err(io::Error::other)?;
+        let (replica, directory) =
+            (&self.replica, get_incoming_directory(&self.replica.node.config));
+        let acceptance = replica.step_raft(|core| core.accept_snapshot(replica, vote.ballot));
+        let own_vote = match acceptance.ok_or_else(|| io::Error::other("the replica has halted"))? {
+            Ok(()) => {
+                install_state(replica, directory.clone(), state).await?;
+                vote
+            }
+            Err(higher_vote) => higher_vote,
+        };
         run_blocking(move || remove_directory(&directory)).await?;
-        Ok(Response::SnapshotInstalled(response.vote.into()))
+        replica.wal.sync().await?;
+        Ok(Response::SnapshotInstalled(own_vote))
     }
+}
+
+/// Replaces the state machine's state by the files in `directory`, unless it is as recent as `state`.
+async fn install_state(
+    replica: &Arc<Replica>,
+    directory: PathBuf,
+    state: AppliedState,
+) -> io::Result<()> {
+    let _apply_guard = replica.apply_queue.apply_committed_entries(replica).await?;
+    let applied_end = get_next_index(replica.node.machine.get_applied().last);
+    let Some(last) = state.last.filter(|last| last.index >= applied_end) else { return Ok(()) };
+    let shared = Arc::clone(replica);
+    let install =
+        move || shared.node.machine.install_snapshot(&directory, state, &shared.is_halted);
+    run_blocking(install).await.map_err(|error| replica.report_machine_error(error))?;
+    replica.step_raft(|core| core.record_snapshot(replica, last));
+    replica.node.supervisor_wakeup.notify_one();
+    Ok(())
 }
 
 fn resolve_path(directory: &Path, relative_path: &str) -> io::Result<PathBuf> {

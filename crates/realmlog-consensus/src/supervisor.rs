@@ -14,7 +14,7 @@ use crate::records::{Lineage, RaftId, get_node_index};
 use crate::recovery::{self, Decision, Doubt, Inspection, Report, SeedPlan, StationView};
 use crate::replica::{Replica, RunningReplica};
 use crate::wal::LoadedLog;
-use crate::{Health, NodeIndex, Role, StateMachineError, membership, raft};
+use crate::{Health, NodeIndex, Role, StateMachineError, membership};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A new phase ticks faster for [`SETTLING_TIME`], and starts no recovery of a majority until then.
@@ -329,14 +329,8 @@ impl Monitor {
         let node = &replica.node;
         loop {
             let is_tick = self.ticker.wait_for_event(node).await;
-            // A doubt stops openraft too, so it must be looked for after reading the error.
-            let fatal_error = raft::get_fatal_error(&self.running.raft);
             if let Some(transition) = take_requested_transition(node) {
                 return transition;
-            }
-            if let Some(error) = fatal_error {
-                node.report_failure(error);
-                return Transition::Stop;
             }
             let health = update_health(&replica);
             self.remove_init_marker_after_commit();
@@ -354,7 +348,7 @@ impl Monitor {
             if replica.is_leading_quorum() {
                 self.start_maintenance();
             } else if health.leader.is_none() {
-                self.start_first_election().await;
+                self.start_first_election();
                 if let Some(transition) = decide_without_leader(node, &self.ticker) {
                     return transition;
                 }
@@ -378,11 +372,11 @@ impl Monitor {
     }
 
     /// Saves a seed the election timeout.
-    async fn start_first_election(&mut self) {
+    fn start_first_election(&mut self) {
         if self.needs_first_election && self.running.replica.has_reachable_quorum() {
             self.needs_first_election = false;
-            // The next iteration handles a stopped Raft.
-            let _ = self.running.raft.trigger().elect(true).await;
+            let replica = &self.running.replica;
+            replica.step_raft(|core| core.start_election(replica));
         }
     }
 

@@ -31,11 +31,16 @@ pub(super) struct SendPolicy {
 impl SendPolicy {
     /// Records a request with entries through `last_index`, and returns whether it may wait.
     pub fn record_entries(&mut self, last_index: u64, now: Instant) -> bool {
-        self.is_busy = self
-            .last_entries_at
-            .replace(now)
-            .is_some_and(|previous| now - previous < MAX_BUSY_INTERVAL);
+        let interval = self.last_entries_at.replace(now).map_or(MAX_DELAY, |time| now - time);
+        self.is_busy = interval < MAX_BUSY_INTERVAL;
         self.uncommitted.push_back((last_index, now));
+        // Sending with the last round before the deadline saves the leader a wake-up.
+        let is_last_round =
+            self.deferred_since.is_some_and(|time| now + interval >= time + MAX_DELAY);
+        self.is_busy_standby() && !is_last_round
+    }
+
+    pub fn is_busy_standby(&self) -> bool {
         self.is_busy && self.is_standby
     }
 
@@ -102,6 +107,18 @@ mod tests {
         assert!(policy.record_commit(2, false, now + MILLISECOND));
         assert_eq!(policy.get_deadline(), Some(now + MAX_DELAY));
         assert!(!policy.record_entries(3, now + MAX_DELAY));
+    }
+
+    #[test]
+    fn standby_gets_its_entries_with_the_last_round_before_the_deadline() {
+        let (mut policy, start) = create_standby();
+        let interval = 30 * MILLISECOND;
+        let may_wait = |round: &u32| {
+            let (index, now) = (2 + u64::from(*round), start + interval * *round);
+            policy.record_commit(index - 1, false, now);
+            policy.record_entries(index, now)
+        };
+        assert_eq!((1..20).take_while(may_wait).count(), 5);
     }
 
     #[test]

@@ -85,13 +85,21 @@ fn find_history_end(
     is_same_lineage: bool,
 ) -> io::Result<Option<Option<LogId>>> {
     let last = log.state.last;
+    // A snapshot can replace uncommitted entries of a higher term, and their purge follows it.
+    let committed = log.state.committed.max(log.state.purged);
     // A checkpoint can be ahead of the log, which a majority without this replica had stored.
     if get_next_index(last) < get_next_index(applied) || last == applied {
-        // A snapshot can replace uncommitted entries of a higher term, and their purge follows it.
-        let is_replaced = is_same_lineage && log.state.committed.max(log.state.purged) <= applied;
+        let is_replaced = is_same_lineage && committed <= applied;
         return Ok((last <= applied || is_replaced).then_some(applied));
     }
     let logged = applied.map(|applied| log.read_entry(applied.index)).transpose()?.flatten();
+    if logged.as_ref().is_some_and(|entry| Some(entry.log_id) != applied)
+        && is_same_lineage
+        && committed < applied
+        && get_next_index(committed) < get_next_index(applied)
+    {
+        return Ok(Some(applied));
+    }
     let is_prefix =
         applied == log.state.purged || logged.is_some_and(|entry| Some(entry.log_id) == applied);
     Ok((is_prefix && log.read_entry(get_next_index(applied))?.is_some()).then_some(last))

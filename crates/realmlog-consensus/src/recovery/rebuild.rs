@@ -109,8 +109,8 @@ fn write_log(
         };
         let wal = Wal::open(directory, LoadedLog::new(state), options)?;
         for entry in entries {
-            let is_queue_full = wal.append_entries([entry?], Box::new(|| {}));
-            if is_queue_full && futures::executor::block_on(wal.sync()).is_err() {
+            wal.append_entries([entry?], Box::new(|| {}));
+            if wal.is_queue_full() && futures::executor::block_on(wal.sync()).is_err() {
                 break;
             }
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use realmlog_store::disk::Disk;
 
+use super::ballot_runs::BallotRuns;
 use super::batch::{BatchHeader, SECTOR_BYTES, decode_checksummed, is_zero};
 use super::index::LogIndex;
 use super::position_marker::{PositionMarker, SYNC_FLAG_NAME};
@@ -29,6 +30,7 @@ pub(crate) struct LoadedLog {
     pub(super) skipped_counters: SkippedCounters,
     pub(super) index: LogIndex,
     pub(super) memberships: MembershipHistory,
+    pub(super) ballots: BallotRuns,
     /// The bytes of the last valid batch, and their offset in the last segment.
     last_batch: Vec<u8>,
     last_batch_offset: usize,
@@ -180,6 +182,7 @@ impl LoadedLog {
             }
             for (entry, extent) in entries {
                 self.memberships.record_entry(&entry);
+                self.ballots.record_entry(entry.log_id);
                 self.index.insert_entry(entry.log_id.index, offset, extent);
             }
             self.memberships.truncate_from(get_next_index(state.last));

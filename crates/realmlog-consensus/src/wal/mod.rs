@@ -1,6 +1,7 @@
 //! The write-ahead log: Raft's entries and vote in checksummed segments, with group commit.
 
 mod appender;
+mod ballot_runs;
 mod batch;
 mod index;
 mod load;
@@ -28,6 +29,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use realmlog_store::disk::Disk;
 use tokio::sync::oneshot;
 
+use self::ballot_runs::BallotRuns;
 use self::index::LogIndex;
 pub(crate) use self::load::LoadedLog;
 pub use self::salvage::list_unverified_payloads;
@@ -42,7 +44,7 @@ use crate::records::{
 };
 
 const FORMAT_VERSION: u32 = 1;
-/// An append waits for the disk once this many bytes are queued.
+/// Callers append nothing more once this many bytes are queued.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 /// Bounds on the written entries that stay in memory for replication and apply.
 const MAX_CACHED_BYTES: usize = 8 << 20;
@@ -121,11 +123,14 @@ struct Queue {
     /// The written entries.
     index: LogIndex,
     memberships: MembershipHistory,
+    ballots: BallotRuns,
     /// A suffix of the log that includes every entry that is not in `index`.
     cache: VecDeque<Entry>,
     cached_bytes: usize,
     unwritten: Vec<Entry>,
     unwritten_bytes: usize,
+    /// The lowest index from which entries were removed since the writer took its last batch.
+    truncated_from: Option<u64>,
     callbacks: Vec<SyncCallback>,
     is_rotation_requested: bool,
     is_closed: bool,
@@ -145,14 +150,37 @@ impl Queue {
         get_next_index(self.state.purged)..get_next_index(self.state.last)
     }
 
-    /// Drops what a truncation or purge has removed from the log.
-    fn retain_live_entries(&mut self) {
-        let range = self.get_live_range();
-        self.memberships.truncate_from(range.end);
-        self.index.truncate_from(range.end);
-        self.index.purge_below(range.start);
+    /// Removes the entries from `index` on. The caller sets `state.last`.
+    fn truncate_from(&mut self, index: u64) {
+        self.truncated_from = Some(self.truncated_from.map_or(index, |from| from.min(index)));
+        self.memberships.truncate_from(index);
+        self.ballots.truncate_from(index);
+        self.index.truncate_from(index);
+        self.unwritten.retain(|entry| entry.log_id.index < index);
+        self.retain_cached_entries(0..index);
+    }
+
+    fn purge_through(&mut self, purged: LogId) {
+        self.state.purged = Some(purged);
+        self.ballots.purge_below(purged.index + 1);
+        self.index.purge_below(purged.index + 1);
+        self.retain_cached_entries(purged.index + 1..u64::MAX);
+    }
+
+    fn retain_cached_entries(&mut self, range: Range<u64>) {
         self.cache.retain(|entry| range.contains(&entry.log_id.index));
         self.cached_bytes = self.cache.iter().map(Entry::estimate_bytes).sum();
+    }
+
+    fn get_id_before(&self, end: u64) -> Option<Option<LogId>> {
+        let live = self.get_live_range();
+        match end == live.start {
+            true => Some(self.state.purged),
+            false if live.contains(&end.checked_sub(1)?) => {
+                self.ballots.get_log_id(end - 1).map(Some)
+            }
+            false => None,
+        }
     }
 
     fn get_cached_entry(&self, index: u64) -> Option<&Entry> {
@@ -186,10 +214,12 @@ impl Wal {
             state: log.state,
             index: log.index,
             memberships: log.memberships,
+            ballots: log.ballots,
             cache: VecDeque::new(),
             cached_bytes: 0,
             unwritten: Vec::new(),
             unwritten_bytes: 0,
+            truncated_from: None,
             callbacks: Vec::new(),
             is_rotation_requested: false,
             is_closed: false,
@@ -207,25 +237,27 @@ impl Wal {
         Ok(Self { shared, writer_thread: Mutex::new(Some(writer_thread)), skipped_counters })
     }
 
-    /// Queues `entries`, which are readable at once. Returns true if the queue is full, in which
-    /// case the caller must wait for [`Wal::sync`] before it appends again.
-    pub fn append_entries(
-        &self,
-        entries: impl IntoIterator<Item = Entry>,
-        callback: SyncCallback,
-    ) -> bool {
+    /// Queues `entries`, which are readable at once. They replace any from their first index on.
+    pub fn append_entries(&self, entries: impl IntoIterator<Item = Entry>, callback: SyncCallback) {
         let mut queue = self.shared.queue.lock();
         for entry in entries {
+            if entry.log_id.index < get_next_index(queue.state.last) {
+                queue.truncate_from(entry.log_id.index);
+            }
             queue.state.last = Some(entry.log_id);
             queue.memberships.record_entry(&entry);
+            queue.ballots.record_entry(entry.log_id);
             queue.cached_bytes += entry.estimate_bytes();
             queue.unwritten_bytes += entry.estimate_bytes();
             queue.cache.push_back(entry.clone());
             queue.unwritten.push(entry);
         }
-        let is_full = queue.unwritten_bytes > MAX_UNWRITTEN_BYTES;
         self.request_batch(queue, callback);
-        is_full
+    }
+
+    /// Returns whether the caller must wait for a write before it appends again.
+    pub fn is_queue_full(&self) -> bool {
+        self.shared.queue.lock().unwritten_bytes > MAX_UNWRITTEN_BYTES
     }
 
     /// Requests a batch, and resolves when all earlier changes are durable.
@@ -243,56 +275,64 @@ impl Wal {
         self.shared.work_available.notify_one();
     }
 
-    pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
+    /// Sets the vote that the next batch records.
+    pub fn set_vote(&self, vote: Vote) {
         self.shared.queue.lock().state.vote = Some(vote);
-        self.sync().await
     }
 
-    /// Sets the commit position that the next batch records.
-    pub fn set_committed(&self, committed: Option<LogId>) {
+    /// Sets the commit position that the next batch records. The log must hold the entry before `end`.
+    pub fn commit_below(&self, end: u64) {
         let mut queue = self.shared.queue.lock();
-        queue.state.committed = committed;
+        let Some(Some(committed)) = queue.get_id_before(end) else { return };
+        queue.state.committed = Some(committed);
         let raft_id = queue.state.raft_id;
         drop(queue);
-        committed
-            .into_iter()
-            .for_each(|committed| self.shared.witness.record_commit(raft_id, committed));
+        self.shared.witness.record_commit(raft_id, committed);
     }
 
-    pub async fn truncate_after(&self, last: Option<LogId>) -> io::Result<()> {
-        let is_committed = |state: &HardState| {
-            get_next_index(last.max(state.purged))
-                < get_next_index(state.committed).min(get_next_index(state.last))
-        };
-        if self.read_state(is_committed) {
-            return Err(io::Error::other(crate::recovery::LOST_COMMIT_MESSAGE));
-        }
-        self.sync().await?;
-        self.update_range(|state| state.last = last.max(state.purged));
-        self.sync().await
-    }
-
-    /// Removes the entries through `purged`. The writer deletes their segments afterwards.
-    pub async fn purge_through(&self, purged: LogId) -> io::Result<()> {
-        let written_end = self.shared.queue.lock().index.get_end_index();
-        if purged.index >= written_end {
-            self.sync().await?;
-        }
-        self.update_range(|state| {
-            state.purged = Some(purged);
-            // By index, because a snapshot can replace uncommitted entries of a higher term.
-            if get_next_index(state.last) <= get_next_index(state.purged) {
-                state.last = state.purged;
-            }
-        });
-        drop(self.sync());
-        Ok(())
-    }
-
-    fn update_range(&self, update: impl FnOnce(&mut HardState)) {
+    /// Removes the entries below `end`. The writer deletes their segments afterwards.
+    pub fn purge_below(&self, end: u64) {
         let mut queue = self.shared.queue.lock();
-        update(&mut queue.state);
-        queue.retain_live_entries();
+        if let Some(Some(purged)) = queue.get_id_before(end) {
+            queue.purge_through(purged);
+            self.request_batch(queue, Box::new(|| {}));
+        }
+    }
+
+    /// Removes all entries, and continues after the committed entry `last`.
+    pub fn restart_after(&self, last: LogId) {
+        let mut queue = self.shared.queue.lock();
+        let first_index = queue.get_live_range().start;
+        queue.truncate_from(first_index.min(last.index));
+        queue.purge_through(last);
+        (queue.state.last, queue.state.committed) = (Some(last), Some(last));
+        self.request_batch(queue, Box::new(|| {}));
+    }
+
+    /// Makes the log continue a checkpoint that ends with `applied`, which can be ahead of it.
+    pub fn continue_checkpoint(&self, applied: Option<LogId>) {
+        let is_logged = |log_id| self.get_id_before(get_next_index(log_id)) == Some(log_id);
+        if let Some(applied) = applied.filter(|_| !is_logged(applied)) {
+            self.restart_after(applied);
+        }
+        // Version 0.3.0 can record a snapshot's commit position without having installed it.
+        let committed = self.read_state(|state| state.committed).filter(|it| is_logged(Some(*it)));
+        let state = &mut self.shared.queue.lock().state;
+        state.committed = committed.max(applied);
+        let applied_vote = applied.map(|it| Vote { ballot: it.ballot, is_committed: false });
+        if state.vote.map(|vote| vote.ballot) < applied_vote.map(|vote| vote.ballot) {
+            state.vote = applied_vote;
+        }
+    }
+
+    pub fn get_last_id(&self) -> Option<LogId> {
+        self.read_state(|state| state.last)
+    }
+
+    /// Returns the id of the entry before the index `end`, which is `None` before index zero. Returns
+    /// `None` unless that entry is in the log or is the last purged one.
+    pub fn get_id_before(&self, end: u64) -> Option<Option<LogId>> {
+        self.shared.queue.lock().get_id_before(end)
     }
 
     /// Closes the current segment, so that a purge can delete it.
@@ -301,10 +341,16 @@ impl Wal {
         self.sync().await
     }
 
-    /// Returns whether reading from `index` onward needs no disk access.
-    pub fn is_cached_from(&self, index: u64) -> bool {
-        let queue = self.shared.queue.lock();
-        index >= queue.get_live_range().end || queue.get_cached_entry(index).is_some()
+    /// Like [`Self::read_entries`], but returns `None` unless the first entry is in memory.
+    pub fn read_cached_entries(&self, range: Range<u64>, max_bytes: usize) -> Option<Vec<Entry>> {
+        let (queue, mut byte_count) = (self.shared.queue.lock(), 0);
+        queue.get_cached_entry(range.start)?;
+        let entries = range.map_while(|index| queue.get_cached_entry(index)).take_while(|entry| {
+            let has_room = byte_count < max_bytes;
+            byte_count += entry.estimate_bytes();
+            has_room
+        });
+        Some(entries.cloned().collect())
     }
 
     /// Returns the entry at `index` if it is in memory and this replica knows it to be committed.

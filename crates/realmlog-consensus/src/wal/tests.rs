@@ -32,10 +32,11 @@ fn open_wal_on_disk(directory: &TempDir, log: LoadedLog, disk: Disk) -> Wal {
 }
 
 fn append_entry(wal: &Wal, term: u64, payload: Vec<u8>) -> Entry {
-    let log_id = LogId {
-        ballot: Ballot { term, leader: 1 },
-        index: wal.read_state(|state| get_next_index(state.last)),
-    };
+    write_entry_at(wal, get_next_index(wal.get_last_id()), term, payload)
+}
+
+fn write_entry_at(wal: &Wal, index: u64, term: u64, payload: Vec<u8>) -> Entry {
+    let log_id = LogId { ballot: Ballot { term, leader: 1 }, index };
     let entry = Entry {
         log_id,
         content: EntryContent::Proposal(Proposal {
@@ -111,18 +112,17 @@ async fn random_operations_survive_reloading() {
         let position = generator.random_range(0..expected.len().max(1));
         match generator.random_range(0..40) {
             0..3 if !expected.is_empty() => {
+                let index = expected[position].log_id.index;
                 expected.truncate(position);
-                wal.truncate_after(expected.last().map(|entry| entry.log_id)).await.unwrap();
+                expected.push(write_entry_at(&wal, index, term, vec![term as u8; 100]));
             }
             3..5 if !expected.is_empty() => {
-                wal.purge_through(expected[position].log_id).await.unwrap();
+                wal.purge_below(expected[position].log_id.index + 1);
                 expected.drain(..=position);
             }
             5 => {
                 expected.clear();
-                wal.purge_through(LogId { ballot: Ballot { term, leader: 1 }, index: term * 1000 })
-                    .await
-                    .unwrap();
+                wal.restart_after(LogId { ballot: Ballot { term, leader: 1 }, index: term * 1000 });
             }
             6 => wal.rotate_segment().await.unwrap(),
             7..10 => {
@@ -139,6 +139,9 @@ async fn random_operations_survive_reloading() {
             )),
         }
         assert_eq!(wal.read_entries(0..u64::MAX, usize::MAX).unwrap(), expected, "step {term}");
+        for Entry { log_id, .. } in &expected {
+            assert_eq!(wal.get_id_before(log_id.index + 1), Some(Some(*log_id)), "step {term}");
+        }
     }
 }
 
@@ -343,7 +346,7 @@ async fn snapshot_replaces_a_shorter_log_of_a_higher_term() {
     let last = LogId { ballot: Ballot { term: 4, leader: 2 }, index: 20 };
     let snapshot = AppliedState { last: Some(last), ..AppliedState::default() };
 
-    wal.purge_through(last).await.unwrap();
+    wal.restart_after(last);
     wal.close().unwrap();
 
     let log = load_log(&directory);

@@ -159,6 +159,7 @@ impl Writer {
         self.advance_counter(&mut queue);
         queue.state.sequence += 1;
         queue.unwritten_bytes = 0;
+        queue.truncated_from = None;
         let state = queue.state.clone();
         let (entries, callbacks) = (take(&mut queue.unwritten), take(&mut queue.callbacks));
         let is_rotation_requested = take(&mut queue.is_rotation_requested);
@@ -176,13 +177,20 @@ impl Writer {
         self.publish_state(state)?;
 
         let mut queue = self.shared.queue.lock();
+        // A truncation or a purge during the write has removed the others.
+        let live = queue.get_live_range().start..queue.truncated_from.unwrap_or(u64::MAX);
         for (entry, extent) in entries.iter().zip(extents) {
-            queue.index.insert_entry(entry.log_id.index, offset, extent);
+            if live.contains(&entry.log_id.index) {
+                queue.index.insert_entry(entry.log_id.index, offset, extent);
+            }
             self.first_entry_at.get_or_insert_with(Instant::now);
         }
         queue.evict_written_entries();
-        let obsolete_segments =
-            queue.index.take_obsolete_segments(get_next_index(self.durable_state.purged));
+        // A segment's truncated entries are needed until the truncation is durable.
+        let obsolete_segments = match queue.truncated_from {
+            None => queue.index.take_obsolete_segments(get_next_index(self.durable_state.purged)),
+            Some(_) => Vec::new(),
+        };
         drop(queue);
         callbacks.into_iter().for_each(|callback| callback());
         self.batch_count += 1;

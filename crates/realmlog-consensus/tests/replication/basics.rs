@@ -191,7 +191,7 @@ async fn heartbeat_responses_that_take_several_intervals_keep_the_leader_writabl
     let term = station.get_status(leader).health.term;
 
     station.links.lock().latency = Some(Duration::from_millis(200));
-    // openraft refuses proposals after half of `leader_timeout` without a response.
+    // A leader's lease ends after half of `leader_timeout` without a response.
     tokio::time::sleep(Duration::from_millis(4500)).await;
 
     station.commit_payload("write").await;

@@ -138,11 +138,21 @@ async fn leader_keeps_no_entries_for_a_removed_target() {
 
 #[tokio::test]
 async fn crash_before_the_purge_of_a_higher_term_needs_no_recovery() {
+    check_crash_before_purge(20).await;
+}
+
+#[tokio::test]
+async fn crash_before_the_purge_of_a_conflict_at_the_checkpoint_needs_no_recovery() {
+    check_crash_before_purge(1).await;
+}
+
+/// Gives a node whose log ends with one uncommitted entry a checkpoint with `payload_count` entries from that index.
+async fn check_crash_before_purge(payload_count: usize) {
     let station = Station::start(3).await;
     let [leader, second, third] = station.wait_for_roles().await;
     station.kill_node(third).await;
     let image = station.read_disk(second);
-    for _ in 0..20 {
+    for _ in 0..payload_count {
         station.commit_payload("payload").await;
     }
     station.get_node(leader).consensus.compact_log().await.unwrap();
