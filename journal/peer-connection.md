@@ -36,3 +36,7 @@ A frozen node accepts TCP connections and answers nothing. After an election it 
 | After 250 ms the organization's next node is dialed too | It repeats no request, and moves no load to another organization |
 | A request is repeated elsewhere once its source has been silent for 400 ms, or 800 ms for a large one, despite a probe | A plain timeout of that length would repeat requests that wait for a commit or a busy source, and break "one fetch each" |
 | A gateway whose session has ended is asked last for evidence | It needs no delay at all |
+
+The silence was first measured with two timers, so a stall of the asking node counted too. It is now counted in 16 steps.
+`bench evidence --servers 40` kept one fetch per object in two paired runs. In a third, on a machine so starved that the events took 38 s to commit, 0.08% of the objects were fetched twice; that was before the steps.
+The servers' CPU time was 1.00, 1.07 and 0.98 times the previous build's, so nothing here brings 300 servers closer to 5 s. Their profile is flat: signatures 15%, storing evidence 6%, hashing 6%, connections 6%, serving as a relay 4%.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::error::TransportError;
 use crate::session::Session;
@@ -23,6 +23,7 @@ const MIN_BYTES_PER_SECOND: f64 = 4096.0;
 const STALL_TOLERANCE: Duration = Duration::from_secs(7);
 /// Bounds a call to a peer that sends bytes and withholds the response.
 const MAX_TRANSFER_DURATION: Duration = Duration::from_secs(20 * 60);
+const SILENCE_STEP_COUNT: u32 = 16;
 
 impl Session {
     /// Resolves once the peer has received the frames that are queued at `priority` now. It has no
@@ -41,19 +42,18 @@ impl Session {
     }
 
     /// Returns once nothing has arrived for `duration`, although the peer was probed after a quarter
-    /// of it. A node that is merely busy with a request answers the probe.
+    /// of it. A node that is merely busy with a request answers the probe. The time is counted in
+    /// steps, so that a stall of this node is not taken for the peer's silence.
     pub async fn wait_until_silent(&self, duration: Duration) {
-        loop {
-            let received_bytes = self.get_traffic().received_bytes;
-            let is_silent = || self.get_traffic().received_bytes == received_bytes;
-            sleep(duration / 4).await;
-            if is_silent() {
-                let _ = timeout(duration * 3 / 4, self.confirm_delivery(Priority::High)).await;
-                // A node that was itself stalled reads its sockets first.
-                tokio::task::yield_now().await;
-                if is_silent() {
-                    return;
-                }
+        let (mut received_bytes, mut step_count) = (self.get_traffic().received_bytes, 0);
+        while step_count < SILENCE_STEP_COUNT {
+            sleep(duration / SILENCE_STEP_COUNT).await;
+            let previous_bytes =
+                std::mem::replace(&mut received_bytes, self.get_traffic().received_bytes);
+            step_count = if previous_bytes == received_bytes { step_count + 1 } else { 0 };
+            if step_count == SILENCE_STEP_COUNT / 4 {
+                // The call queues the probe, and any received byte counts as its answer.
+                drop(self.confirm_delivery(Priority::High));
             }
         }
     }

@@ -84,3 +84,22 @@ async fn only_a_peer_that_answers_no_probe_is_silent() {
     nodes[1].set_faults(LinkFaults::block(PeerSelector::All));
     tokio::time::timeout(TIMEOUT, silence).await.unwrap();
 }
+
+#[tokio::test]
+async fn stall_of_the_own_node_is_not_silence() {
+    const DURATION: Duration = Duration::from_millis(160);
+    let network = TestNetwork::new();
+    let (_nodes, session) = connect_gateways(&network).await;
+    // Both nodes run on this thread, so each turn of its runtime outlasts `DURATION`.
+    let stall_runtime = async {
+        for _ in 0..10 {
+            std::thread::sleep(DURATION);
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = session.wait_until_silent(DURATION) => panic!("a stall counts as silence"),
+        () = stall_runtime => {}
+    }
+}
