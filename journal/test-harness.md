@@ -73,6 +73,9 @@ once the harness reported the command's error, and [a log segment that used the 
 
 Runs beside other builds say little: at a load of 160 to 500, with hundreds of processes waiting for the disk, about 20 tests failed, nearly all by a timeout.
 
+The system tests and the cases ran at the same time at first, which made the test phase 7 minutes. No such run passed. Tests with small disk budgets make dozens of fsyncs in series,
+and [one disk passes only so many](commit-latency.md), so the cases now start after the system tests. That costs time against the target of 15 minutes, and changes no test.
+
 Five cases had races of their own. None of them showed a bug of the product.
 
 | Case | Race | Replacement |
