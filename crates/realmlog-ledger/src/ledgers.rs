@@ -55,12 +55,21 @@ impl Ledgers {
 
     /// Combines [`Ledger::list_realms_of_person`], judging each realm at its higher head.
     pub fn list_realms_of_person(&self, identity: &Identity) -> Vec<RealmId> {
-        self.merge_realm_lists(|ledger| ledger.list_realms_of_person(identity))
+        let is_listed = |ledger: &Ledger, realm: &RealmId| ledger.has_member(realm, identity);
+        self.merge_realm_lists(|ledger| ledger.list_realms_of_person(identity), is_listed)
+    }
+
+    /// Returns whether [`Self::list_realms_of_person`] includes `realm`.
+    pub fn has_member(&self, realm: &RealmId, identity: &Identity) -> bool {
+        self.judge_highest_head(realm, |ledger, realm| ledger.has_member(realm, identity))
     }
 
     /// Combines [`Ledger::list_realms_of_organization`].
     pub fn list_realms_of_organization(&self, organization: &OrganizationId) -> Vec<RealmId> {
-        self.merge_realm_lists(|ledger| ledger.list_realms_of_organization(organization))
+        self.merge_realm_lists(
+            |ledger| ledger.list_realms_of_organization(organization),
+            |ledger, realm| ledger.get_last_visible_commit(realm, organization).is_some(),
+        )
     }
 
     /// Returns whether either ledger stores the object `id`.
@@ -110,12 +119,37 @@ impl Ledgers {
         }
     }
 
-    fn merge_realm_lists(&self, list_realms: impl Fn(&Ledger) -> Vec<RealmId>) -> Vec<RealmId> {
+    fn judge_highest_head(
+        &self,
+        realm: &RealmId,
+        predicate: impl Fn(&Ledger, &RealmId) -> bool,
+    ) -> bool {
+        while let Some(ledger) = self.select_ledger(realm) {
+            if predicate(ledger, realm) {
+                return true;
+            }
+            // A takeover or release can drop the selected copy meanwhile.
+            if ledger.get_head(realm).is_some() {
+                break;
+            }
+        }
+        false
+    }
+
+    /// `is_listed` judges one realm as `list_realms` does. A realm's higher head can change ledgers
+    /// between the two lists, so the one that is behind does not leave it to the other.
+    fn merge_realm_lists(
+        &self,
+        list_realms: impl Fn(&Ledger) -> Vec<RealmId>,
+        is_listed: impl Fn(&Ledger, &RealmId) -> bool,
+    ) -> Vec<RealmId> {
         let mut realms = Vec::new();
         for (ledger, other) in [(&self.governed, &self.mirror), (&self.mirror, &self.governed)] {
-            let get_number = |ledger: &Ledger, id: &RealmId| ledger.get_head(id).map(|h| h.number);
-            let is_current = |id: &RealmId| get_number(ledger, id) >= get_number(other, id);
-            realms.extend(list_realms(ledger).into_iter().filter(is_current));
+            let is_kept = |id: &RealmId| {
+                ledger.get_commit_count(id) >= other.get_commit_count(id)
+                    || self.judge_highest_head(id, &is_listed)
+            };
+            realms.extend(list_realms(ledger).into_iter().filter(is_kept));
         }
         realms.sort_unstable();
         realms.dedup();

@@ -11,7 +11,7 @@ use realmlog_client::{
 };
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_protocol::{
-    CircleId, ErrorCode, GrantKind, Identity, Membership, RealmId, Role, require,
+    CircleId, ErrorCode, GrantKind, Identity, Membership, RealmId, Role, reject, require,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -29,6 +29,7 @@ use crate::{ApiState, access};
 
 /// How long a list waits for the realms that do not pass the gate for reads.
 const GATE_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_LIST_ATTEMPTS: usize = 4;
 
 pub(super) fn list_routes() -> Routes {
     Routes::new()
@@ -147,6 +148,22 @@ async fn build_realm_list(
     reader: &Reader,
     query: &RealmQuery,
 ) -> Result<RealmList> {
+    // During one attempt, a realm can leave the governed ledger and then arrive in the mirror.
+    for _ in 0..MAX_LIST_ATTEMPTS {
+        let release_count = state.station.count_releases();
+        let list = try_build_realm_list(state, reader, query).await?;
+        if state.station.count_releases() == release_count {
+            return Ok(list);
+        }
+    }
+    Err(reject!(ReplicaBehind, "this node has released a realm during each attempt to list").into())
+}
+
+async fn try_build_realm_list(
+    state: &Arc<ApiState>,
+    reader: &Reader,
+    query: &RealmQuery,
+) -> Result<RealmList> {
     state.node.wait_for_catch_up(None).await?;
     state.record_earlier_realms().await?;
     // Read before the realms, so that the list has those of a recovery that has ended.
@@ -173,7 +190,13 @@ async fn build_realm_list(
         if query.reference.is_none() && RealmSource::open(state, realm).is_err() {
             return Ok(false);
         }
-        match build_listed_view(state, realm, query, &reader.bundle) {
+        let build_view = || build_listed_view(state, realm, query, &reader.bundle);
+        // A takeover or release can delete the selected copy meanwhile.
+        let view = build_view().or_else(|error| match error.0.code {
+            ErrorCode::UnknownRealm => build_view().map_err(|it| it.adjust_for_known_realm(&realm)),
+            _ => Err(error),
+        });
+        match view {
             Ok(view) => views.extend(view.map(|view| state.encode_response(&realm, view).0)),
             Err(error) if error.0.code.is_retryable() => return Err(error),
             Err(_) => {}

@@ -60,9 +60,7 @@ impl ApiState {
             .by_name_hash
             .range((hash, RealmId::ZERO)..)
             .take_while(|(other, _)| *other == hash);
-        let is_member = |realm: &RealmId| {
-            self.ledgers.select_ledger(realm).is_some_and(|ledger| ledger.has_member(realm, person))
-        };
+        let is_member = |realm: &RealmId| self.ledgers.has_member(realm, person);
         matches
             .map(|(_, realm)| realm)
             .chain(&index.unnamed_realms)

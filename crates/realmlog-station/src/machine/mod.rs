@@ -443,9 +443,17 @@ impl StateMachine for Machine {
 
     fn install_snapshot(&mut self, directory: &Path) -> Result<(), StateMachineError> {
         self.check_snapshot(directory)?;
+        let mut heads = self.ledger.list_heads();
         self.ledger.install_checkpoint(directory).map_err(convert_storage_error)?;
         self.corruption = None;
-        self.load_state()
+        self.load_state()?;
+        // The snapshot covers their release.
+        heads.retain(|head| {
+            self.ledger.get_head(&head.realm).is_none()
+                && self.shared.state.read().incomplete_realms.contains_key(&head.realm)
+        });
+        heads.iter().for_each(|head| self.await_mirror(head));
+        Ok(())
     }
 
     fn move_state(&mut self, output_directory: &Path) -> Result<(), StateMachineError> {

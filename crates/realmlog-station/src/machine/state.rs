@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use realmlog_core::{ControlState, RealmState, VerifiedCheckpoint};
 use realmlog_ledger::{Ledger, LedgerError};
 use realmlog_protocol::{
@@ -298,6 +298,16 @@ pub(crate) struct SharedState {
     pub state: RwLock<StationState>,
     pub revocation_count: watch::Sender<u64>,
     pub mode: watch::Sender<Mode>,
+    pub releases: Mutex<Releases>,
+}
+
+/// The realms that this process has deleted from its governed ledger after a transfer. The leader's
+/// mirror has them by then, but a follower's may not.
+#[derive(Default)]
+pub(crate) struct Releases {
+    pub count: u64,
+    /// The commit count of each that has a member here, until the mirror reaches it.
+    pub awaited_commit_counts: BTreeMap<RealmId, u64>,
 }
 
 /// The rarely changing part of [`StationState`] to which background tasks react.
@@ -323,6 +333,7 @@ impl SharedState {
             state: RwLock::new(StationState::new(organization)),
             revocation_count: watch::Sender::default(),
             mode: watch::Sender::default(),
+            releases: Mutex::default(),
         }
     }
 

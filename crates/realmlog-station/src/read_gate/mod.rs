@@ -287,6 +287,23 @@ impl Node {
         self.ledgers.get_head(&realm).is_some_and(|head| self.compute_floor(&head) >= commit_count)
     }
 
+    /// Lists the realms that the station has released, and that the mirror has yet to replace.
+    fn list_unmirrored_releases(&self) -> Vec<RealmId> {
+        let counts = self.shared_state.releases.lock().awaited_commit_counts.clone();
+        let (mirrored, unmirrored): (Vec<_>, Vec<_>) = counts
+            .into_iter()
+            .partition(|(realm, count)| self.ledgers.mirror.get_commit_count(realm) >= *count);
+        for release in mirrored {
+            let counts = &mut self.shared_state.releases.lock().awaited_commit_counts;
+            counts.retain(|realm, count| (*realm, *count) != release);
+        }
+        // The governed ledger has a realm before its deletion, and after its return.
+        let is_lacking = |(realm, count): (RealmId, u64)| {
+            (self.ledgers.governed.get_commit_count(&realm) < count).then_some(realm)
+        };
+        unmirrored.into_iter().filter_map(is_lacking).collect()
+    }
+
     /// Fails while a list of realms could lack one that is being fetched again.
     fn check_list_readable(&self) -> Result<(), Rejection> {
         let state = self.read_gate.state.read();
@@ -349,17 +366,23 @@ impl Station {
         let is_recovering = node.read_state().recovery.is_some();
         is_recovering
             || !node.list_closed_realms().is_empty()
+            || !node.list_unmirrored_releases().is_empty()
             || !node.has_reached_all_floors(&node.read_gate.state.read())
     }
 
     /// Lists the realms that this node has served and of which it now lacks commits.
     pub fn list_realms_below_floor(&self) -> Vec<RealmId> {
+        let mut realms = self.node.list_unmirrored_releases();
         let state = self.node.read_gate.state.read();
-        let floors = state.floors.list_floors();
-        floors
-            .filter(|floor| !self.node.has_reached_floor(*floor))
-            .map(|(realm, ..)| realm)
-            .collect()
+        let floors =
+            state.floors.list_floors().filter(|floor| !self.node.has_reached_floor(*floor));
+        realms.extend(floors.map(|(realm, ..)| realm));
+        realms
+    }
+
+    /// Returns a count that rises before a realm with a member here leaves the governed ledger.
+    pub fn count_releases(&self) -> u64 {
+        self.node.shared_state.releases.lock().count
     }
 
     /// Returns whether this node serves every realm that it stores, has a floor for, or that a station
@@ -368,6 +391,7 @@ impl Station {
         let node = &self.node;
         let is_recovering = node.read_state().recovery.is_some();
         let has_closed_realm = !node.list_closed_realms().is_empty()
+            || !node.list_unmirrored_releases().is_empty()
             || (is_recovering && !self.list_unreadable_realms().is_empty());
         let state = node.read_gate.state.read();
         !has_closed_realm

@@ -138,6 +138,26 @@ async fn station_orders_no_transfer_that_a_retired_key_has_accepted() {
     expect_receipt(submit_transfer(&current).await);
 }
 
+/// A follower is in this state if it applies the release before it gets its leader's copy.
+#[tokio::test]
+async fn released_realm_is_lacking_while_the_mirror_has_no_copy() {
+    let cluster = Cluster::start(1).await;
+    let (node, (owner, head)) = (&cluster.nodes[0], cluster.create_realm().await);
+    let (station, peers) = (&node.station, Arc::<UnreachablePeers>::default());
+    station.set_peer_services(peers.clone());
+    let (keys, _target) = add_rotated_target(&cluster, &TestOrganization::new(1, &Arc::default()));
+    expect_receipt(node.submit_event(&build_transfer(&owner, &head, &keys)).await);
+    wait_for("complete floors", async || (!station.may_lack_realms()).then_some(())).await;
+
+    *peers.allows_release.lock().unwrap() = true;
+    let is_released = || node.ledgers.get_head(&head.realm).is_none();
+    wait_for("the release", async || is_released().then_some(())).await;
+
+    assert!(station.may_lack_realms() && !station.has_all_known_realms());
+    assert_eq!(station.list_realms_below_floor(), [head.realm]);
+    assert_eq!(station.count_releases(), 1);
+}
+
 #[tokio::test]
 async fn retired_key_makes_its_station_take_over_only_what_the_operator_has_accepted() {
     let cluster = Cluster::start(1).await;
