@@ -14,6 +14,8 @@
 | The client reads the event at that position | It needs `read`, and waits for a mirror |
 | The head names the generation's key epoch | Generations of 0.3.0 have none |
 
+My first version chose the generation before it had checked a new station, which is how a client learns of a recovery that a transfer has followed. `writes/committed_write_reported_unknown` caught that.
+
 **Test.** `test_delayed_receipt_of_a_lost_commit` in `sdk/behaviour`.
 
 **Cost.** One more request for a client's first write after a recovery. The SDKs of 0.3.0 keep the bug.

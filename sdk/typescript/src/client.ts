@@ -206,7 +206,7 @@ export class Client {
     const outcomes = await submitEvents(this.connection, station, [submission], performance.now());
     const { session } = this.#getWriter(submission.eventId);
     // Commit 0 has the same token in every generation.
-    const generation = await observeCertificates(session, outcomes);
+    const generation = await observeCertificates(session, station, outcomes);
     await session.acceptOutcome(submission, outcomes[0], station, generation);
     return this.getCircle(submission.eventId);
   }

@@ -21,7 +21,7 @@ export async function submitSigned(
 ): Promise<{ outcomes: Outcome[]; generation?: Generation }> {
   const { connection, generation: previous } = session;
   const outcomes = await submitEvents(connection, station, submissions, queueTime);
-  const generation = await observeCertificates(session, outcomes);
+  const generation = await observeCertificates(session, station, outcomes);
   if (isSameGeneration(generation, previous)) return { outcomes, generation };
   const firstCommit = generation?.first_commit ?? 0;
   const indexes = outcomes.flatMap((outcome, index) =>
@@ -30,7 +30,7 @@ export async function submitSigned(
   // The station returns the same position if it has kept the commit.
   const repeated = indexes.map((index) => submissions[index]);
   const newOutcomes = await submitEvents(connection, station, repeated, performance.now());
-  const current = await observeCertificates(session, newOutcomes);
+  const current = await observeCertificates(session, station, newOutcomes);
   for (const [repeatedIndex, index] of indexes.entries()) {
     const outcome = newOutcomes[repeatedIndex];
     if (outcome.type !== "committed") {
@@ -51,14 +51,21 @@ export async function submitSigned(
 /** Returns the generation that `session` knows after the certificates of `outcomes`. */
 export async function observeCertificates(
   session: RealmSession,
+  knownStation: string,
   outcomes: Outcome[],
 ): Promise<Generation | undefined> {
   let observedId: string | undefined;
   for (const [index, outcome] of outcomes.entries()) {
     if (outcome.type !== "committed") continue;
     const certificateId = outcome.certificate.station_certificate;
+    if (certificateId === observedId) continue;
     try {
-      if (certificateId !== observedId) await session.observeCertificate(certificateId);
+      const signer = await session.connection.getStation(certificateId);
+      // This reads the head after a transfer, which can follow a recovery.
+      if (signer.organization !== knownStation) {
+        await session.verifyCommit(outcome.header, outcome.certificate, knownStation);
+      }
+      await session.observeCertificate(certificateId);
       observedId = certificateId;
     } catch (error) {
       if (!(error instanceof RealmlogError)) throw error;

@@ -4,11 +4,13 @@
 //! then would give it the token of another event. A generation therefore counts only if the client
 //! knew it both before the request and after the receipt.
 
-use realmlog_protocol::{Generation, OrganizationId, Outcome, RealmId, Submission, reject};
+use realmlog_protocol::{
+    Generation, OrganizationId, Outcome, RealmId, Receipt, Submission, reject,
+};
 use tokio::time::Instant;
 
-use crate::Client;
 use crate::connection::Order;
+use crate::{Client, Result};
 
 impl Client {
     /// Submits the events of one realm, or one transaction. Returns their outcomes, and the
@@ -75,12 +77,27 @@ impl Client {
             let Outcome::Committed(receipt) = outcome else { continue };
             let certificate = receipt.certificate.station_certificate;
             if observed_certificate != Some(certificate) {
-                match self.observe_certificate(realm, certificate).await {
+                match self.observe_certifier(realm, station, receipt).await {
                     Ok(()) => observed_certificate = Some(certificate),
                     Err(error) => *outcome = Outcome::Unknown(error.to_rejection()),
                 }
             }
         }
         (outcomes, self.get_generation(realm))
+    }
+
+    async fn observe_certifier(
+        &self,
+        realm: RealmId,
+        known_station: OrganizationId,
+        Receipt { header, certificate, .. }: &Receipt,
+    ) -> Result<()> {
+        let id = certificate.station_certificate;
+        let signer = self.connection.get_station_authority(id).await?.organization;
+        // This reads the head after a transfer, which can follow a recovery of the former station.
+        if signer != known_station && header.realm == realm {
+            Box::pin(self.verify_commit(header, certificate, known_station)).await?;
+        }
+        self.observe_certificate(realm, id).await
     }
 }

@@ -195,7 +195,7 @@ class Client:
         outcomes = await submit_events(self.connection, station, [submission], time.monotonic())
         session, _ = self._get_realm(submission.event_id)
         # Commit 0 has the same token in every generation.
-        generation = await observe_certificates(session, outcomes)
+        generation = await observe_certificates(session, station, outcomes)
         await session.accept_outcome(submission, outcomes[0], station, generation)
         return self.get_circle(submission.event_id)
 

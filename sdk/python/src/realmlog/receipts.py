@@ -20,7 +20,7 @@ async def submit_signed(
     """Return the outcomes, and the generation of the unverified receipts among them."""
     previous = session.generation
     outcomes = await submit_events(session.connection, station, submissions, queue_time)
-    generation = await observe_certificates(session, outcomes)
+    generation = await observe_certificates(session, station, outcomes)
     if generation == previous:
         return outcomes, generation
     indexes = [
@@ -32,7 +32,7 @@ async def submit_signed(
     # The station returns the same position if it has kept the commit.
     repeated = [submissions[index] for index in indexes]
     new_outcomes = await submit_events(session.connection, station, repeated, time.monotonic())
-    current = await observe_certificates(session, new_outcomes)
+    current = await observe_certificates(session, station, new_outcomes)
     for index, outcome in zip(indexes, new_outcomes, strict=True):
         if isinstance(outcome, Failure):
             outcomes[index] = Failure("unknown", outcome.error)
@@ -46,16 +46,22 @@ async def submit_signed(
 
 
 async def observe_certificates(
-    session: RealmSession, outcomes: list[Fields | Failure]
+    session: RealmSession, known_station: str, outcomes: list[Fields | Failure]
 ) -> Generation:
     """Return the generation that `session` knows after the certificates of `outcomes`."""
     observed_id = None
     for index, outcome in enumerate(outcomes):
         if isinstance(outcome, Failure):
             continue
-        certificate_id = get_first_receipt(outcome)["certificate"]["station_certificate"]
+        receipt = get_first_receipt(outcome)
+        certificate_id = receipt["certificate"]["station_certificate"]
         try:
             if certificate_id != observed_id:
+                signer = await session.connection.get_station(certificate_id)
+                # This reads the head after a transfer, which can follow a recovery.
+                if signer.organization != known_station:
+                    header, certificate = receipt["header"], receipt["certificate"]
+                    await session.verify_commit(header, certificate, known_station)
                 await session.observe_certificate(certificate_id)
                 observed_id = certificate_id
         except RealmlogError as error:
