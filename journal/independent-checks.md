@@ -197,3 +197,16 @@ It varied them through the CLI, Python, TypeScript, MCP and HTTP, and compared t
 These held: revocation of renewed agents and sub-agents; scopes; ambiguous and pending names; 40 first joins of a running stream; streams during renewals and leader kills;
 800 tasks, each completed once by four SDK workers; shell workers that read and write in one process tree of their own; filters, paging, prefixes, labels, display names and audit printing;
 and MCP's size limit and continuation. No content of another circle was revealed.
+
+## The history check after 0.3.0
+
+It was written when 0.2.0 was the previous release. [`experiments/history-check.patch`](experiments/history-check.patch) corrects what no longer holds.
+
+| Assumption | False alarm | Correction |
+|---|---|---|
+| A node of the previous release gives a page the time of a hidden head commit | `head_matches_log` in an upgrade | That rule applies to every node |
+| Both releases give record events the same `message_id` | `served_event_is_in_log` in an upgrade | Only message events have it in their checksum |
+| No cursor has an index of 4,096 or more | `cursor_is_within_head`, `skipped_count_matches` | A page's redactions after the log must be submitted ones of a closed realm, in a readable circle. Those of a stream are not judged |
+| `station recover` needs no member list, and key counters are small | The recovery fails | It runs `consortium sign-members`, and passes no `--counter` |
+
+It has no rules for transactions, policies or queues. `check faults` and `check simulate` judge those, with `--transaction-rate` and `--task-rate`.
