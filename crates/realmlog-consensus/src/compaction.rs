@@ -121,6 +121,9 @@ pub(crate) async fn compact_log(replica: &Replica) -> io::Result<()> {
     replica.wal.rotate_segment().await?;
     write_checkpoint(replica).await?;
     purge_below(replica, u64::MAX, PURGE_TIMEOUT).await;
+    if replica.is_halted() {
+        return Err(io::Error::other("the replica halted before it purged its log"));
+    }
     replica.wal.sync().await
 }
 
