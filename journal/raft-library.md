@@ -60,3 +60,15 @@ The gain is per round, so it falls when a saturated disk makes rounds fewer.
 | 313 (on tmpfs), 414, 528, 1,163, 1,688 | 3.4 to 7.8 | 1.044, 1.044, 1.038, 1.054, 1.050 |
 
 The log's thread is now the largest part, with 12% of the nodes' CPU, mostly in the kernel.
+
+## Fewer writes: not merged
+
+[This patch](experiments/raft-fewer-writes.patch) has three commits. They were measured only together, each time against a build that also lacked one or two unrelated commits, and no run passed its limits.
+
+| Changes | Deliveries per CPU-second | Steal time, cores |
+|---|---|---|
+| A standby gets its entries every 500 ms instead of 200. The witness's commit position is written only before an apply, and the marker is renamed with `renameat` | 1.000, 0.982 | 0.8, 2.2 |
+| The same, and hedging waits for three times the fastest of the last eight commits | 1.046, 0.988 | 6.6, 7.5 |
+
+No gain shows above the noise, and `sparse.toml` at the small size passes without them. The third is worth a measurement on a saturated disk:
+once every commit takes over 10 ms, hedging makes both followers write every round. The first two passed the crate's tests and four fault seeds. The third has only been compiled, without its unit test.
