@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join_all, try_join3};
 use realmlog_protocol::{CircleId, ErrorCode, ExpectedVersion, RealmId};
 use serde::Serialize;
 use tokio::time::Instant;
@@ -79,8 +80,8 @@ impl Client {
     }
 
     /// Claims up to `limit` of the oldest free records whose key starts with `prefix`, without
-    /// listing the rest. The result is empty only if none is free at the station's head, or none has
-    /// become free within the timeout.
+    /// listing the rest. The result is empty if, until the timeout, each task at the station's head is
+    /// held, delayed, dead, or has just been proposed to another worker.
     pub async fn claim_tasks(
         &self,
         realm: RealmId,
@@ -97,7 +98,13 @@ impl Client {
         };
         loop {
             query.min_commit = self.get_min_commit(realm);
-            let page = self.fetch_task_page(realm, circle, "free-tasks", &query).await?;
+            // A client's first claim needs the circle's secret and the station's clock too.
+            let (page, ..) = try_join3(
+                self.fetch_task_page(realm, circle, "free-tasks", &query),
+                self.hash_record_key(realm, circle, "").map(Ok),
+                self.synchronize_realm_clock(realm).map(Ok),
+            )
+            .await?;
             query.lost_count = Some(page.records.len());
             if !page.records.is_empty() {
                 let tasks = self.claim_candidates(realm, circle, page.records, options).await?;

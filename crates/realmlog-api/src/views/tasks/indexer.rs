@@ -3,7 +3,8 @@
 //! The state orders the records by version without their keys. A key is in the put's body, so the
 //! puts are read oldest first, and only until the queue has enough free tasks.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 
 use realmlog_client::BodyStatus;
 use realmlog_ledger::{EntryAccess, EntryRequest, LedgerKind};
@@ -23,8 +24,9 @@ const MIN_STEP_PUTS: usize = 64;
 #[derive(Default)]
 pub(super) struct QueueIndexer {
     pub queue: Queue,
-    /// The puts whose keys are not read yet, oldest first. All are newer than the tasks of `queue`.
-    unread_puts: VecDeque<(u64, RecordKey)>,
+    /// The puts whose keys are not read yet. All are newer than the tasks of `queue`. A heap spares the
+    /// first claim a sort of the whole circle.
+    unread_puts: BinaryHeap<Reverse<(u64, RecordKey)>>,
     step_puts: usize,
     /// The first entry that the index does not reflect.
     next_entry: Cursor,
@@ -62,8 +64,7 @@ impl QueueIndexer {
         })?;
         let Some((head, records)) = snapshot else { return Ok(()) };
         let mut puts = Vec::with_capacity(records.len());
-        puts.extend(records.iter().map(|(key, record)| (record.version, *key)));
-        puts.sort_unstable_by_key(|(version, _)| *version);
+        puts.extend(records.iter().map(|(key, record)| Reverse((record.version, *key))));
         *self = Self {
             unread_puts: puts.into(),
             next_entry: Cursor { commit_number: head.commit_number + 1, entry_index: 0 },
@@ -89,7 +90,7 @@ impl QueueIndexer {
             match entry.entry.event.action {
                 Action::RecordPut { key, .. } => {
                     self.queue.remove_task(&key);
-                    self.unread_puts.push_back((entry.position.to_record_version(), key));
+                    self.unread_puts.push(Reverse((entry.position.to_record_version(), key)));
                 }
                 Action::RecordDelete { key, .. } => _ = self.queue.remove_task(&key),
                 ref action => {
@@ -116,38 +117,45 @@ impl QueueIndexer {
         prefix: &str,
     ) -> Result<bool> {
         self.step_puts = self.step_puts.clamp(MIN_STEP_PUTS, STEP_ENTRIES);
-        let mut puts = Vec::from_iter(self.unread_puts.iter().take(self.step_puts).copied());
-        let step_length = puts.len();
-        source.read_state(|state| {
-            puts.retain(|(version, key)| {
-                state.get_record(circle, *key).is_some_and(|it| it.version == *version)
-            });
-            Ok(())
-        })?;
-        let positions =
-            Vec::from_iter(puts.iter().map(|(version, _)| Cursor::from_record_version(*version)));
-        let (mut read_count, mut has_match, mut has_bodies) = (0, false, true);
-        let entries = source.ledger.read_entries(&source.realm, &positions, MAX_PAGE_BYTES)?;
-        for (entry, &(version, key)) in entries.iter().zip(&puts) {
-            let body = source.decode_body(entry)?;
-            has_bodies = body.status != BodyStatus::Unavailable;
-            if !has_bodies {
-                break;
-            }
-            if body.key.is_some_and(|text| text.starts_with(prefix)) {
-                self.queue.insert_task(key, version, 0);
-                has_match = true;
-            }
-            read_count += 1;
-        }
-        let first_unread = puts.get(read_count);
-        let done_count = first_unread
-            .map_or(step_length, |first| self.unread_puts.partition_point(|put| put.0 < first.0));
-        self.unread_puts.drain(..done_count);
+        let oldest_puts = std::iter::from_fn(|| self.unread_puts.pop()).take(self.step_puts);
+        let mut puts = VecDeque::from_iter(oldest_puts.map(|put| put.0));
+        let free_count = self.queue.count_free_tasks();
+        let result = queue_puts(source, circle, prefix, &mut puts, &mut self.queue);
+        self.unread_puts.extend(puts.into_iter().map(Reverse));
         if self.unread_puts.capacity() > 4 * self.unread_puts.len() + STEP_ENTRIES {
             self.unread_puts.shrink_to_fit();
         }
+        let has_match = self.queue.count_free_tasks() > free_count;
         self.step_puts = if has_match { MIN_STEP_PUTS } else { 2 * self.step_puts };
-        Ok(has_bodies)
+        result
     }
+}
+
+/// Leaves in `puts` the current ones that it has not read, also after an error.
+fn queue_puts(
+    source: &RealmSource<'_>,
+    circle: CircleId,
+    prefix: &str,
+    puts: &mut VecDeque<(u64, RecordKey)>,
+    queue: &mut Queue,
+) -> Result<bool> {
+    source.read_state(|state| {
+        puts.retain(|(version, key)| {
+            state.get_record(circle, *key).is_some_and(|it| it.version == *version)
+        });
+        Ok(())
+    })?;
+    let positions =
+        Vec::from_iter(puts.iter().map(|(version, _)| Cursor::from_record_version(*version)));
+    for entry in source.ledger.read_entries(&source.realm, &positions, MAX_PAGE_BYTES)? {
+        let body = source.decode_body(&entry)?;
+        if body.status == BodyStatus::Unavailable {
+            return Ok(false);
+        }
+        let (version, key) = puts.pop_front().expect("each entry is one of the puts");
+        if body.key.is_some_and(|text| text.starts_with(prefix)) {
+            queue.insert_task(key, version, 0);
+        }
+    }
+    Ok(true)
 }
