@@ -27,6 +27,12 @@ function isLost(error: unknown): boolean {
   return hasCode(error, "version_conflict") || hasCode(error, "record_held");
 }
 
+function checkDuration(durationMs: number): void {
+  if (Number.isFinite(durationMs) && durationMs >= 0) return;
+  const message = `the hold or delay is ${durationMs}, expected a finite number of at least 0`;
+  throw new RealmlogError("invalid_request", message);
+}
+
 function buildOperation(action: TaskAction, task: Task, durationMs?: number): Operation {
   const { key, version, attempt_count, is_last_attempt } = task;
   return { action, key, version, attempt_count, is_last_attempt, durationMs };
@@ -48,6 +54,7 @@ export async function changeTask(
   task: Task,
   durationMs?: number,
 ): Promise<boolean> {
+  checkDuration(durationMs ?? 0);
   const time = action === "task.release" ? null : await committer.writer.session.getRealmTime();
   try {
     await committer.commitOperations(buildOperation(action, task, durationMs));
@@ -65,8 +72,12 @@ export async function claimFreeTasks(
   limit: number,
   options: ClaimOptions,
 ): Promise<Task[]> {
-  if (!Number.isFinite(options.holdMs)) {
-    throw new RealmlogError("invalid_request", `holdMs is ${options.holdMs}, expected a number`);
+  checkDuration(options.holdMs);
+  if (!((options.maxAttempts ?? DEFAULT_MAX_ATTEMPTS) >= 1)) {
+    throw new RealmlogError(
+      "invalid_request",
+      `maxAttempts is ${options.maxAttempts}, expected at least 1`,
+    );
   }
   const deadline = performance.now() + (options.timeoutMs ?? 0);
   const query: Query = { prefix, limit };

@@ -91,6 +91,9 @@ impl Client {
         options: impl Into<ClaimOptions>,
     ) -> Result<Vec<Task>> {
         let (options, start_time, mut has_station_head) = (options.into(), Instant::now(), false);
+        if options.max_attempts == 0 {
+            return Err(ClientError::InvalidInput("max_attempts is 0, expected at least 1".into()));
+        }
         let mut query = FreeTaskQuery {
             prefix: Some(prefix.to_owned()),
             limit: Some(limit),

@@ -198,9 +198,17 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
 }
 
 async fn print_value(access: &RecordAccess<'_>, key: &str, session: &Session) -> Result<()> {
-    let (view, value) = require_value(key, access.get_record(key).await?)?;
-    if session.output.json || io::stdout().is_terminal() {
-        return session.output.print(&view, format_content(&view.value, view.body_status));
+    let is_formatted = session.output.json || io::stdout().is_terminal();
+    let print_view = |view: &RecordView| {
+        session.output.print(view, format_content(&view.value, view.body_status))
+    };
+    let (view, value) = match access.get_record(key).await? {
+        // An erased value leaves the author and the digest.
+        Some(view) if is_formatted && view.is_immutable() => return print_view(&view),
+        view => require_value(key, view)?,
+    };
+    if is_formatted {
+        return print_view(&view);
     }
     crate::standard_output::write_bytes(value.to_vec())
 }

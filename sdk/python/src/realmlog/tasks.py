@@ -1,6 +1,7 @@
 """Queues: the records of a prefix, which workers claim oldest first."""
 
 import asyncio
+import math
 import time
 from collections.abc import Sequence
 from dataclasses import replace
@@ -16,6 +17,12 @@ from .types import CommittedTransaction, Record, Task
 
 DEFAULT_MAX_ATTEMPTS = 10
 LOST_CLAIM_CODES = ("version_conflict", "record_held")
+
+
+def check_duration(duration: float) -> None:
+    if not 0 <= duration < math.inf:
+        message = f"the hold or delay is {duration}, expected a finite number of at least 0"
+        raise RealmlogError("invalid_request", message)
 
 
 def build_task_operation(name: str, task: Task, duration: float | None) -> BodilessAction:
@@ -42,6 +49,7 @@ async def fetch_task_page(committer: Committer, route: str, **query: object) -> 
 
 async def change_task(committer: Committer, name: str, task: Task, duration: float | None) -> bool:
     """Commit `task.NAME`, and return `False` if another write or claim has come first."""
+    check_duration(duration or 0)
     hold_until = None
     if name != "release" and duration is not None:
         hold_until = await committer.session.get_realm_time() + round(duration * 1000)
@@ -58,6 +66,11 @@ async def change_task(committer: Committer, name: str, task: Task, duration: flo
 async def claim_free_tasks(
     committer: Committer, prefix: str, limit: int, hold: float, max_attempts: int, timeout: float
 ) -> list[Task]:
+    check_duration(hold)
+    if max_attempts < 1:
+        raise RealmlogError(
+            "invalid_request", f"max_attempts is {max_attempts}, expected at least 1"
+        )
     deadline, has_station_head = time.monotonic() + timeout, False
     query: Fields = {"prefix": prefix, "limit": limit}
     while True:

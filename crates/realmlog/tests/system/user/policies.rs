@@ -72,6 +72,11 @@ async fn erasure_of_an_immutable_value_keeps_its_digest_in_each_organization() {
     let before = alice.get_record(realm, tasks, "order").await.unwrap().unwrap();
     bob.wait_for_commit(realm, head.commit_number).await.unwrap();
     assert_eq!(cli.run_json("record erase shared/tasks order").await["erased_count"], 2);
+    let erased = cli.run_json("record get shared/tasks order").await;
+    assert_eq!(
+        (&erased["body_status"], &erased["body_digest"]),
+        (&json!("redacted"), &json!(before.body_digest))
+    );
     for reader in [alice, bob] {
         reader.get_station_head(realm).await.unwrap();
         let record = reader.get_record(realm, tasks, "order").await.unwrap().unwrap();
