@@ -25,6 +25,31 @@ frame or a whole response.
 | Finding the oldest | The node sorts the circle's versions from the state, and reads keys lazily, oldest first | The key index of listings: it reads every body first |
 | Workers at several nodes | Each lost claim widens the node's window by 8 and each proposal narrows it by 1; the start is `window × u²` | Proposals by the station: a new peer call on each claim, and bodies from another organization. Stripes per node: unowned stripes need stealing, which collides again |
 
+## Measurements
+
+`bench queue` on `93994833`, an idle 32-core AMD EPYC, three runs each unless noted. No run had a violation.
+
+| Pending | Workers | Tasks per call | Tasks/s | First claim, slowest organization | Overtaking p99, maximum |
+|---|---|---|---|---|---|
+| 200,000 | 100 | 8 | 7,179, 6,920, 7,128 | 58, 73, 58 ms | 2,551, 3,043 |
+| 50,000 | 100 | 1 | 2,835, 2,749, 2,820 | 40, 38, 40 ms | 408, 509 |
+| 50,000 | 400 | 1 | 4,920, 5,086 (two runs) | 36, 44 ms | 1,263, 1,502 |
+
+| One process at the station, 200,000 pending, one run | First claim | 1 worker | 100 workers |
+|---|---|---|---|
+| Python | 36 ms | 156 tasks/s, formerly 43 | 1,084 tasks/s |
+| TypeScript | 42 ms | 143 tasks/s | 1,073 tasks/s |
+
+A heap in place of the sort, together with fetching the circle's secret and the station's clock beside the proposal, took the first claim at
+200,000 pending from 67, 56 and 67 ms to 53, 53 and 69 ms, in alternate runs. The rate fell by 2%, from 7,078–7,221 to 6,968–7,065.
+The two changes were not timed separately.
+
+Both targets are missed: 50 ms, and 10,000 tasks/s. A task is four events and seven writes of the state map, and its worker waits for a read and
+two commits. During the drain, four threads with a process's own name used 83% to 100% of a core, probably the three leaders' event loops and one more.
+No apply thread exceeded 42%, and no read thread 15%, so neither the reducer nor the queue's index sets the limit. The profile of those
+threads is flat: `memmove` 10%, signing 4%. The next step is to identify them and count their requests and wakeups per task. A completion
+that also claims the next task would save a commit per task.
+
 ## Wrong guesses
 
 - "Old programs do not meet policies." Any member can create an immutable record that looks like a task, and `claim_records` ended on its
