@@ -33,6 +33,9 @@ Two federations at the same time, against the previous build, on a machine that 
 The limit became 90 ms because 30 ms more at p99 is all that 100 organizations on many machines have to spare, and the intake takes 16 ms of it.
 In the first run most events were older than 110 ms at their commit, so almost nothing was held. That is the rule's cost: an overloaded station gets no help from it.
 
+At a fiftieth of the rate, where few commits can share a publication, delivery p50 rose from 101 to 128 ms. At 11 events/s it was 60 and 61 ms.
+[A patch](experiments/hold-from-last-publication.patch) counts the hold from the last publication instead, so that a commit after a pause leaves at once. It has passed only its unit tests.
+
 ## Not built
 
 | Option | Why |
