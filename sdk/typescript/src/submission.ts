@@ -246,6 +246,7 @@ class Attempts {
   #backoff: Backoff;
   #failure?: RealmlogError;
   #successCount = 0;
+  #isCopying = false;
 
   constructor(
     readonly connection: Connection,
@@ -263,7 +264,9 @@ class Attempts {
     if (this.#failure) {
       await this.#backoff.wait();
       isProbe = await window.waitForRetry(this.#successCount, this.#backoff.deadline);
-      if (!isProbe && performance.now() >= this.#backoff.deadline) throw this.#failure;
+      // The wait grows with the copy's duration, and can exceed `retryTimeoutMs`.
+      if (this.#isCopying) this.#backoff.restartTimeout();
+      else if (!isProbe && performance.now() >= this.#backoff.deadline) throw this.#failure;
     }
     await window.reserveSpace(byteCount);
     try {
@@ -284,8 +287,9 @@ class Attempts {
     const outcomes = await submitOnce(this.connection, chunk);
     for (const [index, outcome] of outcomes.entries()) {
       chunk[index].wasUnknown ||= outcome.type === "unknown";
-      if (isTransferCopying(chunk[index], outcome)) this.#backoff.restartTimeout();
     }
+    this.#isCopying = outcomes.some((outcome, index) => isTransferCopying(chunk[index], outcome));
+    if (this.#isCopying) this.#backoff.restartTimeout();
     const failures = outcomes.filter((outcome) => outcome.type !== "committed");
     const errors = failures.filter(needsRetry).map((failure) => failure.error);
     if (errors.length === chunk.length) this.connection.preferNextNode(nodeIndex);

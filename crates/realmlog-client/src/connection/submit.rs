@@ -92,9 +92,15 @@ impl Connection {
         let mut first_attempt_time = queue_time;
         // The events of the request to repeat, if it must not be split.
         let mut retry_count = 0;
+        let mut is_copying = false;
         let failure = loop {
             let Some(&first_index) = pending.front() else { break None };
-            if let Some(outcome) = outcomes[first_index].as_ref().filter(|_| attempts.has_failed())
+            if std::mem::take(&mut is_copying) {
+                // This wait grows with the copy's duration, and can exceed `retry_timeout`.
+                attempts.wait_for_retry().await;
+                first_attempt_time = Instant::now();
+            } else if let Some(outcome) =
+                outcomes[first_index].as_ref().filter(|_| attempts.has_failed())
             {
                 let limit = match station.is_none() && is_unknown_realm(outcome) {
                     true => transport.retry_timeout.min(UNKNOWN_REALM_TIMEOUT),
@@ -142,9 +148,7 @@ impl Connection {
                     true => order == Order::Kept && !retried.is_empty(),
                     false => needs_retry(&outcome),
                 };
-                if is_transfer_copying(&submissions[index].event.action, &outcome) {
-                    first_attempt_time = Instant::now();
-                }
+                is_copying |= is_transfer_copying(&submissions[index].event.action, &outcome);
                 retried.extend(must_repeat.then_some(index));
                 outcomes[index] = Some(match earlier {
                     Some(earlier) => {

@@ -264,6 +264,7 @@ class Attempts:
         self._backoff = connection.start_backoff()
         self._failure: RealmlogError | None = None
         self._success_count = 0
+        self._is_copying = False
 
     async def submit_chunk(self, chunk: list[Submission]) -> list[Fields | Failure]:
         """Raise the reason if it is too late to send `chunk`."""
@@ -273,8 +274,11 @@ class Attempts:
                 await self._backoff.wait()
                 if await window.wait_for_retry(self._success_count, self._backoff.deadline):
                     stack.callback(window.end_probe)
-                elif time.monotonic() >= self._backoff.deadline:
+                elif time.monotonic() >= self._backoff.deadline and not self._is_copying:
                     raise self._failure
+                # The wait grows with the copy's duration, and can exceed `retry_timeout`.
+                if self._is_copying:
+                    self._backoff.restart_timeout()
             await window.reserve_space(byte_count)
             stack.callback(window.release_space, byte_count)
             if not self._failure:
@@ -289,8 +293,9 @@ class Attempts:
         outcomes = await submit_once(self._connection, chunk)
         for submission, outcome in zip(chunk, outcomes, strict=True):
             submission.was_unknown |= isinstance(outcome, Failure) and outcome.status == "unknown"
-            if is_transfer_copying(submission, outcome):
-                self._backoff.restart_timeout()
+        self._is_copying = any(map(is_transfer_copying, chunk, outcomes))
+        if self._is_copying:
+            self._backoff.restart_timeout()
         failures = [outcome for outcome in outcomes if isinstance(outcome, Failure)]
         errors = [failure.error for failure in failures if needs_retry(failure)]
         if len(errors) == len(chunk):
