@@ -38,7 +38,7 @@ and by reading when it was unknown, was shortened later, or the fetch took longe
 | Ask the new station at the release | Still a prediction: its operator can shorten the period afterwards |
 | The new station holds the bodies until they are fetched | Extends their expiry |
 | Let the second copy exceed `disk_budget` | Breaks the budget, and refuses other realms' writes meanwhile |
-| Move the bodies piece by piece | Would also end the stall. Not built: each node must erase its replicated copy separately, which scrubs, snapshots and backups must accept |
+| Move the bodies piece by piece | Would also end the stall. Not built: each node must erase its replicated copy separately, which scrubs, snapshots and backups must accept. Reads of the governed copy must not report those bodies as `gone`, and a realm that returns before the release must not reuse it |
 | Delete first if the new station confirms that it has never had retention | Built in 6335f434 and reverted. It deletes the only other copy on a peer's unverified word, and loses messages if that station is then lost, turns retention on or transfers the realm on |
 | **Never delete first, and copy missing bodies from the governed ledger before the release** | No prediction. A full former station now stalls whatever the retention (`full_former_station`), where it used to fetch the realm again |
 
