@@ -21,6 +21,7 @@ Each note records one design decision: the problem, the options with their numbe
 
 ## Station and replication
 
+- [The `Sequencer`, fewer Raft rounds and cheap repeats](sequencer.md)
 - [The station's threads, queues and log bytes](station-pipeline.md)
 - [Station cycles: pacing, fairness and apply](station-cycles.md)
 - [A saturated station](station-throughput.md)

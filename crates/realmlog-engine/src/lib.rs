@@ -14,3 +14,4 @@ pub mod index_set;
 pub mod mirror_intake;
 pub mod pacer;
 pub mod publisher;
+pub mod sequencer;

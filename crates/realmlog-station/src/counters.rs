@@ -3,6 +3,7 @@
 use std::mem::discriminant;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use realmlog_engine::sequencer::SequencerCounters;
 use realmlog_protocol::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +12,9 @@ pub(crate) struct Counter(AtomicU64);
 
 impl Counter {
     pub fn add(&self, count: usize) {
-        self.0.fetch_add(count as u64, Ordering::Relaxed);
+        if count > 0 {
+            self.0.fetch_add(count as u64, Ordering::Relaxed);
+        }
     }
 }
 
@@ -63,6 +66,8 @@ define_counters! {
     events_retried,
     /// Receipts returned for an earlier copy of an event.
     originals_found,
+    /// Those of `originals_found` that were still in memory.
+    receipts_reused,
     /// Events that this replica applied in its own realms.
     events_committed,
     /// Commits that this replica built in its own realms.
@@ -84,6 +89,16 @@ define_counters! {
 }
 
 impl Counters {
+    pub fn add_sequencer_counters(&self, increase: SequencerCounters) {
+        self.events_queued.add(increase.events_queued);
+        self.events_shed.add(increase.events_shed);
+        self.signed_events_queued.add(increase.signed_events_queued);
+        self.events_isolated.add(increase.events_isolated);
+        self.events_retried.add(increase.events_retried);
+        self.cycles.add(increase.cycles);
+        self.overlapped_cycles.add(increase.overlapped_cycles);
+    }
+
     /// Counts the answers to one client request.
     pub fn record_outcomes(&self, outcomes: &[Outcome]) {
         for run in outcomes.chunk_by(|left, right| discriminant(left) == discriminant(right)) {

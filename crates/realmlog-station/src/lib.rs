@@ -3,9 +3,9 @@
 //! A submission passes through these modules in order:
 //!
 //! 1. `submission` takes it on any node and hands it to the Raft leader.
-//! 2. `scheduling` queues it fairly and groups requests into cycles.
-//! 3. `pipeline` runs each cycle: read barrier, signature checks and admission, then forwarding to
-//!    the realm's station or one Raft proposal, and last the receipts.
+//! 2. The engine's `Sequencer` queues it fairly and groups requests into cycles.
+//! 3. `pipeline` drives that machine and runs each cycle's stages: signature checks and admission,
+//!    then forwarding to the realm's station or one Raft proposal, and last the receipts.
 //! 4. `machine` applies the proposal on every replica.
 //!
 //! `control` handles grants and revocations, and `maintenance` keys, transfers and recovery.
@@ -14,6 +14,7 @@
 
 mod archive_lease;
 mod archiving;
+mod budget;
 mod catch_up_check;
 mod config;
 mod control;
@@ -32,7 +33,6 @@ mod pipeline;
 mod preserved_files;
 mod read_gate;
 mod replication;
-mod scheduling;
 mod standby_room;
 mod station;
 mod status;
@@ -45,8 +45,9 @@ pub use counters::StationCounters;
 pub use keys::StationKeys;
 pub use maintenance::{Reopening, TransferFault};
 pub use peers::{PeerCall, PeerServices};
+pub use pipeline::encode_outcomes;
 pub use realmlog_archive::Annotation;
-pub use scheduling::{ClientId, encode_outcomes};
+pub use realmlog_engine::sequencer::ClientId;
 pub use station::{Station, StationParts};
 pub use status::{
     AdoptionStatus, ClosedRealm, ClosedRealmState, MissingBodies, RecoveryStatus, StationStatus,

@@ -4,22 +4,23 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
 use parking_lot::RwLockReadGuard;
-use realmlog_consensus::{Consensus, Proposer};
+use realmlog_consensus::{Clock, Consensus, Proposer};
 use realmlog_core::EvidenceCache;
+use realmlog_engine::sequencer::Sender;
 use realmlog_ledger::Ledgers;
 use realmlog_protocol::{EvidenceId, OrganizationId, Rejection, reject, require};
+use realmlog_store::disk::{Disk, DiskShares};
 use realmlog_transport::{NodeId, Transport};
 
+use crate::budget::Budget;
 use crate::control::{ControlLimits, Notices};
 use crate::counters::Counters;
 use crate::generations::Generations;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
-use crate::pipeline::{MessageRegistry, ResponsePool, UndecidedEvents};
+use crate::pipeline::{Inbox, RemovalPacer};
 use crate::read_gate::ReadGate;
-use crate::replication::DeferredProposals;
-use crate::scheduling::{Budget, SendWindows, Sender, WorkQueue};
 use crate::workers::Workers;
 use crate::{PeerServices, StationConfig};
 
@@ -27,6 +28,8 @@ pub(crate) struct Node {
     pub config: StationConfig,
     pub organization: OrganizationId,
     pub shared_state: Arc<SharedState>,
+    pub clock: Clock,
+    pub disk: Disk,
     pub consensus: Consensus,
     pub proposer: Proposer<Machine>,
     pub transport: Transport,
@@ -34,21 +37,15 @@ pub(crate) struct Node {
     pub evidence: Arc<EvidenceCache>,
     pub keys: KeyRing,
     pub peers: OnceLock<Arc<dyn PeerServices>>,
-    pub queue: WorkQueue,
+    pub inbox: Inbox,
     pub workers: Workers,
     /// Runs what must neither wait for `workers` nor occupy them: control events and suspects.
     pub auxiliary_workers: Workers,
-    pub deferred_proposals: DeferredProposals,
-    pub response_pool: ResponsePool,
+    pub removal_pacer: RemovalPacer,
     /// What the events of each other organization have added to a nearly full disk.
-    pub disk_shares: realmlog_store::disk::DiskShares<OrganizationId>,
-    pub send_windows: SendWindows,
-    /// Bounds the events that wait for each unreachable station, so that it delays no other.
-    pub retry_budget: Arc<Budget<OrganizationId>>,
+    pub disk_shares: DiskShares<OrganizationId>,
     /// Bounds the requests that this follower has handed to its leader.
     pub follower_budget: Arc<Budget<Sender>>,
-    pub undecided_events: UndecidedEvents,
-    pub proposed_messages: MessageRegistry,
     pub control_limits: ControlLimits,
     pub notices: Notices,
     pub maintenance: Maintenance,

@@ -1,16 +1,12 @@
 //! Proposes commands together with the evidence that the replicated state still lacks.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use foldhash::HashSet;
-use parking_lot::Mutex;
 use realmlog_consensus::{PendingProposal, Priority};
 use realmlog_ledger::{EvidenceClosure, Ledgers};
 use realmlog_protocol::limits::{MAX_CHAIN_LENGTH, MAX_ROOT_GENERATION};
-use realmlog_protocol::{EvidenceId, EvidenceObject, Rejection, require};
+use realmlog_protocol::{EvidenceId, EvidenceObject, Rejection, reject, require};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
 
 use crate::errors::{convert_consensus_error, convert_ledger_error};
 use crate::machine::{Applied, Command, EntryWithBody, GroupedEntries, Proposal, ProposalContext};
@@ -23,12 +19,12 @@ const MAX_EVIDENCE_BYTES_PER_PROPOSAL: usize = 1 << 20;
 const MAX_NEW_OBJECTS_PER_EVENT_ID: usize = MAX_ROOT_GENERATION as usize + 1 + 2 * MAX_CHAIN_LENGTH;
 
 const MAX_DEFERRED_BYTES: usize = 32 << 10;
-/// How long a deferred proposal waits for a cycle once the tick has opened.
-const CYCLE_START_TIMEOUT: Duration = Duration::from_millis(8);
 
-/// Payloads that wait for the next proposal. Each caller holds a share of a bounded budget.
-pub(crate) type DeferredProposals =
-    Mutex<Vec<(Bytes, oneshot::Sender<PendingProposal<Result<Applied, Rejection>>>)>>;
+/// A proposal that waits for the next cycle's Raft round.
+pub(crate) struct DeferredCommand {
+    payload: Bytes,
+    result_sender: oneshot::Sender<PendingProposal<Result<Applied, Rejection>>>,
+}
 
 /// Gathers evidence that is not yet in the governed ledger, dependencies first and each object once.
 #[derive(Default)]
@@ -200,7 +196,6 @@ impl Node {
         entries: GroupedEntries,
         priority: Priority,
     ) -> Result<Applied, Rejection> {
-        self.submit_deferred_proposals();
         let (sender, receiver) = oneshot::channel();
         let early_result = (!entries.is_empty()).then_some(sender);
         let result =
@@ -217,35 +212,27 @@ impl Node {
         &self,
         proposal: Proposal,
     ) -> Result<Applied, Rejection> {
-        let ticker = self.transport.ticker();
-        if !ticker.is_paced()
+        if !self.transport.ticker().is_paced()
             || !self.has_base_machine_version()?
             || !proposal.large_closure_roots.is_empty()
             || borsh::object_length(&proposal).is_ok_and(|length| length > MAX_DEFERRED_BYTES)
         {
             return self.replicate(proposal, Vec::new(), Priority::Normal).await;
         }
-        let (sender, mut receiver) = oneshot::channel();
-        self.deferred_proposals.lock().push((proposal.encode_with_entries(&[]), sender));
-        drop(ticker.join_tick().await);
-        let submitted = match timeout(CYCLE_START_TIMEOUT, &mut receiver).await {
-            Ok(submitted) => submitted,
-            Err(_) => {
-                self.submit_deferred_proposals();
-                receiver.await
-            }
-        };
-        submitted
-            .expect("every deferred proposal is submitted")
-            .await
-            .map_err(convert_consensus_error)?
+        let (payload, (result_sender, receiver)) =
+            (proposal.encode_with_entries(&[]), oneshot::channel());
+        self.inbox.push_command(DeferredCommand { payload, result_sender });
+        let pending =
+            receiver.await.map_err(|_| reject!(StationUnavailable, "the node is shutting down"))?;
+        pending.await.map_err(convert_consensus_error)?
     }
 
-    pub fn submit_deferred_proposals(&self) {
-        for (payload, sender) in self.deferred_proposals.lock().drain(..) {
-            // The proposal goes on if its caller has gone.
-            let _ =
-                sender.send(self.proposer.propose(payload, Priority::Normal, Default::default()));
-        }
+    pub fn propose_deferred(&self, DeferredCommand { payload, result_sender }: DeferredCommand) {
+        // The proposal goes on if its caller has gone.
+        let _ = result_sender.send(self.proposer.propose(
+            payload,
+            Priority::Normal,
+            Default::default(),
+        ));
     }
 }

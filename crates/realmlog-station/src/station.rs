@@ -17,6 +17,7 @@ use realmlog_transport::Transport;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::budget::Budget;
 use crate::control::{check_annotation_limits, register_notice_handler, run_notice_sender};
 use crate::counters::Counters;
 use crate::errors::{convert_check_error, convert_ledger_error};
@@ -26,9 +27,8 @@ use crate::leader_requests::{LeaderRequest, register_leader_handler};
 use crate::machine::{Machine, RecordKey, SharedState, StationState};
 use crate::maintenance::start_maintenance;
 use crate::node::Node;
-use crate::pipeline::register_intake;
+use crate::pipeline::{Inbox, register_intake, run_sequencer};
 use crate::read_gate::{ReadGate, start_read_gate};
-use crate::scheduling::{Budget, SendWindows, WorkQueue, run_dispatcher};
 use crate::standby_room::maintain_standby_room;
 use crate::submission::register_submission_handler;
 use crate::workers::Workers;
@@ -84,11 +84,14 @@ impl Station {
         )?;
         let (read_gate, gate_files) = ReadGate::load(&consensus)?;
         let preserved_directory = realmlog_consensus::get_preserved_directory(&consensus.directory);
+        let (clock, disk) = (consensus.clock.clone(), consensus.disk.clone());
         let (consensus, proposer) =
             Consensus::start_on_transport(consensus, &transport, machine).await?;
         let node = Arc::new(Node {
             organization,
             shared_state,
+            clock,
+            disk,
             consensus,
             proposer,
             transport,
@@ -97,16 +100,11 @@ impl Station {
             ledgers,
             keys: KeyRing::new(keys),
             peers: OnceLock::new(),
-            queue: WorkQueue::new(config.max_queued_bytes, counters.clone()),
+            inbox: Inbox::new(counters.clone()),
             workers,
             auxiliary_workers: Workers::new("station-aux", 2),
-            deferred_proposals: Default::default(),
-            response_pool: Default::default(),
-            send_windows: SendWindows::new(config.max_queued_bytes / 8 * 3),
+            removal_pacer: Default::default(),
             follower_budget: Budget::new(config.max_queued_bytes),
-            retry_budget: Budget::new(config.max_queued_bytes / 2),
-            undecided_events: Default::default(),
-            proposed_messages: Default::default(),
             control_limits: Default::default(),
             notices: Default::default(),
             maintenance: Default::default(),
@@ -117,7 +115,7 @@ impl Station {
         });
         register_handlers(&node);
         let mut tasks = JoinSet::new();
-        tasks.spawn(run_dispatcher(node.clone()));
+        tasks.spawn(run_sequencer(node.clone()));
         tasks.spawn(run_notice_sender(node.clone()));
         tasks.spawn(maintain_standby_room(node.clone()));
         tasks.spawn(crate::preserved_files::repeat_erasure(
@@ -141,8 +139,6 @@ impl Station {
         self.node.consensus.shut_down().await;
         let mut tasks = std::mem::take(&mut *self.tasks.lock());
         tasks.shutdown().await;
-        self.node.send_windows.clear();
-        self.node.queue.close();
     }
 
     /// Returns the id of this station's organization.

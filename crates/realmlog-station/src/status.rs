@@ -157,7 +157,7 @@ impl Node {
             rules_version: state.rules_version,
             is_upgrade_complete,
             station_time,
-            queued_bytes: self.queue.get_unanswered_bytes(),
+            queued_bytes: self.inbox.get_unanswered_bytes(),
             is_halted: state.is_halted,
             recovery,
             closed_realms,

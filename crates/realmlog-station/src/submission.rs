@@ -3,8 +3,11 @@
 mod parts;
 
 use realmlog_consensus::NodeIndex;
+use realmlog_engine::sequencer::{
+    ClientId, MAX_REQUEST_BYTES, NewRequest, Sender, estimate_event_bytes, weaken_refusal,
+};
 use realmlog_protocol::{
-    Action, Outcome, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES, reject, require,
+    Outcome, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES, reject, require,
 };
 use realmlog_transport::{Channel, Link, Priority, TransportError, create_call_handler};
 use std::sync::Arc;
@@ -13,12 +16,8 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use self::parts::{BlockedRealms, count_part_events, refuse_oversized_event};
-use crate::errors::weaken_refusal;
 use crate::node::Node;
-use crate::pipeline::check_receiver;
-use crate::scheduling::{
-    ClientId, MAX_REQUEST_BYTES, OutcomeHandler, Reply, Sender, Work, estimate_event_bytes,
-};
+use crate::pipeline::{OutcomeHandler, Reply, check_receiver};
 
 /// Carries `(ClientId, Vec<Submission>)` from a follower to the leader, and `Vec<Outcome>` back.
 const SUBMISSION_CHANNEL: Channel = Channel::new(17, Priority::Normal);
@@ -207,17 +206,7 @@ impl Node {
 
     fn queue_submissions(&self, client: ClientId, submissions: Vec<Submission>, reply: Reply) {
         let sender = identify_sender(client, &submissions);
-        if !submissions.iter().any(|item| matches!(item.event.action, Action::MessageRedact(_))) {
-            return self.queue.accept_submissions(sender, submissions, reply);
-        }
-        // A redaction may have to wait for the archive, which the direct lane cannot.
-        let convert = |Submission { event, body }| (Work::Bare(Box::new(event)), body);
-        self.queue.accept_request(
-            sender,
-            submissions.into_iter().map(convert).collect(),
-            &[],
-            reply,
-        );
+        self.inbox.push_request(NewRequest::from_submissions(sender, submissions), reply);
     }
 }
 

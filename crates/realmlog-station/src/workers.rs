@@ -1,4 +1,4 @@
-//! Runs the station's computation beside the async threads, in order of arrival.
+//! Runs the station's computation beside the async threads.
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -22,9 +22,17 @@ pub(crate) struct Workers {
     state: Arc<Mutex<State>>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum JobOrder {
+    /// Before all waiting jobs of the other kind.
+    Ahead,
+    Arrival,
+}
+
 #[derive(Default)]
 struct State {
-    jobs: VecDeque<Box<dyn FnOnce() + Send>>,
+    /// Indexed by [`JobOrder`].
+    jobs: [VecDeque<Box<dyn FnOnce() + Send>>; 2],
     thread_count: usize,
     idle_threads: Vec<Arc<Condvar>>,
 }
@@ -36,8 +44,12 @@ impl Workers {
 
     /// Queues `job`, which runs in the context of the current runtime.
     pub fn spawn_job(&self, job: impl FnOnce() + Send + 'static) {
+        self.spawn_ordered_job(JobOrder::Arrival, job);
+    }
+
+    pub fn spawn_ordered_job(&self, order: JobOrder, job: impl FnOnce() + Send + 'static) {
         let mut state = self.state.lock();
-        state.jobs.push_back(Box::new(job));
+        state.jobs[order as usize].push_back(Box::new(job));
         if let Some(wakeup) = state.idle_threads.pop() {
             drop(state);
             wakeup.notify_one();
@@ -55,14 +67,14 @@ impl Workers {
         let (_context, wakeup) = (runtime.enter(), Arc::new(Condvar::new()));
         let mut state = self.state.lock();
         loop {
-            while let Some(job) = state.jobs.pop_front() {
+            while let Some(job) = state.jobs.iter_mut().find_map(VecDeque::pop_front) {
                 // The panic hook has reported a panic, and the other jobs must still run.
                 MutexGuard::unlocked(&mut state, || drop(catch_unwind(AssertUnwindSafe(job))));
             }
             state.idle_threads.push(wakeup.clone());
             if wakeup.wait_for(&mut state, IDLE_TIMEOUT).timed_out() {
                 state.idle_threads.retain(|other| !Arc::ptr_eq(other, &wakeup));
-                if state.jobs.is_empty() {
+                if state.jobs.iter().all(VecDeque::is_empty) {
                     return state.thread_count -= 1;
                 }
             }
@@ -92,15 +104,23 @@ impl Workers {
         is_long: bool,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if !is_long {
-            return job();
-        }
+        if is_long { self.queue_job(JobOrder::Arrival, job).await } else { job() }
+    }
+
+    /// Queues `job` now, and returns its future result.
+    pub fn queue_job<T: Send + 'static, Job: FnOnce() -> T + Send + 'static>(
+        &self,
+        order: JobOrder,
+        job: Job,
+    ) -> impl Future<Output = T> + use<T, Job> {
         let (sender, receiver) = oneshot::channel();
-        self.spawn_job(|| drop(sender.send(catch_unwind(AssertUnwindSafe(job)))));
-        match receiver.await {
-            Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
-            // The runtime is shutting down and is about to drop this task.
-            Err(_) => std::future::pending().await,
+        self.spawn_ordered_job(order, || drop(sender.send(catch_unwind(AssertUnwindSafe(job)))));
+        async {
+            match receiver.await {
+                Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
+                // The runtime is shutting down and is about to drop this task.
+                Err(_) => std::future::pending().await,
+            }
         }
     }
 }

@@ -4,16 +4,13 @@
 //! organizations share no realm. The record is replicated first, so that every later leader waits
 //! for that station when it pushes a revocation.
 
-use std::sync::Arc;
-
 use realmlog_archive::Annotation;
 use realmlog_core::VerifiedEvent;
 use realmlog_protocol::{Action, Domain, OrganizationId, Rejection};
 
-use crate::errors::{convert_ledger_error, make_retryable};
+use crate::errors::convert_ledger_error;
 use crate::machine::RecordKey;
 use crate::node::Node;
-use crate::scheduling::{Job, reject_jobs};
 
 fn build_record(station: OrganizationId) -> Annotation {
     let key = Domain::Annotation.hash(&("contacted station", station));
@@ -34,19 +31,9 @@ impl Node {
             && self.is_station_contacted(station) != Ok(true)
     }
 
-    /// Replicates the record of `station`, and then queues `jobs` for a new admission.
-    pub fn record_station(
-        self: &Arc<Self>,
-        station: OrganizationId,
-        jobs: Vec<Job<VerifiedEvent>>,
-    ) {
-        let node = self.clone();
-        tokio::spawn(async move {
-            let result = node.commit_annotations(vec![build_record(station)]).await;
-            match result.and_then(|()| node.is_station_contacted(station)) {
-                Ok(_) => node.queue.resume_jobs(station, jobs),
-                Err(rejection) => reject_jobs(jobs, &make_retryable(rejection)),
-            }
-        });
+    /// Replicates the record of `station`.
+    pub async fn record_station(&self, station: OrganizationId) -> Result<(), Rejection> {
+        self.commit_annotations(vec![build_record(station)]).await?;
+        self.is_station_contacted(station).map(drop)
     }
 }

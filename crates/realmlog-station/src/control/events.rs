@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_archive::Annotation;
 use realmlog_consensus::Priority;
 use realmlog_core::{SignaturePolicy, verify_control_events};
+use realmlog_engine::sequencer::MAX_REQUEST_BYTES;
 use realmlog_protocol::{
     AgentId, ControlAction, EventId, EvidenceId, GrantId, Rejection, SignedControlEvent, reject,
     require,
@@ -14,11 +15,11 @@ use realmlog_protocol::{
 use tokio::time::{Instant, sleep};
 
 use crate::ClientId;
+use crate::budget::Budget;
 use crate::errors::make_retryable;
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{Applied, Command, RecordKey, StationState};
 use crate::node::Node;
-use crate::scheduling::{Budget, MAX_REQUEST_BYTES};
 
 /// The most control events, or annotations, in one call.
 pub const MAX_CONTROL_EVENTS: usize = 4096;

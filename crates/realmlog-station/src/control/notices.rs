@@ -21,11 +21,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use crate::budget::Budget;
 use crate::errors::convert_check_error;
 use crate::machine::{Proposal, Recovery, SignedCheckpoint, compute_rank};
 use crate::node::Node;
 use crate::replication::EvidenceCollector;
-use crate::scheduling::Budget;
 
 /// A notice that is sent as a request is answered once it is durable at the receiver.
 const NOTICE_CHANNEL: Channel = Channel::new(19, Priority::High);

@@ -39,6 +39,7 @@ pub(crate) use self::archived_annotations::AnnotationListing;
 pub use self::recovery::Reopening;
 pub use self::transfer_faults::TransferFault;
 use crate::node::Node;
+pub(crate) use outgoing_transfers::TransferPermit;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);

@@ -4,23 +4,42 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use realmlog_core::{VerifiedCheckpoint, VerifiedEntry, VerifiedEvent};
+use realmlog_engine::sequencer::{
+    Class, EventKey, Job, Lookup, Message, Outbound, ReadyJobs, Route, Sender, UnadmittedJobs,
+};
 use realmlog_protocol::{
     Action, EvidenceId, OrganizationId, Outcome, Rejection, SigningKey, Timestamp, reject, require,
 };
 
-use super::forwarding::{Class, Message, Outbound, Route};
-use super::{Cycle, Lookup};
+use super::Input;
+use super::forwarding::encode_message;
+use super::stage_output::{StageOutput, Step};
+use super::verification::verify_remaining_events;
 use crate::errors::convert_check_error;
 use crate::keys::MAX_SIGNATURE_LEAVES;
 use crate::node::Node;
-use crate::scheduling::{Job, Sender, apply_send_window, reject_jobs};
 
 type Routed<Stage> = (Route, Job<Stage>);
 
-/// Admits the cycle's verified events at `time`, which comes from a barrier begun after they
-/// arrived. Those of this station's realms stay in `cycle`; the others are returned.
-pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp) -> Vec<Message> {
-    let routed_jobs = route_events(node, std::mem::take(&mut cycle.verified_events));
+/// Admits `jobs` at `time`, which comes from a barrier begun after they arrived. Returns those of
+/// this station's realms, and adds the messages with the others to `output`.
+pub(super) fn admit_jobs(
+    node: &Arc<Node>,
+    mut jobs: UnadmittedJobs,
+    time: Timestamp,
+    full_stations: &[OrganizationId],
+    output: &mut StageOutput,
+) -> ReadyJobs {
+    let mut ready_jobs = ReadyJobs::default();
+    if let Err(failure) = verify_remaining_events(node, &mut jobs, output) {
+        output.answers.reject_jobs(jobs.bare_events, &failure);
+        output.answers.reject_jobs(jobs.verified_events, &failure);
+        return ready_jobs;
+    }
+    let routed_jobs = route_events(node, jobs.verified_events, full_stations, output);
+    if routed_jobs.is_empty() {
+        return ready_jobs;
+    }
     let certificate_id = node.read_state().control.get_checkpoint().station_certificate;
     // The cache may have evicted it. A failure shows when the checkpoint is resolved.
     let _ = node.load_evidence(&certificate_id);
@@ -48,8 +67,8 @@ pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp)
     let (key, checkpoint) = match authority {
         Ok(authority) => authority,
         Err(rejection) => {
-            reject_jobs(routed_jobs.into_iter().map(|(_, job)| job), &rejection);
-            return Vec::new();
+            output.answers.reject_jobs(routed_jobs.into_iter().map(|(_, job)| job), &rejection);
+            return ready_jobs;
         }
     };
 
@@ -64,29 +83,48 @@ pub(super) fn admit_events(node: &Arc<Node>, cycle: &mut Cycle, time: Timestamp)
             }
             Some(Ok(())) => live_jobs.push((route, job)),
             Some(Err(rejection)) => {
-                let lookup = Lookup::new(job.item.get_event(), job.item.get_event_id(), rejection);
+                let key = EventKey::new(job.item.get_event(), job.item.get_event_id());
+                let lookup = Lookup::new(key, rejection);
                 match route.organization == node.organization {
-                    true => cycle.lookups.push(job.map_item(|_| lookup)),
+                    true => ready_jobs.lookups.push(job.map_item(|_| lookup)),
                     false => add_to_message(
                         &mut messages,
                         route,
-                        job.map_item(|event| Outbound::Lookup(event, lookup)),
+                        job.map_item(|event| Outbound::Lookup(event, Box::new(lookup))),
                     ),
                 }
             }
         }
     }
-    unrecorded_jobs.into_iter().for_each(|(station, jobs)| node.record_station(station, jobs));
+    for (station, jobs) in unrecorded_jobs {
+        output.push_wait(resume_after_record(node.clone(), station, jobs));
+    }
     push_evidence(node, &live_jobs, &checkpoint);
-    cycle.verified_entries.reserve(live_jobs.len());
+    let own_jobs = live_jobs.iter().filter(|(route, _)| route.organization == node.organization);
+    ready_jobs.entries.reserve(own_jobs.count());
     sign_admissions(node, live_jobs, (&key, &checkpoint, time), |route, job| {
         match route.organization == node.organization {
-            true => cycle.verified_entries.push(job),
+            true => ready_jobs.entries.push(job),
             false => add_to_message(&mut messages, route, job.map_item(Outbound::Admitted)),
         }
     });
-    messages.iter_mut().for_each(restore_batches);
-    messages
+    for mut message in messages {
+        restore_batches(&mut message);
+        encode_message(node, message, output);
+    }
+    ready_jobs
+}
+
+/// Queues `jobs` for a new admission once the record of `station` is replicated.
+async fn resume_after_record(
+    node: Arc<Node>,
+    station: OrganizationId,
+    jobs: Vec<Job<VerifiedEvent>>,
+) -> Step {
+    match node.record_station(station).await {
+        Ok(()) => Step::Input(Input::Resume(station, jobs)),
+        Err(failure) => Step::from_answers(|answers| answers.reject_jobs(jobs, &failure)),
+    }
 }
 
 /// Refuses a transfer whose invalid acceptance names evidence. A station fails a whole message if it
@@ -116,7 +154,12 @@ fn restore_batches(Message { jobs, .. }: &mut Message) {
 /// Returns the jobs that can leave now, grouped by route, so that a station's events share
 /// signatures. The events of one request for one realm have one route, because a client's request
 /// is divided by its signers' organizations, and keep their order.
-fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<VerifiedEvent>> {
+fn route_events(
+    node: &Node,
+    jobs: Vec<Job<VerifiedEvent>>,
+    full_stations: &[OrganizationId],
+    output: &mut StageOutput,
+) -> Vec<Routed<VerifiedEvent>> {
     let mut jobs_by_route = BTreeMap::<Route, Vec<_>>::new();
     let mut routed_jobs = Vec::with_capacity(jobs.len());
     let mut add_job = |organization, class, job| {
@@ -129,10 +172,13 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
         if organization != node.organization {
             match job.slot.get_sender() {
                 Sender::Client(..) => add_job(organization, Class::Relay, job),
-                Sender::Peer(_) => job.slot.refuse_copy(reject!(
-                    InvalidAdmission,
-                    "only organization {organization} can admit this event"
-                )),
+                Sender::Peer(_) => output.answers.refuse_copy(
+                    job.slot,
+                    reject!(
+                        InvalidAdmission,
+                        "only organization {organization} can admit this event"
+                    ),
+                ),
             }
             continue;
         }
@@ -141,16 +187,21 @@ fn route_events(node: &Arc<Node>, jobs: Vec<Job<VerifiedEvent>>) -> Vec<Routed<V
         match stations.entry(realm).or_insert_with(|| find_station(node, &job.item)) {
             Ok(Some(organization)) => add_job(*organization, class, job),
             // Not a refusal: the realm may be on its way, and another leader may have had it.
-            Ok(None) => job.slot.send_outcome(Outcome::Unknown(reject!(
-                UnknownRealm,
-                "this organization has received no commit of realm {realm}"
-            ))),
-            Err(rejection) => job.slot.refuse_copy(rejection.clone()),
+            Ok(None) => output.answers.add_outcome(
+                job.slot,
+                Outcome::Unknown(reject!(
+                    UnknownRealm,
+                    "this organization has received no commit of realm {realm}"
+                )),
+            ),
+            Err(rejection) => output.answers.refuse_copy(job.slot, rejection.clone()),
         }
     }
     for (route, mut jobs) in jobs_by_route {
-        if route.class == Class::Content && route.organization != node.organization {
-            jobs = apply_send_window(node, route.organization, jobs);
+        let station = route.organization;
+        if route.class == Class::Content && full_stations.contains(&station) {
+            let held_jobs = jobs.extract_if(.., |job| !job.slot.has_window_share()).collect();
+            output.push_input(Input::WindowFull(station, held_jobs));
         }
         routed_jobs.extend(jobs.into_iter().map(|job| (route, job)));
     }

@@ -4,12 +4,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use realmlog_engine::sequencer::{Job, Request, Work};
 use realmlog_ledger::detect_pending_fetch;
 use realmlog_protocol::{Action, Event};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
+use super::Input;
+use super::driver::read_clock;
+use super::stage_output::{StageOutput, Step};
 use crate::node::Node;
-use crate::scheduling::{Job, Request, Work};
 
 /// An older request enters a cycle, which answers `unknown` from its first unfetched target on.
 const MAX_REQUEST_AGE: Duration = Duration::from_secs(2);
@@ -18,15 +21,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_PENDING_FETCHES: usize = 8;
 
 /// Removes the requests with a target that is being fetched, and queues them again later.
-pub(super) fn defer_redactions(node: &Arc<Node>, requests: &mut Vec<Request>) {
+pub(super) fn defer_redactions(
+    node: &Arc<Node>,
+    requests: &mut Vec<Request>,
+    output: &mut StageOutput,
+) {
     let is_deferred =
         |request: &mut Request| request.jobs.iter().any(|job| is_target_pending(node, job));
     for request in requests.extract_if(.., is_deferred) {
-        tokio::spawn(wait_for_targets(node.clone(), request));
+        output.push_wait(wait_for_targets(node.clone(), request));
     }
 }
 
-async fn wait_for_targets(node: Arc<Node>, mut request: Request) {
+async fn wait_for_targets(node: Arc<Node>, mut request: Request) -> Step {
     let mut first_index = Some(0);
     while let Some(start) = first_index {
         sleep(POLL_INTERVAL).await;
@@ -41,7 +48,7 @@ async fn wait_for_targets(node: Arc<Node>, mut request: Request) {
         };
         (request, first_index) = node.workers.run_job(true, find_pending).await;
     }
-    node.queue.push_request(request);
+    Step::Input(Input::Requeue(request))
 }
 
 /// Starts the fetch, if `job` is a redaction that needs one.
@@ -53,7 +60,7 @@ fn is_target_pending(node: &Node, job: &Job<Work>) -> bool {
     };
     let Action::MessageRedact(message) = &event.action else { return false };
     let ledger = &node.ledgers.governed;
-    job.slot.get_age(Instant::now()) < MAX_REQUEST_AGE
+    job.slot.get_age(read_clock()) < MAX_REQUEST_AGE
         && ledger.count_remote_commits(&event.realm) > 0
         && detect_pending_fetch(|| {
             ledger.check_redaction_target(&event.realm, event.circle, message)

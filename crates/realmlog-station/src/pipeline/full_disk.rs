@@ -2,9 +2,9 @@
 
 use realmlog_consensus::{ConsensusError, Priority};
 use realmlog_core::VerifiedEntry;
+use realmlog_engine::sequencer::{Job, estimate_job_bytes};
 
 use crate::node::Node;
-use crate::scheduling::{Job, estimate_job_bytes};
 
 /// Returns which of `jobs` to propose, and the priority of their proposal: the erasures if they have
 /// room, and otherwise the valid removals.

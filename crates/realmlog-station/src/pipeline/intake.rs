@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use realmlog_engine::sequencer::{MAX_REQUEST_BYTES, NewRequest, Sender};
 use realmlog_protocol::decode;
 use realmlog_transport::{Frame, Session, create_frame_handler};
 
+use super::Reply;
 use super::wire::{EVENT_CHANNEL, WireItem};
 use crate::node::Node;
-use crate::scheduling::{MAX_REQUEST_BYTES, Reply, Sender, estimate_event_bytes};
 
 pub(crate) fn register_intake(node: &Arc<Node>) {
     node.transport.register(EVENT_CHANNEL, create_frame_handler(node, accept_frame));
@@ -24,15 +25,11 @@ fn accept_frame(node: &Arc<Node>, session: &Session, Frame { payload, responder 
         _ => None,
     };
     items.pop_if(|_| batch_lengths.is_some());
-    let items: Vec<_> = items.into_iter().map(WireItem::into_work).collect();
+    let sender = Sender::Peer(session.peer().organization);
+    let items = items.into_iter().map(WireItem::into_work);
+    let request = NewRequest::new(sender, items, batch_lengths.unwrap_or_default());
     // Every bound counts estimated bytes, which padded paths and messages must not defeat.
-    let estimated_bytes: usize = items.iter().map(|(_, body)| estimate_event_bytes(body)).sum();
-    if payload.len() <= estimated_bytes + estimated_bytes / 2 {
-        node.queue.accept_request(
-            Sender::Peer(session.peer().organization),
-            items,
-            &batch_lengths.unwrap_or_default(),
-            Reply::Remote(responder),
-        );
+    if payload.len() <= request.get_byte_count() * 3 / 2 {
+        node.inbox.push_request(request, Reply::Remote(responder));
     }
 }

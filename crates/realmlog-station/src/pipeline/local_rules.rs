@@ -2,17 +2,16 @@
 
 use foldhash::HashMap;
 use realmlog_core::VerifiedEntry;
+use realmlog_engine::sequencer::{Job, Lookup, ReadyJobs, Sender};
 use realmlog_protocol::{
     Action, Cursor, ErrorCode, EvidenceId, KeyStanding, OrganizationId, Rejection, reject, require,
 };
 
-use super::{Cycle, Lookup};
 use crate::machine::read_scheduled_generation;
 use crate::node::Node;
-use crate::scheduling::{Job, Sender};
 
 /// Refuses the entries that a retired key or a conflicting lineage has admitted.
-pub(super) fn refuse_noncurrent_keys(node: &Node, cycle: &mut Cycle) {
+pub(super) fn refuse_noncurrent_keys(node: &Node, jobs: &mut ReadyJobs) {
     let mut last_judgment = (EvidenceId::ZERO, KeyStanding::Current);
     let is_refused = |job: &mut Job<VerifiedEntry>| {
         let checkpoint = job.item.get_checkpoint();
@@ -30,14 +29,14 @@ pub(super) fn refuse_noncurrent_keys(node: &Node, cycle: &mut Cycle) {
             _ => ErrorCode::RetiredKeyEpoch,
         };
         let message = format!("the admission's key {key_epoch} is {standing}");
-        Lookup::new(entry.get_event(), entry.get_event_id(), Rejection::new(code, message))
+        Lookup::from_entry(&entry, Rejection::new(code, message))
     };
-    let refused_jobs = cycle.verified_entries.extract_if(.., is_refused);
-    cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
+    let refused_jobs = jobs.entries.extract_if(.., is_refused);
+    jobs.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
 }
 
 /// Refuses the entries of a withdrawn organization, which any remaining member can submit.
-pub(super) fn refuse_withdrawn_signers(node: &Node, cycle: &mut Cycle) {
+pub(super) fn refuse_withdrawn_signers(node: &Node, jobs: &mut ReadyJobs) {
     let directory = node.transport.directory();
     let is_refused = |job: &mut Job<VerifiedEntry>| {
         directory.is_peer_withdrawn(&job.item.get_bundle().get_organization())
@@ -46,10 +45,10 @@ pub(super) fn refuse_withdrawn_signers(node: &Node, cycle: &mut Cycle) {
         let organization = entry.get_bundle().get_organization();
         let rejection =
             reject!(Forbidden, "organization {organization} is not a member of the consortium");
-        Lookup::new(entry.get_event(), entry.get_event_id(), rejection)
+        Lookup::from_entry(&entry, rejection)
     };
-    let refused_jobs = cycle.verified_entries.extract_if(.., is_refused);
-    cycle.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
+    let refused_jobs = jobs.entries.extract_if(.., is_refused);
+    jobs.lookups.extend(refused_jobs.map(|job| job.map_item(refuse_entry)));
 }
 
 /// Refuses an entry for which an organization must decode the realm's succession, and cannot. Its client
@@ -96,7 +95,7 @@ pub(super) fn check_hold(node: &Node, action: &Action) -> Result<(), Rejection> 
 
 /// Refuses the new realms of other organizations beyond the operator's quota. Cycles that overlap
 /// can exceed it by their own events.
-pub(super) fn enforce_realm_quota(node: &Node, cycle: &mut Cycle) {
+pub(super) fn enforce_realm_quota(node: &Node, jobs: &mut ReadyJobs) {
     let is_listed = |id: &OrganizationId| node.transport.directory().get_organization(id).is_some();
     // Anyone can invent a creator, so all those outside the directory count against each sender.
     let find_payer = |job: &Job<VerifiedEntry>| {
@@ -129,8 +128,8 @@ pub(super) fn enforce_realm_quota(node: &Node, cycle: &mut Cycle) {
             Forbidden,
             "this station hosts at most {max_count} realms created by organization {payer}"
         );
-        job.map_item(|entry| Lookup::new(entry.get_event(), entry.get_event_id(), rejection))
+        job.map_item(|entry| Lookup::from_entry(&entry, rejection))
     };
-    let refused_jobs = cycle.verified_entries.extract_if(.., exceeds_quota);
-    cycle.lookups.extend(refused_jobs.map(refuse_job));
+    let refused_jobs = jobs.entries.extract_if(.., exceeds_quota);
+    jobs.lookups.extend(refused_jobs.map(refuse_job));
 }

@@ -3,16 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use realmlog_engine::sequencer::{Request, Sender, Work};
 use realmlog_protocol::{Action, EvidenceId, OrganizationId, Transfer, reject};
-use tokio::time::Instant;
 
+use super::Input;
+use super::driver::read_clock;
+use super::stage_output::{StageOutput, Step};
 use crate::machine::list_entry_evidence;
 use crate::node::Node;
-use crate::scheduling::{Request, Sender, Work, reject_jobs};
 
 /// Keeps the requests that can be verified now. The others are queued again once their evidence
 /// has arrived, so that only they wait and no signature is checked twice. `ids` is their evidence.
-pub(super) fn defer_requests(node: &Arc<Node>, requests: &mut Vec<Request>, ids: &[EvidenceId]) {
+pub(super) fn defer_requests(
+    node: &Arc<Node>,
+    requests: &mut Vec<Request>,
+    ids: &[EvidenceId],
+    output: &mut StageOutput,
+) {
     let mut unavailable_ids = node.list_unavailable_evidence(ids);
     if let Some(peers) = node.peers.get().filter(|_| !unavailable_ids.is_empty()) {
         let ids = Vec::from_iter(unavailable_ids);
@@ -29,7 +36,7 @@ pub(super) fn defer_requests(node: &Arc<Node>, requests: &mut Vec<Request>, ids:
         missing_ids.dedup();
         match find_evidence_source(node, &request).filter(|_| !missing_ids.is_empty()) {
             Some(peer) => {
-                tokio::spawn(fetch_and_requeue(node.clone(), peer, missing_ids, request));
+                output.push_wait(fetch_and_requeue(node.clone(), peer, missing_ids, request));
             }
             None => requests.push(request),
         }
@@ -72,18 +79,18 @@ async fn fetch_and_requeue(
     peer: OrganizationId,
     ids: Vec<EvidenceId>,
     request: Request,
-) {
-    let age = request.jobs.first().map_or(Duration::ZERO, |job| job.slot.get_age(Instant::now()));
+) -> Step {
+    let age = request.jobs.first().map_or(Duration::ZERO, |job| job.slot.get_age(read_clock()));
     let fetch = node.fetch_evidence(peer, ids.clone());
     let _ = tokio::time::timeout(node.config.request_timeout.saturating_sub(age), fetch).await;
     match ids.iter().find(|id| !node.is_evidence_available(id)) {
-        None => node.queue.push_request(request),
-        Some(id) => reject_jobs(
-            request.jobs,
-            &reject!(
+        None => Step::Input(Input::Requeue(request)),
+        Some(id) => {
+            let failure = reject!(
                 StationUnavailable,
                 "the station could not fetch evidence {id} from organization {peer}"
-            ),
-        ),
+            );
+            Step::from_answers(|answers| answers.reject_jobs(request.jobs, &failure))
+        }
     }
 }

@@ -1,87 +1,30 @@
 //! Turns the verdicts of an applied proposal into outcomes. Only applied commits are signed.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use realmlog_core::{VerifiedCommit, VerifiedEntry, is_bug_planted};
 use realmlog_crypto::prefetch_value;
+use realmlog_engine::sequencer::{
+    Answers, EventKey, Job, Lookup, ProposalReceipts, Slot, convert_to_outcome,
+};
 use realmlog_ledger::{Ledger, LedgerError};
 use realmlog_protocol::{
-    Basis, Cursor, ErrorCode, Event, EventId, Hash, Outcome, RealmId, ReceiptBuilder, Rejection,
-    Timestamp, reject, require,
+    CommitCertificate, Cursor, ErrorCode, Hash, Outcome, RealmId, Receipt, ReceiptBuilder,
+    Rejection, Timestamp, reject, require,
 };
 
-use super::batch_order::has_precondition;
+use super::Input;
 use super::former_members::{is_own_commit, refuse_former_member};
 use super::sequencing::record_committed_growth;
-use crate::errors::{convert_ledger_error, convert_to_outcome, make_retryable};
+use super::stage_output::StageOutput;
+use crate::errors::{convert_ledger_error, make_retryable};
 use crate::machine::{Applied, EntryPosition};
 use crate::node::Node;
-use crate::scheduling::{Job, Slot, reject_jobs};
 
 /// Commits under one signature. A receipt is not stored, so its path may be longer than an entry's.
 const MAX_RECEIPT_LEAVES: usize = 64;
-
-/// What is needed to find an event in the log and to tell whether it has expired.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct EventKey {
-    pub realm: RealmId,
-    pub event_id: EventId,
-    pub basis: Basis,
-    not_after: Option<Timestamp>,
-    /// False in a peer's lookup, whose event can no longer commit.
-    #[borsh(skip)]
-    pub has_precondition: bool,
-}
-
-impl EventKey {
-    pub fn new(event: &Event, event_id: EventId) -> Self {
-        Self {
-            realm: event.get_target_realm(event_id),
-            event_id,
-            basis: event.basis,
-            not_after: event.not_after,
-            has_precondition: has_precondition(&event.action),
-        }
-    }
-}
-
-/// An event whose present copy cannot commit. An earlier copy's receipt takes precedence.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Lookup {
-    pub(super) key: EventKey,
-    rejection: Rejection,
-}
-
-impl Lookup {
-    pub fn new(event: &Event, event_id: EventId, rejection: Rejection) -> Self {
-        Self { key: EventKey::new(event, event_id), rejection }
-    }
-
-    /// Builds the last item of a message, which divides the others into batches. A station of an
-    /// older version answers it as a lookup in an unknown realm.
-    pub(super) fn from_batch_lengths(lengths: &[usize]) -> Self {
-        let (realm, event_id) = (RealmId::ZERO, EventId::ZERO);
-        let text = lengths.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
-        Self {
-            key: EventKey {
-                realm,
-                event_id,
-                basis: Basis::ZERO,
-                not_after: None,
-                has_precondition: false,
-            },
-            rejection: Rejection::new(ErrorCode::InvalidRequest, text),
-        }
-    }
-
-    /// Reverses [`Self::from_batch_lengths`], for at most `max_count` batches.
-    pub(super) fn to_batch_lengths(&self, max_count: usize) -> Option<Vec<usize>> {
-        let lengths = self.rejection.message.split(',').map_while(|text| text.parse().ok());
-        (self.key.event_id == EventId::ZERO).then(|| lengths.take(max_count).collect())
-    }
-}
 
 /// The receipts of one cycle, which share signatures.
 #[derive(Default)]
@@ -90,7 +33,13 @@ struct ReceiptBatch {
     builders: Vec<ReceiptBuilder>,
     /// The index in `builders` of each commit that was read from disk.
     earlier_commits: HashMap<(RealmId, u64), usize>,
-    slots: Vec<(EntryPosition, Slot)>,
+    slots: Vec<(ReceiptSource, Slot)>,
+}
+
+enum ReceiptSource {
+    Position(EntryPosition),
+    /// From the sequencer's memory, and already signed.
+    Retained(Box<Receipt>),
 }
 
 /// The events that wait for one proposal.
@@ -98,16 +47,18 @@ pub(super) struct WaitingEvents {
     /// One item for each entry of the proposal.
     pub slots: Vec<(EventKey, Slot)>,
     pub lookups: Vec<Job<Lookup>>,
+    /// The entries that can only be judged once the proposal is applied, and those behind them.
+    pub dependent_jobs: Vec<Job<VerifiedEntry>>,
 }
 
 impl WaitingEvents {
     /// Returns the `dependent_jobs` that may be proposed, given the `verdicts` on `slots`. One behind
     /// an entry of its batch and realm that may be sent again becomes a lookup with that entry's verdict.
-    pub fn withhold_successors<'a>(
+    pub fn take_dependent_jobs<'a>(
         &mut self,
         verdicts: impl Iterator<Item = &'a Result<EntryPosition, Rejection>>,
-        dependent_jobs: Vec<Job<VerifiedEntry>>,
     ) -> Vec<Job<VerifiedEntry>> {
+        let dependent_jobs = std::mem::take(&mut self.dependent_jobs);
         if dependent_jobs.is_empty() {
             return dependent_jobs;
         }
@@ -123,9 +74,9 @@ impl WaitingEvents {
         for job in dependent_jobs {
             match rejections.get(&(job.slot.get_batch_id(), job.item.get_event().realm)) {
                 None => remaining_jobs.push(job),
-                Some(&rejection) => self.lookups.push(job.map_item(|entry| {
-                    Lookup::new(entry.get_event(), entry.get_event_id(), rejection.clone())
-                })),
+                Some(&rejection) => self
+                    .lookups
+                    .push(job.map_item(|entry| Lookup::from_entry(&entry, rejection.clone()))),
             }
         }
         remaining_jobs
@@ -137,16 +88,34 @@ pub(super) fn may_be_repeated(code: ErrorCode) -> bool {
     matches!(code, ErrorCode::WrongStation | ErrorCode::UnknownRealm | ErrorCode::RetiredKeyEpoch)
 }
 
+/// Removes the retained receipts from `lookups` unless the station's current key has signed them.
+pub(super) fn discard_outdated_receipts(
+    node: &Node,
+    lookups: &mut [Job<Lookup>],
+    output: &mut StageOutput,
+) {
+    let certificate_id =
+        LazyCell::new(|| node.read_state().control.get_checkpoint().station_certificate);
+    let is_outdated = |it: &mut Arc<ProposalReceipts>| !it.has_certificate(&certificate_id);
+    if lookups.iter_mut().filter_map(|job| job.item.receipts.take_if(is_outdated)).count() > 0 {
+        output.push_input(Input::ReceiptsOutdated);
+    }
+}
+
+/// With `keeps_receipts`, returns the receipts of the proposal's commits.
 pub(super) fn answer_events(
     node: &Node,
     result: Result<Applied, Rejection>,
-    WaitingEvents { slots, mut lookups }: WaitingEvents,
-) {
+    WaitingEvents { slots, mut lookups, .. }: WaitingEvents,
+    keeps_receipts: bool,
+    answers: &mut Answers,
+) -> Option<ProposalReceipts> {
     let applied = match result {
         Ok(applied) => applied,
         Err(rejection) => {
-            slots.into_iter().for_each(|(_, slot)| slot.send_rejection(rejection.clone()));
-            return reject_jobs(lookups, &rejection);
+            slots.into_iter().for_each(|(_, slot)| answers.reject_slot(slot, rejection.clone()));
+            answers.reject_jobs(lookups, &rejection);
+            return None;
         }
     };
     record_committed_growth(node, &applied);
@@ -156,25 +125,34 @@ pub(super) fn answer_events(
     let commits = applied.commits.iter().map(|applied_commit| &applied_commit.commit);
     commits.clone().for_each(|commit| prefetch_value(commit.get_entries()));
     receipts.commit_hashes.extend(commits.clone().map(VerifiedCommit::get_hash));
-    receipts.builders = VerifiedCommit::create_receipt_builders(commits);
+    receipts.builders = VerifiedCommit::create_receipt_builders(commits.clone());
     for ((key, slot), verdict) in slots.into_iter().zip(applied.entry_verdicts) {
         match verdict {
-            Ok(position) => receipts.slots.push((position, slot)),
+            Ok(position) => receipts.slots.push((ReceiptSource::Position(position), slot)),
             Err(rejection) => {
-                lookups.push(Job { item: Lookup { key, rejection }, body: None, slot })
+                lookups.push(Job { item: Lookup::new(key, rejection), body: None, slot })
             }
         }
     }
-    let judge = |Lookup { key, rejection }| judge_absent_event(node, &key, rejection, applied.time);
-    receipts.answer_lookups(node, lookups, judge);
-    receipts.send_receipts(node);
+    let judge =
+        |Lookup { key, rejection, .. }| judge_absent_event(node, &key, rejection, applied.time);
+    receipts.answer_lookups(node, lookups, judge, answers);
+    let certificates = receipts.send_receipts(node, answers).filter(|_| keeps_receipts)?;
+    let event_ids =
+        commits.map(|commit| commit.get_entries().iter().map(VerifiedEntry::get_event_id));
+    Some(ProposalReceipts::new(receipts.builders, certificates, event_ids))
 }
 
 /// Answers `lookups` when no proposal can be made: with a receipt, or as `unknown` with `failure`.
-pub(super) fn answer_without_proposal(node: &Node, lookups: Vec<Job<Lookup>>, failure: &Rejection) {
+pub(super) fn answer_without_proposal(
+    node: &Node,
+    lookups: Vec<Job<Lookup>>,
+    failure: &Rejection,
+    answers: &mut Answers,
+) {
     let mut receipts = ReceiptBatch::default();
-    receipts.answer_lookups(node, lookups, |_| Outcome::Unknown(failure.clone()));
-    receipts.send_receipts(node);
+    receipts.answer_lookups(node, lookups, |_| Outcome::Unknown(failure.clone()), answers);
+    receipts.send_receipts(node, answers);
 }
 
 /// Returns the outcome of an event that is not in the governed ledger at station time `time`.
@@ -220,9 +198,18 @@ impl ReceiptBatch {
         node: &Node,
         lookups: Vec<Job<Lookup>>,
         judge_absent: impl Fn(Lookup) -> Outcome,
+        answers: &mut Answers,
     ) {
         let mut repeated_events = Vec::<(Slot, Rejection)>::new();
         for Job { item: lookup, slot, .. } in lookups {
+            if let Some(receipts) = &lookup.receipts
+                && let Some(receipt) = receipts.build_receipt(&lookup.key.event_id)
+            {
+                node.counters.originals_found.add(1);
+                node.counters.receipts_reused.add(1);
+                self.slots.push((ReceiptSource::Retained(Box::new(receipt)), slot));
+                continue;
+            }
             // Both verdicts precede the search, so that no copy can commit between the two.
             let (key, mut outcome_if_absent) = (lookup.key, judge_absent(lookup));
             let mut ledger = &node.ledgers.governed;
@@ -234,7 +221,7 @@ impl ReceiptBatch {
             }
             let outcome = match self.find_original(node, ledger, &key) {
                 Ok(Some(position)) => {
-                    self.slots.push((position, slot));
+                    self.slots.push((ReceiptSource::Position(position), slot));
                     continue;
                 }
                 Ok(None) => node
@@ -252,16 +239,16 @@ impl ReceiptBatch {
                 {
                     repeated_events.push((slot, rejection))
                 }
-                outcome => slot.send_outcome(outcome),
+                outcome => answers.add_outcome(slot, outcome),
             }
         }
         // Only events without a receipt are sent again, and such an event needs its successors with it.
         for (repeated, rejection) in repeated_events {
             for (_, slot) in self.slots.extract_if(.., |(_, slot)| slot.follows_in_batch(&repeated))
             {
-                slot.send_outcome(Outcome::Unknown(rejection.clone()));
+                answers.add_outcome(slot, Outcome::Unknown(rejection.clone()));
             }
-            repeated.send_outcome(Outcome::Unknown(rejection));
+            answers.add_outcome(repeated, Outcome::Unknown(rejection));
         }
     }
 
@@ -321,21 +308,30 @@ impl ReceiptBatch {
         Ok(commit_index)
     }
 
-    fn send_receipts(self, node: &Node) {
+    /// Returns the certificate of each commit, if this node may sign.
+    fn send_receipts(
+        &mut self,
+        node: &Node,
+        answers: &mut Answers,
+    ) -> Option<Vec<CommitCertificate>> {
         let certificates = node.sign_in_batches(&self.commit_hashes, MAX_RECEIPT_LEAVES);
-        self.slots.iter().for_each(|(_, slot)| slot.prefetch_request());
-        for (EntryPosition { commit_index, entry_index }, slot) in self.slots {
-            slot.send_outcome(match &certificates {
-                Ok(certificates) => {
+        answers.reserve(self.slots.len());
+        for (source, slot) in self.slots.drain(..) {
+            let outcome = match (&certificates, source) {
+                (Ok(_), ReceiptSource::Retained(receipt)) => Outcome::Committed(receipt),
+                (Ok(certificates), ReceiptSource::Position(position)) => {
+                    let EntryPosition { commit_index, entry_index } = position;
                     let certificate = certificates[commit_index].clone();
-                    Outcome::Committed(Box::new(
-                        self.builders[commit_index].build_receipt(entry_index, certificate),
-                    ))
+                    let receipt =
+                        self.builders[commit_index].build_receipt(entry_index, certificate);
+                    Outcome::Committed(Box::new(receipt))
                 }
-                Err(rejection) => {
+                (Err(rejection), _) => {
                     Outcome::Unknown(reject!(StationUnavailable, "{}", rejection.message))
                 }
-            });
+            };
+            answers.add_outcome(slot, outcome);
         }
+        certificates.ok()
     }
 }

@@ -4,7 +4,6 @@
 use std::sync::{Arc, OnceLock, Weak};
 
 use foldhash::{HashMap, HashSet};
-use parking_lot::Mutex;
 use realmlog_core::{CheckError, VerifiedEntry, WindowHistory};
 use realmlog_ledger::{LedgerError, is_redaction_target};
 use realmlog_protocol::{
@@ -19,7 +18,7 @@ type Origin = (CircleId, Identity);
 
 /// The redactions of one proposal that is not yet applied, and its events.
 #[derive(Default)]
-pub(crate) struct ProposedMessages {
+pub(super) struct ProposedMessages {
     /// An event that no redaction may name has no origin.
     targets: Vec<(TargetId, Option<Origin>)>,
     /// Built from `targets` for the first redaction that needs it.
@@ -34,7 +33,8 @@ impl ProposedMessages {
 }
 
 /// One item for each proposal that this leader is building or replicating.
-pub(crate) type MessageRegistry = Mutex<Vec<Weak<ProposedMessages>>>;
+#[derive(Default)]
+pub(super) struct MessageRegistry(Vec<Weak<ProposedMessages>>);
 
 /// Judges the entries of one proposal by the ledger and by the proposals that it may lack.
 pub(super) struct RedactionRules {
@@ -43,12 +43,13 @@ pub(super) struct RedactionRules {
     concurrent: Vec<Arc<ProposedMessages>>,
 }
 
-impl RedactionRules {
+impl MessageRegistry {
     pub fn register_entries<'a>(
-        registry: &MessageRegistry,
-        entries: impl Iterator<Item = &'a VerifiedEntry>,
-    ) -> Self {
+        &mut self,
+        entries: impl ExactSizeIterator<Item = &'a VerifiedEntry>,
+    ) -> RedactionRules {
         let mut own = ProposedMessages::default();
+        own.targets.reserve_exact(entries.len());
         for entry in entries {
             let event = entry.get_event();
             if let Action::MessageRedact(message) = &event.action {
@@ -59,13 +60,15 @@ impl RedactionRules {
                 .then(|| (event.circle, entry.get_bundle().get_identity()));
             own.targets.push(((event.realm, entry.get_event_id()), origin));
         }
-        let (own, mut proposals) = (Arc::new(own), registry.lock());
+        let (own, proposals) = (Arc::new(own), &mut self.0);
         proposals.retain(|proposal| proposal.strong_count() > 0);
         let concurrent = proposals.iter().filter_map(Weak::upgrade).collect();
         proposals.push(Arc::downgrade(&own));
-        Self { own, concurrent }
+        RedactionRules { own, concurrent }
     }
+}
 
+impl RedactionRules {
     pub fn check_entry(&self, node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {
         let event = entry.get_event();
         match &event.action {

@@ -1,82 +1,61 @@
 //! Turns the responses of other organizations into outcomes.
-//!
-//! One response holds few receipts, but costs a signature check and a write to each client's socket.
-//! So all that one tick has read are handled together.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
-use parking_lot::Mutex;
-use realmlog_protocol::{ErrorCode, Outcome, decode};
+use realmlog_engine::sequencer::{Message, Outbound, Response, Retry};
+use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, decode};
 use realmlog_transport::TransportError;
 
-use super::foreign_receipts::replace_invalid_receipts;
-use super::forwarding::{Message, Outbound, describe_failure, retry_later};
+use super::Input;
+use super::admission::find_station;
+use super::foreign_receipts::{ExpectedReceipt, replace_invalid_receipts};
+use super::forwarding::{describe_failure, find_session};
+use super::stage_output::StageOutput;
 use crate::node::Node;
 
-/// Verifying more receipts than this costs more than waking a worker.
-const MAX_INLINE_RECEIPTS: usize = 64;
 /// A peer's message is copied for each event, and kept in the list of denials.
 const MAX_MESSAGE_BYTES: usize = 2 << 10;
 
-type Response = (Message, Result<Bytes, TransportError>);
-
-/// The responses that wait. Their events hold a share of the queue's budget.
-#[derive(Default)]
-pub(crate) struct ResponsePool(Mutex<Vec<Response>>);
-
-impl ResponsePool {
-    /// Returns whether `response` is the first, whose task must handle all.
-    fn add_response(&self, response: Response) -> bool {
-        let mut responses = self.0.lock();
-        responses.push(response);
-        responses.len() == 1
-    }
-}
-
-/// Answers the events of `message`, or queues them for another attempt.
-pub(super) async fn handle_response(
-    node: Arc<Node>,
-    message: Message,
-    result: Result<Bytes, TransportError>,
-    is_late: bool,
-) {
-    if is_late && message.jobs.len() <= MAX_INLINE_RECEIPTS {
-        return deliver_responses(&node, vec![(message, result)]);
-    }
-    if !node.response_pool.add_response((message, result)) {
-        return;
-    }
-    let _hold = node.transport.ticker().join_tick().await;
-    let responses = std::mem::take(&mut *node.response_pool.0.lock());
-    let event_count: usize = responses.iter().map(|(message, _)| message.jobs.len()).sum();
-    match event_count > MAX_INLINE_RECEIPTS {
-        true => node.workers.clone().spawn_job(move || deliver_responses(&node, responses)),
-        false => deliver_responses(&node, responses),
-    }
-}
-
-fn deliver_responses(node: &Arc<Node>, responses: Vec<Response>) {
-    let (mut outcomes, mut expected) = (Vec::new(), Vec::new());
-    for (Message { route, jobs }, result) in &responses {
-        jobs.iter().for_each(|job| job.slot.prefetch_request());
-        let sender = route.organization;
-        expected.extend(jobs.iter().map(|job| (sender, job.item.describe_receipt(node, sender))));
-        let decoded = result.as_ref().and_then(|payload| {
-            // The length comes first, so that a long list is never decoded.
-            let is_complete = payload.starts_with(&(jobs.len() as u32).to_le_bytes());
-            let outcomes = is_complete.then(|| decode::<Vec<Outcome>>(payload).ok());
-            let mut outcomes = outcomes.flatten().ok_or(&TransportError::NoResponse)?;
-            outcomes.iter_mut().for_each(truncate_message);
-            Ok(outcomes)
-        });
-        outcomes.extend(decoded.unwrap_or_else(|error| {
-            vec![Outcome::Unknown(describe_failure(route.organization, error)); jobs.len()]
-        }));
-    }
-    replace_invalid_receipts(node, expected.into_iter(), &mut outcomes);
+/// Answers the events of `responses`, or queues them for another attempt.
+pub(super) fn answer_responses(node: &Node, responses: Vec<Response>, output: &mut StageOutput) {
+    let event_count = responses.iter().map(|response| response.message.jobs.len()).sum();
+    let mut outcomes = Vec::with_capacity(event_count);
+    responses.iter().for_each(|response| outcomes.extend(decode_outcomes(response)));
+    let expected = responses.iter().flat_map(|Response { message, .. }| {
+        let sender = message.route.organization;
+        message.jobs.iter().map(move |job| (sender, describe_receipt(node, &job.item, sender)))
+    });
+    replace_invalid_receipts(node, expected, &mut outcomes);
+    output.answers.reserve(event_count);
     let mut outcomes = outcomes.into_iter();
-    responses.into_iter().for_each(|(message, _)| answer_message(node, message, &mut outcomes));
+    for response in responses {
+        answer_message(node, response.message, &mut outcomes, output);
+    }
+}
+
+/// Returns one outcome for each event of the response's message.
+fn decode_outcomes(Response { message, result, .. }: &Response) -> Vec<Outcome> {
+    let event_count = message.jobs.len();
+    let decoded = result.as_ref().map_err(Clone::clone).and_then(|payload| {
+        // The length comes first, so that a long list is never decoded.
+        let is_complete = payload.starts_with(&(event_count as u32).to_le_bytes());
+        let outcomes = is_complete.then(|| decode::<Vec<Outcome>>(payload).ok()).flatten();
+        let mut outcomes = outcomes.ok_or_else(|| {
+            describe_failure(message.route.organization, &TransportError::NoResponse)
+        })?;
+        outcomes.iter_mut().for_each(truncate_message);
+        Ok(outcomes)
+    });
+    decoded.unwrap_or_else(|failure| vec![Outcome::Unknown(failure); event_count])
+}
+
+/// `destination` is the organization to which `item` was sent.
+fn describe_receipt(node: &Node, item: &Outbound, destination: OrganizationId) -> ExpectedReceipt {
+    let (event, event_id) = item.get_event();
+    let realm = event.get_target_realm(event_id);
+    let station = match item {
+        Outbound::Bare(event) => find_station(node, event).ok().flatten(),
+        _ => None,
+    };
+    ExpectedReceipt { event_id, realm, station: station.unwrap_or(destination) }
 }
 
 fn truncate_message(outcome: &mut Outcome) {
@@ -90,7 +69,12 @@ fn truncate_message(outcome: &mut Outcome) {
 }
 
 /// Takes one of `outcomes` for each event of `message`.
-fn answer_message(node: &Arc<Node>, message: Message, outcomes: impl Iterator<Item = Outcome>) {
+fn answer_message(
+    node: &Node,
+    message: Message,
+    outcomes: impl Iterator<Item = Outcome>,
+    output: &mut StageOutput,
+) {
     let (mut failed_jobs, mut failure) = (Vec::new(), None);
     for (mut job, outcome) in message.jobs.into_iter().zip(outcomes) {
         match outcome {
@@ -101,11 +85,14 @@ fn answer_message(node: &Arc<Node>, message: Message, outcomes: impl Iterator<It
                 failed_jobs.push(job.map_item(Outbound::into_event));
                 failure = Some(rejection);
             }
-            outcome => job.slot.send_outcome(outcome),
+            outcome => output.answers.add_outcome(job.slot, outcome),
         }
     }
     if let Some(failure) = failure {
-        retry_later(node, message.route.organization, failed_jobs, || failure);
+        let organization = message.route.organization;
+        let needs_connection = find_session(node, organization).is_none();
+        let retry = Retry { organization, jobs: failed_jobs, failure, needs_connection };
+        output.push_input(Input::Retry(retry));
     }
 }
 

@@ -5,86 +5,52 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use realmlog_consensus::{ConsensusError, Priority};
 use realmlog_core::VerifiedEntry;
-use realmlog_protocol::{Action, ErrorCode, EvidenceId, Hash, RealmId, Rejection, reject};
+use realmlog_engine::sequencer::{
+    Answers, Draft, EventKey, Job, Lookup, ProposalToken, ReadyJobs, Slot, estimate_event_bytes,
+    estimate_job_bytes,
+};
+use realmlog_protocol::{Action, ErrorCode, EvidenceId, RealmId, Rejection, reject};
 use tokio::time::Instant;
 
-use super::Lookup;
-use super::batch_order::{UndecidedGuard, refuse_overtaken_events};
+use super::Input;
 use super::full_disk::select_entries;
 use super::local_rules::{check_hold, check_succession_support};
-use super::receipts::{EventKey, WaitingEvents, answer_without_proposal};
+use super::ordering::Ordering;
+use super::overtaking::refuse_overtaken_events;
+use super::receipts::{WaitingEvents, answer_without_proposal, discard_outdated_receipts};
 use super::redaction_rules::{ProposedMessages, RedactionRules};
 use super::rules_versions::check_rules_support;
+use super::stage_output::{StageOutput, Step};
 use super::transfers::HeldTransfers;
 use crate::errors::convert_consensus_error;
 use crate::machine::{Applied, Command, EntryWithBody, Proposal, list_entry_evidence};
+use crate::maintenance::TransferPermit;
 use crate::node::Node;
 use crate::replication::{EncodedProposal, EvidenceCollector};
-use crate::scheduling::{Job, Slot, estimate_event_bytes, estimate_job_bytes};
 
 pub(super) struct Sequence {
+    pub token: ProposalToken,
     pub proposal: EncodedProposal,
     pub priority: Priority,
-    /// What the proposal's entries count for in the queue.
-    pub byte_count: usize,
     pub waiting: WaitingEvents,
-    /// The entries that can only be judged once `proposal` is applied, and those behind them.
-    pub dependent_jobs: Vec<Job<VerifiedEntry>>,
-    /// It covers `dependent_jobs` too.
-    pub undecided: UndecidedGuard,
     pub messages: Arc<ProposedMessages>,
+    pub permit: Option<TransferPermit>,
 }
 
-/// `lookups` change no state and are not replicated. They wait for the proposal all the same,
-/// which proves that this node still leads and advances station time.
-pub(super) fn build_sequence(
+/// Holds back every transfer but the one with which `ordering` may begin. `redaction_rules` cover
+/// its entries.
+pub(super) fn assemble_sequence(
     node: &Arc<Node>,
-    mut jobs: Vec<Job<VerifiedEntry>>,
-    mut lookups: Vec<Job<Lookup>>,
-) -> Option<Sequence> {
-    let undecided = refuse_overtaken_events(node, &mut jobs, &mut lookups);
-    continue_sequence(node, jobs, lookups, undecided)
-}
-
-/// Like [`build_sequence`], for `jobs` whose batches have been checked and are kept in `undecided`.
-pub(super) fn continue_sequence(
-    node: &Arc<Node>,
-    jobs: Vec<Job<VerifiedEntry>>,
-    lookups: Vec<Job<Lookup>>,
-    undecided: UndecidedGuard,
-) -> Option<Sequence> {
-    assemble_sequence(node, jobs, lookups, undecided, Content::Events)
-}
-
-/// Proposes the permitted transfer with which `jobs` begin, directly after `confirmed_head` if given.
-pub(super) fn sequence_transfer(
-    node: &Arc<Node>,
-    jobs: Vec<Job<VerifiedEntry>>,
-    confirmed_head: Option<Hash>,
-    undecided: UndecidedGuard,
-) -> Option<Sequence> {
-    let realm = jobs[0].item.get_event().realm;
-    let command = confirmed_head.map(|head_hash| Command::OrderAfterHead { realm, head_hash });
-    assemble_sequence(node, jobs, Vec::new(), undecided, Content::Transfer(command))
-}
-
-enum Content {
-    /// Any entries but transfers, which are held back.
-    Events,
-    /// The first job alone, under this condition. The others wait for it.
-    Transfer(Option<Command>),
-}
-
-fn assemble_sequence(
-    node: &Arc<Node>,
-    mut jobs: Vec<Job<VerifiedEntry>>,
-    mut lookups: Vec<Job<Lookup>>,
-    mut undecided: UndecidedGuard,
-    content: Content,
-) -> Option<Sequence> {
-    if jobs.is_empty() && lookups.is_empty() {
-        return None;
-    }
+    ordering: Ordering,
+    redaction_rules: RedactionRules,
+    output: &mut StageOutput,
+) {
+    let Ordering { draft, begins_with_transfer, permit } = ordering;
+    let Draft { jobs: mut ready_jobs, ordered_batches, token } = draft;
+    discard_outdated_receipts(node, &mut ready_jobs.lookups, output);
+    let answers = &mut output.answers;
+    refuse_overtaken_events(node, &mut ready_jobs, &ordered_batches, answers);
+    let ReadyJobs { entries: mut jobs, mut lookups, .. } = ready_jobs;
     let byte_count = estimate_job_bytes(&jobs);
     let is_disk_full = node.consensus.check_disk_space(Priority::Normal, byte_count)
         == Err(ConsensusError::DiskFull);
@@ -93,12 +59,13 @@ fn assemble_sequence(
         let selection;
         (selection, priority) = select_entries(node, &jobs);
         let rejection = convert_consensus_error(ConsensusError::DiskFull);
-        refuse_content(node, &mut jobs, &mut lookups, &rejection, selection);
+        refuse_content(node, &mut jobs, &mut lookups, &rejection, selection, answers);
     } else if node.disk_shares.is_enforced() {
-        enforce_disk_shares(node, &mut jobs, &mut lookups);
+        enforce_disk_shares(node, &mut jobs, &mut lookups, answers);
     }
     if jobs.is_empty() && lookups.is_empty() {
-        return None;
+        output.push_input(Input::ProposalEnded { token, apply_duration: None });
+        return output.push_input(Input::ProposalAnswered { token, receipts: None });
     }
     let mut evidence = EvidenceCollector::for_new_events();
     let checkpoints = node.collect_pending_checkpoints(&mut evidence);
@@ -109,13 +76,15 @@ fn assemble_sequence(
     let mut slots = Vec::<(EventKey, Slot)>::with_capacity(jobs.len());
     let mut postponed = Vec::<(RealmId, Slot, Rejection)>::new();
     let (mut dependent_jobs, mut dependent_realms) = (Vec::new(), HashSet::default());
-    let redaction_rules =
-        RedactionRules::register_entries(&node.proposed_messages, jobs.iter().map(|job| &job.item));
     let mut named_puts = HashSet::default();
     let mut transfers = HeldTransfers::default();
-    let (paused_realms, holds_transfers, command) = match content {
-        Content::Events => (node.maintenance.outgoing_transfers.list_paused_realms(), true, None),
-        Content::Transfer(command) => (Vec::new(), false, command),
+    let (paused_realms, command) = match permit.as_ref().filter(|_| begins_with_transfer) {
+        None => (node.maintenance.outgoing_transfers.list_paused_realms(), None),
+        Some(permit) => {
+            let realm = jobs.first().map(|job| job.item.get_event().realm);
+            let build_command = |(realm, head_hash)| Command::OrderAfterHead { realm, head_hash };
+            (Vec::new(), realm.zip(permit.confirmed_head).map(build_command))
+        }
     };
     for job in jobs {
         let Some(Job { item: entry, body, slot }) = transfers.hold_successor(job) else { continue };
@@ -139,7 +108,7 @@ fn assemble_sequence(
                 dependent_realms.insert((slot.get_batch_id(), realm));
                 dependent_jobs.push(Job { item: entry, body, slot });
                 continue;
-            } else if holds_transfers {
+            } else if !begins_with_transfer {
                 transfers.hold_transfer(Job { item: entry, body, slot });
                 continue;
             }
@@ -177,7 +146,7 @@ fn assemble_sequence(
                 dependent_jobs.push(Job { item: entry, body, slot });
                 continue;
             }
-            let item = Lookup::new(entry.get_event(), entry.get_event_id(), rejection);
+            let item = Lookup::from_entry(&entry, rejection);
             lookups.push(Job { item, body, slot });
             continue;
         }
@@ -186,22 +155,17 @@ fn assemble_sequence(
         {
             named_puts.insert(entry.get_event_id());
         }
-        slots.push((EventKey::new(entry.get_event(), entry.get_event_id()), slot));
+        slots.push((EventKey::from_entry(&entry), slot));
         entries.push((entry, body));
     }
-    postponed.into_iter().for_each(|(_, slot, rejection)| slot.send_rejection(rejection));
-    transfers.spawn_tasks(node, &mut undecided);
+    postponed.into_iter().for_each(|(_, slot, rejection)| answers.reject_slot(slot, rejection));
+    transfers.start_transfers(node, output);
     let proposal = Proposal { checkpoints, command, ..evidence.into_proposal() };
     let proposal = EncodedProposal::new(proposal, entries);
-    Some(Sequence {
-        proposal,
-        priority,
-        byte_count,
-        waiting: WaitingEvents { slots, lookups },
-        dependent_jobs,
-        undecided,
-        messages: redaction_rules.own,
-    })
+    let waiting = WaitingEvents { slots, lookups, dependent_jobs };
+    let messages = redaction_rules.own;
+    let sequence = Sequence { token, proposal, priority, waiting, messages, permit };
+    output.steps.push(Step::Replicate(Box::new(sequence)));
 }
 
 /// Refuses the content of the other organizations that have used their share of the disk budget.
@@ -209,6 +173,7 @@ fn enforce_disk_shares(
     node: &Node,
     jobs: &mut Vec<Job<VerifiedEntry>>,
     lookups: &mut Vec<Job<Lookup>>,
+    answers: &mut Answers,
 ) {
     let (shares, now) = (&node.disk_shares, Instant::now().into_std());
     let has_share = |entry: &VerifiedEntry| {
@@ -223,7 +188,7 @@ fn enforce_disk_shares(
             StorageUnavailable,
             "the disk of the realm's station is nearly full, and the signer's organization has used its share"
         );
-        refuse_content(node, jobs, lookups, &rejection, selection);
+        refuse_content(node, jobs, lookups, &rejection, selection, answers);
     }
 }
 
@@ -254,6 +219,7 @@ fn refuse_content(
     lookups: &mut Vec<Job<Lookup>>,
     rejection: &Rejection,
     selection: Vec<bool>,
+    answers: &mut Answers,
 ) {
     let mut refused = Vec::<Job<VerifiedEntry>>::new();
     for (job, is_selected) in std::mem::take(jobs).into_iter().zip(selection) {
@@ -264,12 +230,10 @@ fn refuse_content(
             is_selected && earlier.all(|other| other.item.get_event().realm != event.realm);
         if is_kept { jobs.push(job) } else { refused.push(job) }
     }
-    let convert = |entry: VerifiedEntry| {
-        Lookup::new(entry.get_event(), entry.get_event_id(), rejection.clone())
-    };
+    let convert = |entry: VerifiedEntry| Lookup::from_entry(&entry, rejection.clone());
     lookups.extend(refused.into_iter().map(|job| job.map_item(convert)));
     if jobs.is_empty() {
-        answer_without_proposal(node, std::mem::take(lookups), rejection);
+        answer_without_proposal(node, std::mem::take(lookups), rejection, answers);
     }
 }
 
@@ -297,7 +261,7 @@ fn pace_removal(node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {
         .ledgers
         .governed
         .read_membership(&event.realm, |state| state.estimate_removal_work(event, &signer));
-    node.queue.removals.reserve_memberships(
+    node.removal_pacer.reserve_memberships(
         event.realm,
         signer,
         work.unwrap_or_default(),

@@ -4,14 +4,13 @@
 use std::sync::Arc;
 
 use realmlog_core::VerifiedEntry;
+use realmlog_engine::sequencer::{Draft, Job, Lookup, ReadyJobs};
 use realmlog_protocol::{Action, Rejection};
 
-use super::batch_order::UndecidedGuard;
+use super::ordering::Ordering;
 use super::receipts::may_be_repeated;
-use super::sequencing::{continue_sequence, sequence_transfer};
-use super::{Lookup, Purpose, order_sequence};
+use super::stage_output::{StageOutput, Step};
 use crate::node::Node;
-use crate::scheduling::Job;
 
 /// Each list has a transfer, and the events that follow it in its batch and realm.
 #[derive(Default)]
@@ -35,41 +34,30 @@ impl HeldTransfers {
         None
     }
 
-    /// Starts one task for each transfer, which takes its events out of `undecided`.
-    pub fn spawn_tasks(self, node: &Arc<Node>, undecided: &mut UndecidedGuard) {
-        for jobs in self.0 {
-            let undecided = undecided.split_off(jobs.iter().map(|job| job.item.get_event_id()));
-            tokio::spawn(order_transfer(node.clone(), jobs, undecided));
-        }
+    pub fn start_transfers(self, node: &Arc<Node>, output: &mut StageOutput) {
+        self.0.into_iter().for_each(|jobs| output.push_wait(prepare_ordering(node.clone(), jobs)));
     }
 }
 
-async fn order_transfer(node: Arc<Node>, jobs: Vec<Job<VerifiedEntry>>, undecided: UndecidedGuard) {
+async fn prepare_ordering(node: Arc<Node>, jobs: Vec<Job<VerifiedEntry>>) -> Step {
     let entry = &jobs[0].item;
     let Action::RealmTransfer(transfer) = &entry.get_event().action else {
         unreachable!("a held list begins with a transfer")
     };
-    let (sequence, _permit) = match node.prepare_transfer(entry, transfer).await {
-        Ok(permit) => {
-            (sequence_transfer(&node, jobs, permit.confirmed_head, undecided), Some(permit))
-        }
-        Err(rejection) => {
-            let (jobs, lookups) = refuse_transfer(jobs, &rejection);
-            (continue_sequence(&node, jobs, lookups, undecided), None)
-        }
-    };
-    order_sequence(node, sequence, Purpose::CarryOver).await
+    Step::Assemble(Box::new(match node.prepare_transfer(entry, transfer).await {
+        Ok(permit) => Ordering {
+            draft: Draft::new(ReadyJobs::new(jobs, Vec::new())),
+            begins_with_transfer: true,
+            permit: Some(permit),
+        },
+        Err(rejection) => Ordering::new(Draft::new(refuse_transfer(jobs, &rejection))),
+    }))
 }
 
 /// Turns the transfer into a lookup, and also its successors if the client submits it again.
-fn refuse_transfer(
-    mut jobs: Vec<Job<VerifiedEntry>>,
-    rejection: &Rejection,
-) -> (Vec<Job<VerifiedEntry>>, Vec<Job<Lookup>>) {
+fn refuse_transfer(mut jobs: Vec<Job<VerifiedEntry>>, rejection: &Rejection) -> ReadyJobs {
     let is_repeated = rejection.code.is_retryable() || may_be_repeated(rejection.code);
-    let successors = if is_repeated { Vec::new() } else { jobs.split_off(1) };
-    let convert = |entry: VerifiedEntry| {
-        Lookup::new(entry.get_event(), entry.get_event_id(), rejection.clone())
-    };
-    (successors, jobs.into_iter().map(|job| job.map_item(convert)).collect())
+    let entries = if is_repeated { Vec::new() } else { jobs.split_off(1) };
+    let convert = |entry| Lookup::from_entry(&entry, rejection.clone());
+    ReadyJobs::new(entries, jobs.into_iter().map(|job| job.map_item(convert)).collect())
 }

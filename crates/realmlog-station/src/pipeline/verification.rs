@@ -1,26 +1,86 @@
 //! The checks that need no realm state: signatures in pooled batches, then bodies.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use realmlog_core::{
-    CheckError, EvidencePin, Pending, SignaturePolicy, Unverified, VerifiedEntry, VerifiedEvent,
-    Verifier,
+    BoxedEntry, CheckError, EvidencePin, Pending, SignaturePolicy, Unverified, VerifiedEntry,
+    VerifiedEvent, Verifier,
 };
 use realmlog_crypto::prefetch_value;
+use realmlog_engine::sequencer::{Batch, CycleId, Job, ReadyJobs, Slot, UnadmittedJobs, Work};
 use realmlog_protocol::{Body, ErrorCode, Rejection, SignedEvent, reject};
 
-use super::Cycle;
+use super::stage_output::StageOutput;
+use super::{Input, archived_targets, local_rules, missing_evidence};
 use crate::errors::convert_check_error;
 use crate::node::Node;
-use crate::scheduling::{Job, Slot};
 
-/// Brings the evidence of the cycle's bare events into the cache, where the result keeps it. Also
-/// returns whether all of it exists.
-pub(super) fn load_event_evidence<'a>(
+/// Verifies the events of `cycle`, except those that must wait for evidence or the archive.
+pub(super) fn verify_batch(
+    node: &Arc<Node>,
+    cycle: CycleId,
+    batch: Batch,
+    output: &mut StageOutput,
+) {
+    let Batch { events, mut requests, .. } = batch;
+    let mut unadmitted_jobs = UnadmittedJobs { bare_events: events, verified_events: Vec::new() };
+    let mut ready_jobs = ReadyJobs::default();
+    if !requests.is_empty() {
+        archived_targets::defer_redactions(node, &mut requests, output);
+        let ids = missing_evidence::list_evidence_ids(&requests);
+        let _pin = node.evidence.pin_evidence(ids.clone());
+        missing_evidence::defer_requests(node, &mut requests, &ids, output);
+        let mut peer_entries = Vec::with_capacity(requests.iter().map(|it| it.jobs.len()).sum());
+        for Job { item, body, slot } in requests.into_iter().flat_map(|request| request.jobs) {
+            match item {
+                Work::Bare(item) => unadmitted_jobs.bare_events.push(Job { item, body, slot }),
+                Work::Verified(item) => {
+                    unadmitted_jobs.verified_events.push(Job { item, body, slot })
+                }
+                Work::Admitted(item) => peer_entries.push(Job { item, body, slot }),
+                Work::Lookup(item) => ready_jobs.lookups.push(Job { item: *item, body, slot }),
+            }
+        }
+        verify_peer_entries(node, peer_entries, &mut ready_jobs.entries, output);
+        let times = ready_jobs.entries.iter().map(|job| job.item.get_entry().admission.time);
+        let age_ms = times.min().map_or(0, |time| node.clock.get_time_ms().saturating_sub(time));
+        ready_jobs.max_admission_age = Duration::from_millis(age_ms);
+        local_rules::refuse_noncurrent_keys(node, &mut ready_jobs);
+        local_rules::refuse_withdrawn_signers(node, &mut ready_jobs);
+        local_rules::enforce_realm_quota(node, &mut ready_jobs);
+    }
+    // Evidence that is absent now may have been applied by the end of the barrier.
+    if !unadmitted_jobs.bare_events.is_empty()
+        && let Ok((_pin, true)) = load_event_evidence(node, &unadmitted_jobs.bare_events)
+    {
+        verify_bare_events(node, &mut unadmitted_jobs, output);
+    }
+    output.push_input(Input::Verified { cycle, unadmitted_jobs, ready_jobs });
+}
+
+/// Verifies the bare events of `jobs` after their barrier, and so refuses those without evidence.
+pub(super) fn verify_remaining_events(
+    node: &Node,
+    jobs: &mut UnadmittedJobs,
+    output: &mut StageOutput,
+) -> Result<(), Rejection> {
+    if !jobs.bare_events.is_empty() {
+        let _pin = load_event_evidence(node, &jobs.bare_events)?;
+        verify_bare_events(node, jobs, output);
+    }
+    Ok(())
+}
+
+/// Brings the evidence of `events` into the cache, where the result keeps it. Also returns whether
+/// all of it exists.
+fn load_event_evidence<'a>(
     node: &'a Node,
-    cycle: &Cycle,
+    events: &[Job<Box<SignedEvent>>],
 ) -> Result<(EvidencePin<'a>, bool), Rejection> {
-    cycle.bare_events.iter().for_each(|job| prefetch_value(&*job.item));
-    let mut ids = Vec::with_capacity(cycle.bare_events.len());
-    ids.extend(cycle.bare_events.iter().flat_map(|job| job.item.list_evidence_ids()));
+    events.iter().for_each(|job| prefetch_value(&*job.item));
+    let mut ids = Vec::with_capacity(events.len());
+    ids.extend(events.iter().flat_map(|job| job.item.list_evidence_ids()));
     let pin = node.evidence.pin_evidence(ids.clone());
     let mut is_complete = true;
     for id in node.evidence.list_missing(&ids) {
@@ -41,24 +101,29 @@ fn convert_verification_error(node: &Node, error: CheckError) -> Rejection {
     }
 }
 
-/// Moves the cycle's bare events to its verified events, or refuses them.
-pub(super) fn verify_bare_events(node: &Node, cycle: &mut Cycle) {
+/// Moves the bare events of `jobs` to its verified events, or refuses them.
+fn verify_bare_events(node: &Node, jobs: &mut UnadmittedJobs, output: &mut StageOutput) {
     verify_jobs(
         node,
-        std::mem::take(&mut cycle.bare_events),
+        std::mem::take(&mut jobs.bare_events),
         |events| Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_boxed_events(events),
         VerifiedEvent::get_event,
         |event, body| body.map_or(Ok(()), |body| body.check_names(&event.action)),
         true,
-        &mut cycle.verified_events,
+        (&mut jobs.verified_events, output),
     );
 }
 
-/// Moves the cycle's peer entries to its verified entries, or refuses them.
-pub(super) fn verify_peer_entries(node: &Node, cycle: &mut Cycle) {
+/// Moves `jobs` to `verified_jobs`, or refuses them.
+fn verify_peer_entries(
+    node: &Node,
+    jobs: Vec<Job<BoxedEntry>>,
+    verified_jobs: &mut Vec<Job<VerifiedEntry>>,
+    output: &mut StageOutput,
+) {
     verify_jobs(
         node,
-        std::mem::take(&mut cycle.peer_entries),
+        jobs,
         |entries| {
             Verifier::new(&node.evidence, SignaturePolicy::Verify).verify_boxed_entries(entries)
         },
@@ -66,20 +131,20 @@ pub(super) fn verify_peer_entries(node: &Node, cycle: &mut Cycle) {
         // The signer's organization has checked the names.
         |_, _| Ok(()),
         false,
-        &mut cycle.verified_entries,
+        (verified_jobs, output),
     );
 }
 
 /// With `allows_lookup`, an operation of a transaction may lack its body. Its admission then only
 /// asks for its receipt.
-fn verify_jobs<Input, Output, Refused>(
+fn verify_jobs<Item, Output, Refused>(
     node: &Node,
-    jobs: Vec<Job<Input>>,
-    verify_batch: impl FnOnce(Vec<Input>) -> Vec<Result<Output, Box<Unverified<Refused>>>>,
+    jobs: Vec<Job<Item>>,
+    verify_batch: impl FnOnce(Vec<Item>) -> Vec<Result<Output, Box<Unverified<Refused>>>>,
     get_event: impl Fn(&Output) -> &SignedEvent,
     check_names: impl Fn(&SignedEvent, Option<&Body>) -> Result<(), Rejection>,
     allows_lookup: bool,
-    verified_jobs: &mut Vec<Job<Output>>,
+    (verified_jobs, output): (&mut Vec<Job<Output>>, &mut StageOutput),
 ) {
     if jobs.is_empty() {
         return;
@@ -99,7 +164,7 @@ fn verify_jobs<Input, Output, Refused>(
         if let Some((_, failure)) =
             last_failure.as_ref().filter(|(failed, _)| slot.follows_in_batch(failed))
         {
-            slot.send_rejection(failure.clone());
+            output.answers.reject_slot(slot, failure.clone());
             continue;
         }
         let check_body = |item: Output| match get_event(&item).body == digest {
@@ -115,7 +180,7 @@ fn verify_jobs<Input, Output, Refused>(
             Ok(item) => verified_jobs.push(Job { item, body, slot }),
             Err(failure) if failure.code.is_retryable() => {
                 if let Some((slot, failure)) = last_failure.replace((slot, failure)) {
-                    slot.send_rejection(failure);
+                    output.answers.reject_slot(slot, failure);
                 }
             }
             Err(rejection) => {
@@ -123,13 +188,13 @@ fn verify_jobs<Input, Output, Refused>(
                     rejection.code,
                     ErrorCode::InvalidSignature | ErrorCode::InvalidAdmission
                 ) {
-                    node.queue.record_bad_signature(slot.get_sender());
+                    output.push_input(Input::BadSignature(slot.get_sender()));
                 }
-                slot.refuse_copy(rejection);
+                output.answers.refuse_copy(slot, rejection);
             }
         }
     }
     if let Some((slot, failure)) = last_failure {
-        slot.send_rejection(failure);
+        output.answers.reject_slot(slot, failure);
     }
 }

@@ -4,11 +4,9 @@
 use std::borrow::Cow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_engine::sequencer::{Lookup, Work};
 use realmlog_protocol::{Body, Entry, SignedEvent};
 use realmlog_transport::{Channel, Priority};
-
-use super::Lookup;
-use crate::scheduling::Work;
 
 pub(super) const EVENT_CHANNEL: Channel = Channel::new(16, Priority::Normal);
 

@@ -5,6 +5,9 @@
 
 use foldhash::HashMap;
 use realmlog_crypto::MerklePath;
+use realmlog_engine::sequencer::{
+    MAX_REQUEST_BYTES, MAX_TRANSACTION_REQUEST_BYTES, estimate_event_bytes, has_precondition,
+};
 use realmlog_protocol::limits::MAX_TRANSACTION_OPERATIONS;
 use realmlog_protocol::{
     Action, ErrorCode, Event, EvidenceId, EvidenceObject, OrganizationId, Outcome, RealmId,
@@ -12,8 +15,6 @@ use realmlog_protocol::{
 };
 
 use crate::node::Node;
-use crate::pipeline::has_precondition;
-use crate::scheduling::{MAX_REQUEST_BYTES, MAX_TRANSACTION_REQUEST_BYTES, estimate_event_bytes};
 
 /// Returns the refusal of an event that is invalid and larger than [`estimate_event_bytes`] allows for.
 pub(super) fn refuse_oversized_event(event: &Event) -> Option<Outcome> {

@@ -210,3 +210,22 @@ async fn a_sender_of_bad_signatures_is_verified_apart_from_others() {
     expect_receipt(node.station.submit(client, vec![build_post(&agent, &genesis)]).await.remove(0));
     assert_eq!(node.station.get_counters().events_isolated, 1);
 }
+
+#[tokio::test]
+async fn a_repeat_of_a_large_batch_gets_its_receipts_from_memory() {
+    let cluster = Cluster::start(1).await;
+    let (owner, genesis) = cluster.create_realm().await;
+    let station = &cluster.nodes[0].station;
+    let mut submissions = Vec::from_iter((0..64).map(|_| build_post(&owner, &genesis)));
+    let submit_batch = async |submissions: &[Submission]| {
+        let outcomes = station.submit(ClientId::generate(), submissions.to_vec()).await;
+        Vec::from_iter(outcomes.into_iter().map(expect_receipt))
+    };
+    let (originals, copies) = tokio::join!(submit_batch(&submissions), submit_batch(&submissions));
+    assert_eq!(originals, copies);
+    submissions.insert(10, build_post(&owner, &genesis));
+    let mut receipts = submit_batch(&submissions).await;
+    assert!(receipts.remove(10).get_cursor() > originals[63].get_cursor());
+    assert_eq!(receipts, originals);
+    assert_eq!(station.get_counters().receipts_reused, 2 * 64);
+}

@@ -44,6 +44,11 @@ impl Drop for PacingSuspension {
 }
 
 impl Disk {
+    /// Returns the average latency of recent fsyncs, or zero if none ended in the last second.
+    pub fn get_recent_sync_latency(&self) -> Duration {
+        self.pacing.get_recent_sync_latency()
+    }
+
     /// Makes every store on this disk sync at full speed, for a caller that waits for one of them.
     pub fn suspend_pacing(&self) -> PacingSuspension {
         self.pacing.suspension_count.fetch_add(1, Ordering::Relaxed);

@@ -16,7 +16,7 @@ const RESUMED_LANE: usize = 2;
 
 /// The input of one cycle.
 #[derive(Default)]
-pub(crate) struct Batch {
+pub struct Batch {
     /// Content from clients, in order of arrival.
     pub events: Vec<Job<Box<SignedEvent>>>,
     pub requests: Vec<Request>,
@@ -25,7 +25,7 @@ pub(crate) struct Batch {
 
 impl Batch {
     /// Returns whether any event awaits an admission by this organization.
-    pub fn needs_admission(&self) -> bool {
+    pub(super) fn needs_admission(&self) -> bool {
         let mut jobs = self.requests.iter().flat_map(|request| &request.jobs);
         !self.events.is_empty()
             || jobs.any(|job| matches!(job.item, Work::Bare(_) | Work::Verified(_)))
@@ -71,24 +71,22 @@ impl Lanes {
         self.direct_bytes += byte_count;
     }
 
-    /// Returns whether `request` went into a lane of content.
-    pub fn push_request(&mut self, request: Request, is_suspect: bool, cycle_bytes: usize) -> bool {
+    pub fn push_request(&mut self, request: Request, is_suspect: bool, cycle_bytes: usize) {
         let byte_count = estimate_job_bytes(&request.jobs);
         let is_resumed = matches!(request.jobs.first(), Some(Job { item: Work::Verified(_), .. }));
-        let (lane, is_content) = match request.sender {
-            _ if is_suspect && !is_resumed => (&mut self.isolated, false),
-            _ if request.jobs.iter().all(|job| job.slot.is_urgent()) => (&mut self.urgent, false),
-            _ if is_resumed => (&mut self.content[RESUMED_LANE], true),
+        let lane = match request.sender {
+            _ if is_suspect && !is_resumed => &mut self.isolated,
+            _ if request.jobs.iter().all(|job| job.slot.is_urgent()) => &mut self.urgent,
+            _ if is_resumed => &mut self.content[RESUMED_LANE],
             Sender::Peer(_) if self.has_direct_space(byte_count, cycle_bytes) => {
                 self.direct_requests.push(request);
                 self.direct_bytes += byte_count;
-                return true;
+                return;
             }
-            Sender::Peer(_) => (&mut self.content[PEER_LANE], true),
-            Sender::Client(..) => (&mut self.content[CLIENT_LANE], true),
+            Sender::Peer(_) => &mut self.content[PEER_LANE],
+            Sender::Client(..) => &mut self.content[CLIENT_LANE],
         };
         lane.push(request.sender, byte_count, request);
-        is_content
     }
 
     pub fn has_urgent_request(&self) -> bool {

@@ -39,7 +39,7 @@ impl ClientId {
 
 /// A party that may belong to a group, which may belong to an outer group. Resources are shared
 /// between groups, then within each.
-pub(crate) trait Party: Copy + Eq + Hash {
+pub trait Party: Copy + Eq + Hash {
     fn get_group(self) -> Option<Self> {
         None
     }
@@ -47,7 +47,7 @@ pub(crate) trait Party: Copy + Eq + Hash {
 
 /// The origin of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Sender {
+pub enum Sender {
     /// A connection, and the signer that the request's first event claims. A false claim affects
     /// only that connection's share.
     Client(ClientId, Option<EvidenceId>),

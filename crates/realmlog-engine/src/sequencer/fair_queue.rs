@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use super::Party;
 
 /// Items by group and sender. The caller bounds the size.
-pub(crate) struct FairQueue<Sender, Item> {
+pub(super) struct FairQueue<Sender, Item> {
     /// One turn for each item. An outer group spends a turn on whichever of its groups is first.
     turns: Schedule<Sender, ()>,
     /// By outer group. A group spends a turn on whichever of its items is first.
@@ -118,7 +118,7 @@ impl<Sender: Party, Item> Schedule<Sender, Item> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scheduling::sender::create_test_sender;
+    use crate::sequencer::sender::create_test_sender;
 
     fn drain_items<Item>(queue: &mut FairQueue<impl Party, Item>) -> Vec<Item> {
         std::iter::from_fn(|| queue.pop_within(usize::MAX)).map(|(item, _)| item).collect()

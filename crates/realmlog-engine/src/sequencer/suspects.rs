@@ -1,9 +1,8 @@
 //! Remembers who sends bad signatures. One bad signature makes a whole batch slow to verify.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use tokio::time::Instant;
 
 use super::Party;
 
@@ -15,7 +14,7 @@ const WINDOW: Duration = Duration::from_secs(10);
 const ISOLATION_DURATION: Duration = Duration::from_secs(60);
 const MAX_TRACKED_SENDERS: usize = 16_384;
 
-pub(crate) struct Suspects<Sender> {
+pub(super) struct Suspects<Sender> {
     records: HashMap<Sender, Record>,
 }
 
@@ -57,10 +56,6 @@ impl<Sender: Party> Suspects<Sender> {
         if record.is_isolated(now) {
             record.expires_at = now + ISOLATION_DURATION;
         }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.records.is_empty()
     }
 
     pub fn is_isolated(&self, sender: &Sender, now: Instant) -> bool {

@@ -1,0 +1,91 @@
+//! Send windows, responses and retries.
+
+use super::*;
+
+const STATION: OrganizationId = OrganizationId::ZERO;
+
+fn create_forwarding_harness(tick: TickState) -> Harness {
+    Harness { foreign_station: Some(STATION), ..Harness::new(tick) }
+}
+
+fn forward_post(harness: &mut Harness, reply: u32, body_bytes: usize) {
+    harness.submit_post(reply, body_bytes);
+    harness.end_barriers(0);
+}
+
+fn retry_messages(harness: &mut Harness, needs_connection: bool) {
+    for Message { jobs, .. } in take(&mut harness.messages) {
+        let jobs = jobs.into_iter().map(|job| job.map_item(Outbound::into_event)).collect();
+        let failure = reject!(StationUnavailable, "no session");
+        harness.send_input(Input::Retry(Retry {
+            organization: STATION,
+            jobs,
+            failure,
+            needs_connection,
+        }));
+    }
+}
+
+#[test]
+fn content_beyond_the_window_leaves_when_earlier_events_are_answered() {
+    let mut harness = create_forwarding_harness(TickState::Unpaced);
+    (0..4).for_each(|reply| forward_post(&mut harness, reply, 1 << 20));
+    assert_eq!(harness.messages.len(), 2);
+    for expected_count in [2, 2, 1, 0] {
+        let message = harness.messages.remove(0);
+        harness.refuse_jobs(message.jobs);
+        harness.end_barriers(0);
+        assert_eq!(harness.messages.len(), expected_count);
+    }
+    assert_eq!(
+        (harness.take_reply_codes().len(), harness.sequencer.get_unanswered_bytes()),
+        (4, 0)
+    );
+}
+
+#[test]
+fn retries_share_one_connect_and_hold_no_window() {
+    let mut harness = create_forwarding_harness(TickState::Unpaced);
+    (0..2).for_each(|reply| forward_post(&mut harness, reply, 1 << 20));
+    retry_messages(&mut harness, true);
+    forward_post(&mut harness, 2, 0);
+    assert_eq!((harness.connect_count, harness.messages.len()), (1, 1));
+    harness.send_input(Input::ConnectEnded { organization: STATION, is_connected: true });
+    harness.end_barriers(0);
+    assert_eq!((harness.messages.len(), harness.sequencer.take_counters().events_retried), (3, 2));
+}
+
+#[test]
+fn a_retry_ends_at_the_request_timeout_or_with_the_leadership() {
+    for (needs_connection, is_leader) in [(true, true), (false, false)] {
+        let mut harness = create_forwarding_harness(TickState::Unpaced);
+        forward_post(&mut harness, 1, 0);
+        retry_messages(&mut harness, needs_connection);
+        let delay = harness.sequencer.poll_timeout().unwrap() - harness.now;
+        assert_eq!(delay == REQUEST_TIMEOUT, needs_connection);
+        harness.is_leader = is_leader;
+        harness.advance_time(delay);
+        assert_eq!(harness.take_reply_codes(), [(1, vec![ErrorCode::StationUnavailable])]);
+    }
+}
+
+#[test]
+fn responses_wait_for_the_tick_unless_one_is_late() {
+    let mut harness = create_forwarding_harness(TickState::Unpaced);
+    (0..4).for_each(|reply| forward_post(&mut harness, reply, 0));
+    harness.tick = TickState::Closed;
+    for (message, is_late) in
+        take(&mut harness.messages).into_iter().zip([false, false, true, false])
+    {
+        let result = Ok(Default::default());
+        harness.send_input(Input::Response(Response {
+            message,
+            result,
+            latency: MILLISECOND,
+            is_late,
+        }));
+    }
+    assert!(harness.response_batches.len() == 1 && harness.sequencer.is_waiting_for_tick());
+    harness.run_tick(MILLISECOND);
+    assert_eq!(Vec::from_iter(harness.response_batches.iter().map(Vec::len)), [3, 1]);
+}
