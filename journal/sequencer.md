@@ -46,7 +46,9 @@ That state lasts 60 s longer, because skipping is what makes the disk fast again
 A fixed interval of 45 ms would, by calculation, give 139 ms from a distant signer and 155 ms to a distant station. An entry's admission time shows how much of its budget is spent, so an old entry skips no tick.
 A wrong clock can only add or save one tick. The peers' response times were considered instead, but they are read at ticks and so are multiples of 25 ms.
 
-A proposal no longer serves as the barrier, since forwarded events then waited for an fsync. The price is the read rounds in the table.
+A proposal no longer serves as the barrier, since forwarded events then waited for an fsync. **That is a loss where fsyncs are fast and barriers slow, as between machines.**
+With 7 cores of steal time on tmpfs, it made 1.8 times the read rounds and 7% more socket writes. Two failing pairs gave 0.949 and 0.945, against a baseline that was not built incrementally.
+[A patch](experiments/proposal-as-barrier.patch) restores the old behaviour unless the disk is slow. It compiles, and has been neither tested nor measured.
 
 ## Repeats
 
@@ -59,6 +61,7 @@ In `overload.py --organization-count 1`, `find_original` had 27% of the leader's
 | Keep whole trees and certificates of large proposals, indexed by event id (built) | About 150 bytes per event. The repeat is verified and admitted, and then neither replicated nor read |
 
 Afterwards `find_original` was below 2.6% of the samples, and repeats stayed at 100 to 240 per second, where they had risen to 950. The same index lets a repeat wait for its pending copy.
+The case itself still failed, in two runs with over 10 cores of steal time.
 The next cost is `locate_commit`, at 12%: a backlog's old bases are read from the store.
 
 ## Not built
