@@ -39,8 +39,29 @@ The old buffer recorded a claim and inserted its run under one lock. An action r
 
 Each ratio is deliveries per CPU-second of two federations of 16 organizations that ran at the same time.
 
-| Change | Ratio | Delivery p50, ms | Load average |
-|---|---|---|---|
-| The machine, with a batch on every second tick | 1.023 | 205 to 221 | 140 |
+| Change | Ratio | Delivery p99, ms | Load average | Kept |
+|---|---|---|---|---|
+| The machine, with a batch on every second tick, against `b4a6c969` | 1.023 | 475 to 512 | 140 | Yes |
+| Only the second tick | 1.018 | 305 to 319 | 163 | Yes |
+| The same with `--subscriptions 10`; **both sides passed**, with a commit p99 of 125 ms | 1.040 | 142 to 159 | 194 | Yes |
+| Defer up to 64 KiB instead of 32, and keep 128 KiB on the runtime's thread instead of 64 | 1.026 | 455 to 459 | 196 | Not yet |
+| Followers without readers apply every 2.5 s instead of every second | 1.019 | | 174 | Not yet |
+| Followers store bundle parts without decoding, hashing or encoding them ([patch](experiments/copied-parts.patch)) | 0.995, 1.018 | | 144, 195 | No |
 
-At that load neither side passed its limits, and stretched ticks hide a gain from batching.
+Except where noted, neither side passed its limits on the loaded machine, and differences under 2% mean little. The last row needs a second message for siblings and 1.6% more bytes to them, for the 1% that the profile predicts.
+
+[One patch](experiments/larger-intake-batches.patch) has the two changes that are not kept yet, with 128 KiB only for a batch of two ticks, and with 2 s. It passed the engine's and the federation's tests, and before the change to raft-rs the three checks.
+It still needs the system tests, the cases, and a pair that passes its limits.
+
+## Followers
+
+The goal was that a follower does almost nothing for a realm that nobody reads there. **It is missed.** Copies cost the followers 7% of all CPU, and about 3% more in sockets.
+
+| Option | Why it was not built |
+|---|---|
+| Store the frames, and apply a realm when it is read | A checkpoint or an erasure applies them within 60 s, so the work only moves. The upper bound of 1.07 came from applying them after the measurement |
+| Append the gateway's bytes unchanged | Followers already decode no entry. Filling in a template is 0.6%; the index, deltas, redactions and page cache stay |
+| Install the gateway's checkpoints and segments as files | The only design that removes the work. Logs diverge at each failover and pull, so each would need a full transfer, and a follower's files can hold the only copy of a commit |
+
+With subscribers, copies cost a follower about the same. Its extra CPU goes to rendering events (4.4% of all), applying each Raft entry at once (2%) and syncing floors (2%).
+The intake's two reader states are now one. The two in `realmlog-consensus` remain.
