@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RecursiveRwLock, RecursiveRwLockWriteGuard, RwLock};
 use realmlog_core::{RealmState, StateDelta};
 use realmlog_protocol::RealmId;
-use realmlog_store::{IndexKey, SnapshotKey, Store, StoreError};
+use realmlog_store::{IndexKey, Store, StoreError};
 
 use crate::changes::ChangeLog;
 use crate::closed_redactions;
@@ -225,7 +225,8 @@ impl Content {
     pub fn update_state(&self, realm: &mut Realm) -> Result<(), StoreError> {
         let id = realm.get_head().realm;
         if realm.get_loaded_state().is_none() {
-            let state = read_snapshot(&self.store, &(REALM_STATE_NAMESPACE, *id.as_bytes()))?;
+            let state =
+                self.store.decode_snapshot_value(&(REALM_STATE_NAMESPACE, *id.as_bytes()))?;
             let build_error = || self.build_corruption_error(format!("realm {id} has no state"));
             let state: Box<RealmState> = state.ok_or_else(build_error)?;
             realm.summary.is_closed = Some(state.is_closed());
@@ -240,16 +241,4 @@ impl Content {
         realm.state_delta = StateDelta::default();
         Ok(())
     }
-}
-
-/// Reads and decodes a snapshot value of the last checkpoint.
-pub(crate) fn read_snapshot<T: BorshDeserialize>(
-    store: &Store,
-    key: &SnapshotKey,
-) -> Result<Option<T>, StoreError> {
-    let decoded = store.read_snapshot_value(key)?.map(|bytes| borsh::from_slice(&bytes));
-    decoded.transpose().map_err(|error| {
-        let reason = format!("a snapshot value in namespace {} is malformed: {error}", key.0);
-        StoreError::corrupt(store.get_path(), reason)
-    })
 }

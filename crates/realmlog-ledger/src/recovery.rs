@@ -13,7 +13,7 @@ use realmlog_store::{BodyLocation, LogEnds, Record, ScannedRecord, Store, StoreR
 use crate::changes::ChangeLog;
 use crate::commit_facts::CommitFacts;
 use crate::commit_record::{ChunkHeader, parse_predecessor};
-use crate::content::{Content, read_snapshot};
+use crate::content::Content;
 use crate::error::{LedgerError, Result};
 use crate::evidence_closure::EvidenceReloader;
 use crate::keys::{LEDGER_STATE_KEY, REALM_SUMMARY_NAMESPACE};
@@ -54,7 +54,7 @@ impl Content {
         let mut realms = HashMap::default();
         for id in store.list_snapshot_ids(REALM_SUMMARY_NAMESPACE) {
             if let Some(SavedSummary { summary, members }) =
-                read_snapshot(&store, &(REALM_SUMMARY_NAMESPACE, id))?
+                store.decode_snapshot_value(&(REALM_SUMMARY_NAMESPACE, id))?
             {
                 let mut realm = Realm::new(summary, ResidentState::Unloaded(members));
                 changes.record_change(&mut realm);
@@ -63,7 +63,7 @@ impl Content {
         }
         changes.saved_sequence = changes.cursor.sequence;
         Ok(Self {
-            state: Mutex::new(read_snapshot(&store, &LEDGER_STATE_KEY)?.unwrap_or_default()),
+            state: Mutex::new(store.decode_snapshot_value(&LEDGER_STATE_KEY)?.unwrap_or_default()),
             kind,
             store,
             epoch: changes.cursor.epoch,

@@ -4,7 +4,7 @@
 //! files that are mostly superseded, which bounds both wasted space and the file count.
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
+use std::io::{self, Cursor, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,14 +12,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::disk::{CheckpointRoom, Disk, DiskFile};
 use crate::error::{Result, StoreError};
-use crate::files::{
-    RegionWriter, StoreDirectory, compute_checksum, format_file_name, read_required, start_checksum,
-};
+use crate::files::{RegionWriter, StoreDirectory, format_file_name, read_required, start_checksum};
 
 const MAX_SNAPSHOT_FILES: usize = 16;
 /// With the pause, this limits a large value to about 100 MB/s.
 const WRITE_BACK_BYTES: u64 = 1 << 20;
 const WRITE_BACK_PAUSE: Duration = Duration::from_millis(8);
+
+/// A value is read in blocks of this size, because a state can have hundreds of megabytes.
+const BLOCK_BYTES: u64 = 1 << 20;
 
 /// A caller-defined namespace and an id within it.
 pub type SnapshotKey = (u8, [u8; 32]);
@@ -75,23 +76,83 @@ impl Snapshots {
     }
 
     pub fn read_value(&self, key: &SnapshotKey) -> Result<Option<Vec<u8>>> {
-        self.catalog.values.get(key).map(|location| self.read_location(location)).transpose()
+        let blocks = self.catalog.values.get(key).map(|location| self.read_blocks(*location));
+        blocks.map(|blocks| Ok(blocks.collect::<Result<Vec<_>>>()?.concat())).transpose()
+    }
+
+    /// Decodes the value of `key` without holding all of its encoding in memory.
+    pub fn decode_value<T: BorshDeserialize>(&self, key: &SnapshotKey) -> Result<Option<T>> {
+        let Some(&location) = self.catalog.values.get(key) else { return Ok(None) };
+        // The decoder must not see a block before the checksum has covered it.
+        if location.length > BLOCK_BYTES {
+            self.verify_value(location)?;
+        }
+        let mut reader = BlockReader::new(self.read_blocks(location));
+        let result = borsh::from_reader(&mut reader).map_err(|error| {
+            let reason = format!("a value in namespace {} is malformed: {error}", key.0);
+            StoreError::corrupt(self.files[&location.file_number].get_path(), reason)
+        });
+        reader.error.map_or(result.map(Some), Err)
     }
 
     /// Verifies one value per item, and yields its length.
     pub fn scrub_values(self: Arc<Self>) -> impl Iterator<Item = Result<u64>> {
         let locations = Vec::from_iter(self.catalog.values.values().copied());
-        locations.into_iter().map(move |location| Ok(self.read_location(&location)?.len() as u64))
+        locations
+            .into_iter()
+            .map(move |location| self.verify_value(location).map(|()| location.length))
     }
 
-    fn read_location(&self, location: &ValueLocation) -> Result<Vec<u8>> {
-        let file = &self.files[&location.file_number];
-        let bytes = read_required(file, location.offset, location.length as usize)?;
-        if compute_checksum(location.offset, &bytes) != location.checksum {
-            let reason = format!("the value at offset {} fails its checksum", location.offset);
-            return Err(StoreError::corrupt(file.get_path(), reason));
+    fn verify_value(&self, location: ValueLocation) -> Result<()> {
+        self.read_blocks(location).try_for_each(|block| block.map(drop))
+    }
+
+    /// Yields at least one block, and an error instead of the last if the value fails its checksum.
+    fn read_blocks(
+        &self,
+        location: ValueLocation,
+    ) -> impl Iterator<Item = Result<Vec<u8>>> + use<> {
+        let ValueLocation { file_number, offset, length, checksum } = location;
+        let (file, mut hasher) = (self.files[&file_number].clone(), start_checksum(offset));
+        (0..length.max(1)).step_by(BLOCK_BYTES as usize).map(move |start| {
+            let end = length.min(start + BLOCK_BYTES);
+            let block = read_required(&file, offset + start, (end - start) as usize)?;
+            hasher.update(&block);
+            if end == length && hasher.clone().finalize() != checksum {
+                let reason = format!("the value at offset {offset} fails its checksum");
+                return Err(StoreError::corrupt(file.get_path(), reason));
+            }
+            Ok(block)
+        })
+    }
+}
+
+/// Reads consecutive blocks, and keeps the error that has ended them.
+struct BlockReader<Blocks> {
+    blocks: Blocks,
+    block: Cursor<Vec<u8>>,
+    error: Option<StoreError>,
+}
+
+impl<Blocks> BlockReader<Blocks> {
+    fn new(blocks: Blocks) -> Self {
+        Self { blocks, block: Cursor::default(), error: None }
+    }
+}
+
+impl<Blocks: Iterator<Item = Result<Vec<u8>>>> Read for BlockReader<Blocks> {
+    fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
+        if self.block.position() == self.block.get_ref().len() as u64 {
+            match self.blocks.next() {
+                Some(Ok(block)) => self.block = Cursor::new(block),
+                Some(Err(error)) => {
+                    self.error = Some(error);
+                    return Err(io::ErrorKind::Other.into());
+                }
+                None => {}
+            }
         }
-        Ok(bytes)
+        self.block.read(output)
     }
 }
 
@@ -191,8 +252,9 @@ impl SnapshotWriter {
         let mut moved_values = self.snapshots.catalog.values.clone();
         moved_values.retain(|_, location| compacted_numbers.contains(&location.file_number));
         for (key, location) in moved_values {
-            let value = self.snapshots.read_location(&location)?;
-            self.put_value(key, &value)?;
+            let mut reader = BlockReader::new(self.snapshots.read_blocks(location));
+            let result = self.stream_value(key, |output| io::copy(&mut reader, output).map(drop));
+            reader.error.map_or(result, Err)?;
         }
         for number in compacted_numbers {
             self.snapshots.files.remove(&number);
@@ -224,6 +286,31 @@ impl SnapshotWriter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn value_of_several_blocks_is_decoded_after_a_compaction_and_never_if_it_is_damaged() {
+        let path = tempfile::tempdir().unwrap();
+        let directory = StoreDirectory::new(path.path(), Disk::new());
+        let (key, filler_key) = ((0, [0; 32]), (1, [0; 32]));
+        let expected = Vec::from_iter(0..300_000u64);
+        let empty = Snapshots::open(&directory, SnapshotCatalog::default()).unwrap();
+        let mut writer = SnapshotWriter::create(&directory, empty, 0).unwrap();
+        writer.put_value(filler_key, &vec![0; 3 << 20]).unwrap();
+        writer.put_value(key, &borsh::to_vec(&expected).unwrap()).unwrap();
+        let compact = |snapshots, file_number| {
+            let mut writer = SnapshotWriter::create(&directory, snapshots, file_number)?;
+            writer.remove_value(&filler_key);
+            writer.finish(&directory).map(|(snapshots, _)| snapshots)
+        };
+        let (first, _) = writer.finish(&directory).unwrap();
+        let second = compact(first.clone(), 1).unwrap();
+        assert_eq!(Vec::from_iter(second.files.keys()), [&1]);
+        assert_eq!(second.decode_value(&key).unwrap(), Some(expected));
+
+        first.files[&0].write_all_at(&[0xff], (3 << 20) + 100).unwrap();
+        assert!(first.decode_value::<Vec<u64>>(&key).is_err_and(|error| error.is_corruption()));
+        assert!(compact(first, 2).is_err_and(|error| error.is_corruption()));
+    }
 
     #[test]
     fn value_outside_the_catalog_files_is_corruption() {

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use borsh::BorshDeserialize;
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 
@@ -290,6 +291,14 @@ impl Store {
     /// Reads a snapshot value of the last checkpoint.
     pub fn read_snapshot_value(&self, key: &SnapshotKey) -> Result<Option<Vec<u8>>> {
         self.get_snapshots().read_value(key)
+    }
+
+    /// Decodes a snapshot value of the last checkpoint, without holding all of its encoding in memory.
+    pub fn decode_snapshot_value<T: BorshDeserialize>(
+        &self,
+        key: &SnapshotKey,
+    ) -> Result<Option<T>> {
+        self.get_snapshots().decode_value(key)
     }
 
     /// Lists the ids that have a snapshot value in `namespace`.

@@ -2,23 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use realmlog_protocol::{Record, RecordKey};
 
-/// The first write to a chunk after a clone copies at most this many items.
-const MAX_CHUNK_ITEMS: usize = 512;
+/// An insertion moves at most this many items, and the first write after a clone copies them.
+const MAX_CHUNK_ITEMS: usize = 128;
+/// A full chunk grows by this many items, so that almost none of its memory is unused.
+const GROWTH_ITEMS: usize = 4;
 
 /// A circle's records by hashed key.
 pub type RecordMap = ChunkedMap<RecordKey, Record>;
 
-/// A clone of millions of items takes under a millisecond. `K::default()` must be the lowest key.
+/// A clone of millions of items takes a few milliseconds. `K::default()` must be the lowest key.
 #[derive(Clone, Debug)]
 pub struct ChunkedMap<K, V> {
-    /// Each chunk has the keys from its own up to the next chunk's, and is not empty.
-    chunks: BTreeMap<K, Arc<BTreeMap<K, V>>>,
+    /// Each chunk has the keys from its own up to the next chunk's in order, and is not empty.
+    chunks: BTreeMap<K, Arc<Vec<(K, V)>>>,
     length: usize,
 }
 
@@ -38,12 +40,13 @@ impl<K: Copy + Ord + Default, V: Clone> ChunkedMap<K, V> {
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.chunks.range(..=key).next_back()?.1.get(key)
+        let (_, chunk) = self.chunks.range(..=key).next_back()?;
+        Some(&chunk[find_index(chunk, key).ok()?].1)
     }
 
     /// Lists all items in key order.
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.chunks.values().flat_map(|chunk| chunk.iter())
+        self.chunks.values().flat_map(|chunk| chunk.iter().map(|(key, value)| (key, value)))
     }
 
     /// Lists the items within `bounds` in key order.
@@ -53,7 +56,12 @@ impl<K: Copy + Ord + Default, V: Clone> ChunkedMap<K, V> {
             Bound::Unbounded => None,
         };
         let start = first_chunk.map_or(bounds.0, |(key, _)| Bound::Included(*key));
-        self.chunks.range((start, bounds.1)).flat_map(move |(_, chunk)| chunk.range(bounds))
+        self.chunks.range((start, bounds.1)).flat_map(move |(_, chunk)| {
+            let start =
+                chunk.partition_point(|(key, _)| !(bounds.0, Bound::Unbounded).contains(key));
+            let items = chunk[start..].iter().map(|(key, value)| (key, value));
+            items.take_while(move |(key, _)| bounds.contains(*key))
+        })
     }
 
     pub(super) fn insert(&mut self, key: K, value: V) -> Option<V> {
@@ -61,26 +69,41 @@ impl<K: Copy + Ord + Default, V: Clone> ChunkedMap<K, V> {
             Some((_, chunk)) => chunk,
             None => self.chunks.entry(K::default()).or_default(),
         });
-        let previous = chunk.insert(key, value);
-        self.length += usize::from(previous.is_none());
-        if chunk.len() > MAX_CHUNK_ITEMS
-            && let Some(&middle_key) = chunk.keys().nth(MAX_CHUNK_ITEMS / 2)
-        {
-            let upper_half = chunk.split_off(&middle_key);
-            self.chunks.insert(middle_key, Arc::new(upper_half));
+        let index = match find_index(chunk, &key) {
+            Ok(index) => return Some(std::mem::replace(&mut chunk[index].1, value)),
+            Err(index) => index,
+        };
+        if chunk.len() == chunk.capacity() {
+            chunk.reserve_exact(GROWTH_ITEMS);
         }
-        previous
+        chunk.insert(index, (key, value));
+        self.length += 1;
+        if chunk.len() > MAX_CHUNK_ITEMS {
+            let upper_half = chunk.split_off(MAX_CHUNK_ITEMS / 2);
+            chunk.shrink_to_fit();
+            self.chunks.insert(upper_half[0].0, Arc::new(upper_half));
+        }
+        None
     }
 
     pub(super) fn remove(&mut self, key: &K) -> Option<V> {
         let (&chunk_key, chunk) = self.chunks.range_mut(..=key).next_back()?;
-        let previous = Arc::make_mut(chunk).remove(key)?;
+        let index = find_index(chunk, key).ok()?;
+        let chunk = Arc::make_mut(chunk);
+        let (_, previous) = chunk.remove(index);
         self.length -= 1;
         if chunk.is_empty() {
             self.chunks.remove(&chunk_key);
+        } else if chunk.capacity() > 2 * chunk.len() + GROWTH_ITEMS {
+            chunk.shrink_to_fit();
         }
         Some(previous)
     }
+}
+
+/// Returns the index of `key` in `chunk`, or else the index at which it belongs.
+fn find_index<K: Ord, V>(chunk: &[(K, V)], key: &K) -> Result<usize, usize> {
+    chunk.binary_search_by(|(other, _)| other.cmp(key))
 }
 
 /// Encodes the items as Borsh encodes a map.

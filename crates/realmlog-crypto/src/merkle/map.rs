@@ -80,13 +80,19 @@ impl MerkleMap {
     pub fn from_leaves(mut leaves: Vec<MapLeaf>) -> Self {
         /// Sorted keys share most of their paths, so hashing after this many repeats few nodes.
         const GROUP_LENGTH: usize = 1024;
-        let mut map = Self::default();
-        map.leaves.slots.reserve_exact(leaves.len());
-        map.branches.slots.reserve_exact(leaves.len());
-        map.child_hashes.reserve_exact(leaves.len());
+        // The spare slots keep the next insertions from copying the whole map.
+        let (leaf_count, capacity) = (leaves.len(), leaves.len() + leaves.len() / 8);
         leaves.sort_unstable_by_key(|leaf| leaf.key);
-        for group in leaves.chunks(GROUP_LENGTH) {
-            group.iter().for_each(|leaf| map.insert(leaf.key, leaf.value));
+        leaves.shrink_to(capacity);
+        let mut map = Self::default();
+        map.leaves.slots = leaves;
+        map.branches.slots.reserve_exact(capacity);
+        map.child_hashes.reserve_exact(capacity);
+        for first_index in (0..leaf_count).step_by(GROUP_LENGTH) {
+            let group = first_index..leaf_count.min(first_index + GROUP_LENGTH);
+            for index in group.clone() {
+                map.link_leaf(map.leaves.slots[index], |_| index as u32);
+            }
             let mut plan = HashPlan::with_capacity(2 * group.len());
             map.plan_root(&mut plan);
             map.finish_plan(&plan.evaluate());
@@ -113,10 +119,16 @@ impl MerkleMap {
     /// Sets the value of `key`.
     pub fn insert(&mut self, key: Hash, value: Hash) {
         let leaf = MapLeaf { key, value };
+        self.link_leaf(leaf, |leaves| leaves.allocate(leaf));
+    }
+
+    /// Sets the value of `leaf.key`. If that key is new, `get_index` returns a slot that holds `leaf`.
+    fn link_leaf(&mut self, leaf: MapLeaf, get_index: impl FnOnce(&mut Arena<MapLeaf>) -> u32) {
+        let key = leaf.key;
         self.root_status = HashStatus::Dirty;
         let prefetch_hashes = |index| prefetch_value(&self.child_hashes[index as usize]);
         let Some(nearest_index) = self.find_leaf(&key, prefetch_hashes) else {
-            self.root = Some(NodeId::Leaf(self.leaves.allocate(leaf)));
+            self.root = Some(NodeId::Leaf(get_index(&mut self.leaves)));
             return;
         };
         let differing_bit = find_first_differing_bit(&key, &self.leaves[nearest_index].key);
@@ -127,7 +139,7 @@ impl MerkleMap {
         };
         let mut branch = Branch { bit_index, ..Branch::default() };
         let side = branch.select_side(&key);
-        branch.set_child(side, NodeId::Leaf(self.leaves.allocate(leaf)));
+        branch.set_child(side, NodeId::Leaf(get_index(&mut self.leaves)));
         branch.set_child(1 - side, subtree);
         let branch_index = self.branches.allocate(branch);
         self.child_hashes.resize(self.branches.slots.len(), ChildHashes::default());

@@ -16,7 +16,7 @@ use super::collection::{Collection, CollectionBackoff};
 use super::dropping::{ABANDONED_METADATA_NAME, SweepProgress};
 use super::{ChunkStub, CommitRanges, ReleasePolicy};
 use crate::commit_record::{Chunk, ChunkHeader, ChunkParts, decode_chunk, decode_chunk_parts};
-use crate::content::{Content, LedgerState, read_snapshot};
+use crate::content::{Content, LedgerState};
 use crate::keys::LEDGER_STATE_KEY;
 use crate::ledger::{LedgerKind, Shared};
 use crate::realm::{RealmView, RecentCommit};
@@ -276,7 +276,8 @@ impl Content {
     }
 
     fn plan_realms(&self, drops_unarchived_commits: bool) -> Result<HashMap<u64, RealmPlan>> {
-        let saved: LedgerState = read_snapshot(&self.store, &LEDGER_STATE_KEY)?.unwrap_or_default();
+        let saved: LedgerState =
+            self.store.decode_snapshot_value(&LEDGER_STATE_KEY)?.unwrap_or_default();
         let views = self.list_realms().into_iter().map(|realm| {
             let realm = realm.read();
             realm.first_late_commit.store(u64::MAX, Ordering::Relaxed);

@@ -10,7 +10,7 @@ use realmlog_store::{RECORD_HEADER_BYTES, Result, Store};
 
 use super::scan::{LogItem, LogScan, filter_readable};
 use crate::commit_record::{ChunkHeader, parse_predecessor};
-use crate::content::{LedgerState, read_snapshot};
+use crate::content::LedgerState;
 use crate::keys::{LEDGER_STATE_KEY, REALM_SUMMARY_NAMESPACE};
 use crate::realm::{RealmView, SavedSummary};
 use crate::remote::ABANDONED_METADATA_NAME;
@@ -61,7 +61,7 @@ impl Inventory {
         let mut saved_views = Vec::new();
         for id in &saved_ids {
             let key = (REALM_SUMMARY_NAMESPACE, *id);
-            let value = filter_readable(read_snapshot::<SavedSummary>(store, &key))?;
+            let value = filter_readable(store.decode_snapshot_value::<SavedSummary>(&key))?;
             saved_views.extend(value.flatten().map(|saved| saved.summary.view));
         }
         let has_all_summaries = saved_views.len() == saved_ids.len();
@@ -76,7 +76,8 @@ impl Inventory {
         candidate_ids.retain(|id| !known_ids.contains(id));
 
         let checkpoint_end = store.get_checkpoint_ends().get_record_end();
-        let saved_state = filter_readable(read_snapshot(store, &LEDGER_STATE_KEY))?.flatten();
+        let saved_state =
+            filter_readable(store.decode_snapshot_value(&LEDGER_STATE_KEY))?.flatten();
         let first_metadata_location = if saved_state.is_some() { checkpoint_end } else { 0 };
         let mut state: LedgerState = saved_state.unwrap_or_default();
         // The copies of a realm that start before this location have been dropped.
