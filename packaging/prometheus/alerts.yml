@@ -14,7 +14,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: The node has no leader, may not sign or has a full disk, so it refuses clients.
+          summary: The node has no leader, may not sign, has a full disk or is much slower than a sibling.
       - alert: RealmlogRecoveryNeedsRootKey
         expr: realmlog_raft_needs_forced_recovery == 1 or realmlog_station_is_halted == 1
         for: 1m

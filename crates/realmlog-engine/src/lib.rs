@@ -11,6 +11,7 @@ pub mod connection;
 pub mod entitlement;
 pub mod heads;
 pub mod index_set;
+pub mod leader_health;
 pub mod mirror_intake;
 pub mod pacer;
 pub mod publisher;

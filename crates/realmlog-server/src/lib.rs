@@ -12,6 +12,7 @@ mod disk_budget;
 mod display_names;
 mod expiry;
 pub mod identity;
+mod leader_health;
 mod listener;
 mod metrics;
 mod move_digests;

@@ -34,9 +34,13 @@ impl Metrics {
                 .filter(|link| (link.is_sibling, link.is_connected) == (is_sibling, is_connected))
                 .count()
         };
+        let condition = *node.leader_condition.lock();
+        let node_counters =
+            json!({ "surveys": condition.survey_count, "handovers": condition.handover_count });
         let node_gauges = json!({
             "is_ready": status.is_ready,
             "is_leader": status.is_leader,
+            "is_impaired": condition.impairment.is_some(),
             "uptime_seconds": status.uptime_seconds,
             "time_seconds": status.time_ms / 1000,
             "open_files": count_open_files(status.process_id).ok(),
@@ -99,6 +103,7 @@ impl Metrics {
         let mut metrics =
             Self { samples: Vec::new(), process: ResourceUsage::read(status.process_id).ok() };
         metrics.add_fields("node", Kind::Gauge, node_gauges);
+        metrics.add_fields("node", Kind::Counter, node_counters);
         metrics.add_fields("disk", Kind::Gauge, disk_gauges);
         metrics.add_fields("archive", Kind::Gauge, archive_gauges);
         metrics.add_fields("tls", Kind::Gauge, tls_gauges);

@@ -9,6 +9,7 @@ use realmlog_api::{Api, ApiConfig};
 use realmlog_archive::Archive;
 use realmlog_consensus::{Clock, ConsensusConfig};
 use realmlog_core::EvidenceCache;
+use realmlog_engine::leader_health::Condition;
 use realmlog_federation::{Federation, FederationConfig};
 use realmlog_ledger::{DiskRevocationArchive, Ledger, LedgerKind, LedgerOptions, Ledgers};
 use realmlog_station::{Station, StationConfig, StationParts};
@@ -27,7 +28,7 @@ use crate::peer_contact::PeerContact;
 use crate::scrub::Scrubber;
 use crate::stalls::Stalls;
 use crate::stored_directory::DirectoryLock;
-use crate::{display_names, sibling_denials, tasks};
+use crate::{display_names, leader_health, sibling_denials, tasks};
 
 /// How long a node that is shutting down keeps answering after it has given up leadership.
 const DRAIN_DURATION: Duration = Duration::from_millis(300);
@@ -69,6 +70,7 @@ pub(crate) struct Node {
     pub station: Station,
     pub federation: Federation,
     pub peer_contact: Arc<PeerContact>,
+    pub leader_condition: Mutex<Condition>,
     pub scrubber: Arc<Scrubber>,
     pub stalls: Stalls,
     pub expiry_counts: ExpiryCountCache,
@@ -98,6 +100,7 @@ pub async fn run_node(
     node.federation.set_reader_probe(api.create_reader_probe());
     sibling_denials::register_handler(&node.transport, api.clone());
     display_names::register_handler(&node.transport, api.clone());
+    leader_health::register_survey_handler(&node);
     tasks::spawn_tasks(&node);
     node.transport.start(peer_listener);
     tokio::spawn(client_listener.serve(api));
@@ -171,6 +174,7 @@ impl Node {
             archive,
             station,
             federation,
+            leader_condition: Mutex::default(),
             scrubber: Arc::default(),
             stalls: Stalls::default(),
             expiry_counts: ExpiryCountCache::default(),

@@ -9,12 +9,14 @@ use crate::operator::{LinkView, NodeStatus};
 impl Node {
     /// Whether this node is a voter in contact with a leader and may sign. A node with a full disk
     /// is not ready while its leader has space, because it falls behind and fails reads. Once the
-    /// leader's disk is full too, the station commits no content and still serves revocations.
+    /// leader's disk is full too, the station commits no content and still serves revocations. Nor is
+    /// a node ready that a survey has found much slower than a sibling.
     pub fn is_ready(&self) -> bool {
         let status = self.station.get_status();
         status.leader_node.is_some()
             && status.signing_blocked_reason.is_none()
             && !self.station.get_consensus().is_full_behind_leader()
+            && self.leader_condition.lock().impairment.is_none()
     }
 
     pub fn is_disk_full(&self, status: &NodeStatus) -> bool {

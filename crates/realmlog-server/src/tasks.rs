@@ -7,6 +7,7 @@ use realmlog_transport::NodeIndex;
 use tokio::time::sleep;
 
 use crate::disk_budget::watch_disk_usage;
+use crate::leader_health::watch_leader_health;
 use crate::node::Node;
 use crate::retention::follow_retention;
 use crate::stalls::watch_stalls;
@@ -16,6 +17,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn spawn_tasks(node: &Arc<Node>) {
     tokio::spawn(follow_leader(node.clone()));
+    tokio::spawn(watch_leader_health(node.clone()));
     tokio::spawn(save_directory_changes(node.clone()));
     tokio::spawn(unpublish_removed_nodes(node.clone()));
     tokio::spawn(follow_retention(node.clone()));

@@ -24,7 +24,7 @@ impl fmt::Display for NodeId {
 }
 
 /// The destination and traffic class of a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Link {
     /// A node of the own organization. Always kept connected, and flushed at once.
     Sibling(NodeIndex),

@@ -20,8 +20,10 @@ use super::Severity::{Failure, Warning};
 use super::routes::NodeState;
 use super::{Finding, NodeStatus, Severity};
 use crate::expiry::{DAY_SECONDS, ExpiringGrant, WARNING_SECONDS};
+use crate::leader_health::describe_impairment;
 use crate::node::Node;
 
+/// A response has the node's time, followed by the request's payload. Release 0.3.0 omits the payload.
 pub(crate) const CLOCK_CHANNEL: Channel = Channel::new(56, Priority::High);
 /// An empty request to a sibling, which answers with its `message_retention`.
 const RETENTION_CHANNEL: Channel = Channel::new(55, Priority::Normal);
@@ -38,8 +40,9 @@ const MAX_LISTED_GRANTS: usize = 10;
 pub(super) fn register_clock_handler(node: &Node) {
     let clock = node.clock.clone();
     let handler = move |_: &Session, frames: Vec<Frame>| {
-        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
-            responder.respond(&encode(&clock.get_time_ms()));
+        for Frame { payload, responder } in frames {
+            let response = [&encode(&clock.get_time_ms()), &payload[..]].concat();
+            responder.into_iter().for_each(|responder| responder.respond(&response));
         }
     };
     node.transport.register(CLOCK_CHANNEL, Arc::new(handler));
@@ -59,6 +62,7 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
         check_station(&node, &status),
         check_disk(&node, &status),
     ];
+    findings.extend(check_impairment(&node));
     findings.extend(check_station_key(&node, &status));
     findings.extend(check_station_time(&status));
     findings.extend(check_duplicates(&status));
@@ -140,6 +144,22 @@ fn check_station(node: &Node, status: &NodeStatus) -> Finding {
         Some(leader) => (Severity::Ok, format!("node {leader} leads {voter_count} voters")),
     };
     Finding::new("station", severity, message)
+}
+
+/// Reports that a survey has found this node much slower than a sibling.
+fn check_impairment(node: &Node) -> Option<Finding> {
+    let condition = *node.leader_condition.lock();
+    if let Some(impairment) = condition.impairment {
+        let message = format!("this node {}", describe_impairment(impairment));
+        return Some(Finding::new("station", Failure, message));
+    }
+    let handover = condition.get_recent_handover(Instant::now())?;
+    let message = format!(
+        "this node handed over leadership {} s ago, after finding that it {}",
+        handover.time.elapsed().as_secs(),
+        describe_impairment(handover.impairment)
+    );
+    Some(Finding::new("station", Warning, message))
 }
 
 /// Reports a station key that only some nodes have. Other organizations refuse the nodes without it.
