@@ -63,3 +63,18 @@ A realm whose station is gone for good could then never be read on a replaced no
 - The marker that `init` writes looked like the proof that a node has never served. A node directory that is unpacked again from its provisioning files has the marker too.
   The proof is now that the station's first commit is younger than the process.
 - Treating every first start as a loss would have had 900 nodes open 299 connections each when a consortium starts.
+
+## A follower with a slow disk
+
+With 200 ms per fsync at one follower, its subscribers had a p99 of 504 to 553 ms, since a commit waits for the sync in progress and then for its own.
+
+| Option | Verdict |
+|---|---|
+| End the subscriptions, so that clients move | Not built. It helps no plain read, and no client that knows only that node |
+| Durably mark the floors as open, and ask the stations after an unclean stop | Not built. When all disks are slow, a killed organization that is cut off could no longer serve |
+| Keep the floors in Raft while the disk is slow | Not built. It needs a new record, and puts the readers' syncs on the path of commits |
+| **Let the leader raise its own floors** | Chosen. It has every commit that a follower has, so its floor bounds the follower's, and it needs no new storage |
+
+The leader's floors need no Raft id: a node that has lost its floors replaces them with the stations' heads, which bound all that any node has served.
+The cost is that the slow follower, if it restarts within 5 s of a slow sync, needs that sibling or the stations before it serves. A disk that hangs outright cannot record the delegate, and its reads still fail after 5 s.
+A leader with a slow disk delegates to nobody, because its followers lag behind it.

@@ -76,6 +76,8 @@ define_counters! {
     realms_released,
     /// Syncs that made the positions of reads durable.
     read_gate_syncs,
+    /// Answers whose positions the leader made durable, because this node's disk is slow.
+    read_gate_delegations,
     /// Cycles run: each has at most one read barrier and one proposal of events.
     cycles,
     /// Cycles that proposed before their admissions, because the barrier is slow.

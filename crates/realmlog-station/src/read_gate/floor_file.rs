@@ -11,9 +11,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::RedactionChainHash;
 use realmlog_protocol::{RealmId, encode};
 use realmlog_store::disk::{Disk, DiskFile};
+use realmlog_transport::NodeIndex;
 
 const FILE_NAME: &str = "served";
-const FORMAT_VERSION: u8 = 1;
 const RECORD_BYTES: usize = 64;
 const PAYLOAD_BYTES: usize = RECORD_BYTES - size_of::<u32>();
 /// A rewrite leaves space for this many records per realm, within the two bounds below.
@@ -32,6 +32,15 @@ pub(super) struct Header {
     pub raft_id: Option<u64>,
     /// Whether a realm without a floor has never been served.
     pub is_complete: bool,
+    /// The sibling that may hold higher floors for the realms of this file.
+    pub delegate: Option<NodeIndex>,
+}
+
+impl Header {
+    /// Release 0.3.0 knows no delegate, and reads version 2 as lost floors.
+    fn get_format_version(&self) -> u8 {
+        if self.delegate.is_some() { 2 } else { 1 }
+    }
 }
 
 pub(super) struct FloorFile {
@@ -88,7 +97,7 @@ impl FloorFile {
             (floors.len() * SPARE_RECORDS_PER_REALM).clamp(MIN_SPARE_RECORDS, MAX_SPARE_RECORDS);
         let length = (1 + floors.len() + spare_count) * RECORD_BYTES;
         let mut content = Vec::with_capacity(length);
-        content.extend(encode_record(&(FORMAT_VERSION, length as u64, header)));
+        content.extend(encode_record(&(header.get_format_version(), length as u64, header)));
         content.extend(floors.iter().flat_map(encode_record));
         let range = content.len() as u64..length as u64;
         content.resize(length, 0);
@@ -116,7 +125,7 @@ fn decode_record<T: BorshDeserialize>(record: &[u8]) -> Option<T> {
 fn parse_content(content: &[u8]) -> Option<(Header, Vec<FloorRecord>, usize)> {
     let mut records = content.chunks(RECORD_BYTES).enumerate();
     let (version, length, header): (u8, u64, Header) = decode_record(records.next()?.1)?;
-    if version != FORMAT_VERSION || length != content.len() as u64 {
+    if version != header.get_format_version() || length != content.len() as u64 {
         return None;
     }
     let (mut floors, mut used_count) = (Vec::new(), 1);
@@ -133,7 +142,7 @@ mod tests {
 
     use super::*;
 
-    const HEADER: Header = Header { raft_id: Some(7), is_complete: true };
+    const HEADER: Header = Header { raft_id: Some(7), is_complete: true, delegate: None };
     const FLOORS: [FloorRecord; 2] =
         [(RealmId(Hash([1; 32])), 5, [0; 20]), (RealmId(Hash([2; 32])), 9, [3; 20])];
 

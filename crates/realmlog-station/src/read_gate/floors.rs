@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use realmlog_engine::pacer::Pacer;
 use realmlog_ledger::RedactionChainHash;
 use realmlog_protocol::{RealmId, Rejection, reject};
+use realmlog_transport::NodeIndex;
 
 use super::floor_file::{FloorFile, FloorRecord, Header};
 use crate::node::Node;
@@ -23,22 +24,29 @@ struct Floor {
     redaction_hash: RedactionChainHash,
     /// The sync that makes `commit_count` durable.
     sync_number: u64,
+    /// The sync after which the file has a record of the realm.
+    first_sync_number: u64,
 }
 
 #[derive(Default)]
 pub(super) struct Floors {
     header: Header,
+    /// The sync that makes `header` durable.
+    header_sync_number: u64,
     floors: HashMap<RealmId, Floor>,
     /// The realms whose floors wait for the next sync.
     unsaved_realms: Vec<RealmId>,
     needs_replacement: bool,
+    needs_empty_sync: bool,
     started_sync_count: u64,
 }
 
 /// The outcome of the syncs so far.
 #[derive(Clone, Default)]
 pub(super) struct SyncProgress {
-    durable_number: u64,
+    pub durable_number: u64,
+    /// How long the last successful sync took.
+    pub duration: Duration,
     /// The error of the last sync.
     failure: Option<String>,
 }
@@ -48,7 +56,7 @@ impl Floors {
         let mut floors = HashMap::default();
         // The last record of a realm counts.
         floors.extend(records.into_iter().map(|(realm, commit_count, redaction_hash)| {
-            (realm, Floor { commit_count, redaction_hash, sync_number: 0 })
+            (realm, Floor { commit_count, redaction_hash, ..Floor::default() })
         }));
         Self { header, floors, ..Self::default() }
     }
@@ -72,12 +80,15 @@ impl Floors {
     /// Returns the sync after which the floor of `realm` is durably at least `commit_count`.
     pub fn raise_floor(&mut self, (realm, commit_count, redaction_hash): FloorRecord) -> u64 {
         let sync_number = self.started_sync_count + 1;
-        let floor = self.floors.entry(realm).or_default();
+        let floor = self
+            .floors
+            .entry(realm)
+            .or_insert(Floor { first_sync_number: sync_number, ..Floor::default() });
         if floor.commit_count < commit_count {
             if floor.sync_number != sync_number {
                 self.unsaved_realms.push(realm);
             }
-            *floor = Floor { commit_count, redaction_hash, sync_number };
+            *floor = Floor { commit_count, redaction_hash, sync_number, ..*floor };
         }
         floor.sync_number
     }
@@ -91,7 +102,53 @@ impl Floors {
     /// Returns the sync that makes `header` durable.
     pub fn set_header(&mut self, header: Header) -> u64 {
         (self.header, self.needs_replacement) = (header, true);
+        self.header_sync_number = self.started_sync_count + 1;
+        self.header_sync_number
+    }
+
+    /// Returns the next sync, which then takes place even if no floor has changed.
+    pub fn request_empty_sync(&mut self) -> u64 {
+        self.needs_empty_sync = true;
         self.started_sync_count + 1
+    }
+
+    /// Returns the sync that makes the floor of `realm` durable, if that is at least `commit_count`.
+    pub fn find_sync_number(&self, realm: &RealmId, commit_count: u64) -> Option<u64> {
+        let floor = self.floors.get(realm)?;
+        (floor.commit_count >= commit_count).then_some(floor.sync_number)
+    }
+
+    /// Returns the delegate, and the floors of `realms` that sync `durable_number` lacks. Returns
+    /// `None` unless the file names the delegate and each of these realms.
+    pub fn plan_delegation(
+        &self,
+        realms: &[RealmId],
+        durable_number: u64,
+    ) -> Option<(NodeIndex, Vec<(RealmId, u64)>)> {
+        let delegate =
+            self.header.delegate.filter(|_| self.header_sync_number <= durable_number)?;
+        let floors = realms.iter().filter_map(|realm| self.floors.get_key_value(realm));
+        let counts =
+            floors.filter(|(_, floor)| floor.sync_number > durable_number).map(|(realm, floor)| {
+                (floor.first_sync_number <= durable_number).then_some((*realm, floor.commit_count))
+            });
+        Some((delegate, counts.collect::<Option<_>>()?))
+    }
+
+    /// Raises the floors to the delegate's `records`, and ends the delegation. Does nothing and returns
+    /// `false` if the delegate has lost its floors, and has not yet replaced one that this node has.
+    pub fn merge_delegated_floors(
+        &mut self,
+        mut records: Vec<FloorRecord>,
+        is_complete: bool,
+    ) -> bool {
+        records.retain(|(realm, ..)| self.floors.contains_key(realm));
+        if !is_complete && records.len() < self.floors.len() {
+            return false;
+        }
+        records.into_iter().for_each(|record| _ = self.raise_floor(record));
+        self.set_header(Header { delegate: None, ..self.header });
+        true
     }
 
     /// Forgets every floor. Returns the sync that makes that and `header` durable.
@@ -106,7 +163,7 @@ impl Floors {
         let realms = std::mem::take(&mut self.unsaved_realms);
         let is_replacement =
             std::mem::take(&mut self.needs_replacement) || !file.has_space(realms.len());
-        if realms.is_empty() && !is_replacement {
+        if !std::mem::take(&mut self.needs_empty_sync) && realms.is_empty() && !is_replacement {
             return None;
         }
         self.started_sync_count += 1;
@@ -158,7 +215,8 @@ pub(super) async fn run_floor_syncs(node: Arc<Node>, mut file: FloorFile) {
             (floors.start_sync(&file), floors.started_sync_count)
         };
         let Some((header, records)) = sync else { continue };
-        pacer.charge_batch(Instant::now(), 0);
+        let started_at = Instant::now();
+        pacer.charge_batch(started_at, 0);
         let mirror = node.ledgers.mirror.clone();
         let write = move || {
             // The page cache outlives a killed process, which then still reaches its floors.
@@ -172,7 +230,11 @@ pub(super) async fn run_floor_syncs(node: Arc<Node>, mut file: FloorFile) {
         file = returned_file;
         let Err(error) = result else {
             node.counters.read_gate_syncs.add(1);
-            let progress = SyncProgress { durable_number: sync_number, failure: None };
+            let progress = SyncProgress {
+                durable_number: sync_number,
+                duration: started_at.elapsed(),
+                failure: None,
+            };
             gate.sync_progress.send_replace(progress);
             continue;
         };
@@ -184,5 +246,50 @@ pub(super) async fn run_floor_syncs(node: Arc<Node>, mut file: FloorFile) {
         gate.state.write().floors.needs_replacement = true;
         tokio::time::sleep(RETRY_DELAY).await;
         gate.sync_requested.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use realmlog_protocol::Hash;
+
+    use super::*;
+
+    const REALMS: [RealmId; 3] =
+        [RealmId(Hash([1; 32])), RealmId(Hash([2; 32])), RealmId(Hash([3; 32]))];
+    const HEADER: Header = Header { raft_id: Some(7), is_complete: true, delegate: Some(2) };
+
+    fn build_record(realm_index: usize, commit_count: u64) -> FloorRecord {
+        (REALMS[realm_index], commit_count, RedactionChainHash::default())
+    }
+
+    #[test]
+    fn floors_are_delegated_only_once_the_file_names_the_delegate_and_their_realms() {
+        let mut floors =
+            Floors::new(Header::default(), vec![build_record(0, 5), build_record(1, 5)]);
+        floors.raise_floor(build_record(0, 6));
+        assert_eq!(floors.plan_delegation(&REALMS, 0), None);
+        assert_eq!(floors.set_header(HEADER), 1);
+        assert_eq!(floors.plan_delegation(&REALMS, 0), None);
+
+        floors.started_sync_count = 1;
+        floors.raise_floor(build_record(0, 7));
+        assert_eq!(floors.plan_delegation(&REALMS, 1), Some((2, vec![(REALMS[0], 7)])));
+        floors.raise_floor(build_record(2, 1));
+        assert_eq!(floors.plan_delegation(&REALMS, 1), None);
+    }
+
+    #[test]
+    fn delegated_floors_raise_own_floors_unless_the_delegate_may_have_lost_one() {
+        let mut floors = Floors::new(HEADER, vec![build_record(0, 5), build_record(1, 5)]);
+        assert!(
+            !floors.merge_delegated_floors(vec![build_record(0, 9), build_record(2, 9)], false)
+        );
+        assert_eq!(floors.get_header(), HEADER);
+
+        let records = vec![build_record(0, 9), build_record(1, 3), build_record(2, 9)];
+        assert!(floors.merge_delegated_floors(records, false));
+        assert_eq!(REALMS.map(|realm| floors.get_commit_count(&realm)), [Some(9), Some(5), None]);
+        assert_eq!(floors.get_header(), Header { delegate: None, ..HEADER });
     }
 }

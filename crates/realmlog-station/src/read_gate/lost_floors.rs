@@ -136,7 +136,9 @@ pub(super) async fn supervise_floors(node: Arc<Node>, mut is_first_start: bool) 
                 || node.is_station_younger(time, started_at.elapsed()));
         let raft_id = Some(status.raft_id);
         if node.read_gate.state.read().floors.get_header().raft_id != raft_id {
-            node.reset_floors(Header { raft_id, is_complete });
+            node.reset_floors(Header { raft_id, is_complete, delegate: None });
+        } else if !node.recover_delegated_floors().await {
+            node.reset_floors(Header { raft_id, ..Header::default() });
         }
         node.reset_confirmations();
         node.read_gate.open();

@@ -6,6 +6,7 @@
 //! durable before the answer leaves, and a state below it is not served. Each redaction of a closed
 //! realm counts as a commit.
 
+mod delegation;
 mod floor_file;
 mod floors;
 mod head_requests;
@@ -106,6 +107,8 @@ impl ReadGate {
 pub(crate) fn start_read_gate(node: &Arc<Node>, files: GateFiles, tasks: &mut JoinSet<()>) {
     station_heads::register_heads_handler(node);
     station_time::register_time_handler(node);
+    delegation::register_delegation_handler(node);
+    tasks.spawn(delegation::supervise_delegation(node.clone()));
     tasks.spawn(tenures::replicate_tenures(node.clone()));
     tasks.spawn(floors::run_floor_syncs(node.clone(), files.file));
     tasks.spawn(lost_floors::supervise_floors(node.clone(), files.is_first_start));
@@ -413,7 +416,11 @@ impl Station {
     pub async fn record_served(&self, realms: &[RealmId]) -> Result<(), Rejection> {
         // Nothing has been read from a realm that does not pass the gate.
         let sync_numbers = realms.iter().filter_map(|realm| self.node.raise_floor(realm).ok());
-        self.node.wait_for_floor_sync(sync_numbers.max().unwrap_or(0)).await
+        tokio::select! {
+            biased;
+            result = self.node.wait_for_floor_sync(sync_numbers.max().unwrap_or(0)) => result,
+            true = self.node.delegate_floors(realms) => Ok(()),
+        }
     }
 
     /// Makes this node's state of `realm` its floor, although it may have served a later one.

@@ -164,6 +164,40 @@ async fn commit_that_only_a_subscriber_received_is_not_undone_by_a_power_loss() 
 }
 
 #[tokio::test]
+async fn removal_that_a_follower_served_before_its_own_sync_is_not_undone_by_a_power_loss() {
+    let partners = Partners::start(3).await;
+    let guest = partners.add_guest(1).await;
+    let (realm, organization) = (partners.realm, &partners.organizations[1]);
+    let leader = organization.wait_for_leader().await.unwrap();
+    let follower = organization.nodes().iter().find(|node| node.id() != leader.id()).unwrap();
+    follower.update_faults(|faults| faults.disk.sync_delay_ms = 1_000).await.unwrap();
+    let delegation = || async {
+        let post = partners.persons[0].post_message(realm, realm.get_root_circle(), "text").await?;
+        create_reader(&guest, follower).wait_for_commit(realm, post.commit_number).await?;
+        let counters = follower.operator().get_counters().await?;
+        ensure!(counters["station_read_gate_delegations"] > 0, "{follower} has delegated no floor");
+        Ok(())
+    };
+    retry_until_ok(4 * TIMEOUT, delegation).await.unwrap();
+    let identity = guest.credential().identity();
+    partners.persons[0].remove_member(realm, realm.get_root_circle(), identity).await.unwrap();
+    partners.wait_for_answer(&guest, follower, Err(ErrorCode::NotRealmMember)).await;
+
+    follower.cut_power().await.unwrap();
+    follower.update_faults(|faults| faults.disk.sync_delay_ms = 0).await.unwrap();
+    partners.isolate_organization(1).await;
+    for node in organization.nodes().iter().filter(|node| node.is_running()) {
+        node.cut_power().await.unwrap();
+    }
+    organization.start().await.unwrap();
+
+    let answer = partners.read_head(&guest, follower).await;
+    assert!(answer.is_err(), "{follower} serves {answer:?} to a removed member");
+    partners.federation.heal_partitions().await.unwrap();
+    partners.assert_next_answer(&guest, follower, Err(ErrorCode::NotRealmMember)).await;
+}
+
+#[tokio::test]
 async fn restored_disk_is_served_only_after_the_station_or_the_operator_confirms_it() {
     let partners = Partners::start(1).await;
     let guest = partners.add_guest(1).await;
