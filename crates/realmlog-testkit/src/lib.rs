@@ -16,6 +16,7 @@
 
 mod disk_watcher;
 mod federation;
+mod impairments;
 mod node;
 mod options;
 mod organization;
@@ -27,6 +28,7 @@ pub use disk_watcher::DiskWatcher;
 pub use federation::{
     LocalFederation, create_temporary_directory, partition_nodes, partition_nodes_one_way,
 };
+pub use impairments::{ActiveImpairment, Impairment};
 pub use node::Node;
 pub use options::{FederationOptions, NodeSpec, OrganizationSpec};
 pub use organization::Organization;

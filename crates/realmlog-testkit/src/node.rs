@@ -232,6 +232,20 @@ impl Node {
         if self.options.fault_injection { self.update_faults(|_| {}).await } else { Ok(()) }
     }
 
+    /// Stops or continues a running process that is not paused. It still counts as responsive.
+    pub(crate) fn set_throttled(&self, is_throttled: bool) {
+        let state = &mut *self.state.lock();
+        if let Some(child) = state.child.as_mut().filter(|_| !state.is_paused)
+            && matches!(child.try_wait(), Ok(None))
+        {
+            // It fails only if the process has just ended.
+            let _ = kill_process(
+                Pid::from_child(child),
+                if is_throttled { Signal::STOP } else { Signal::CONT },
+            );
+        }
+    }
+
     pub(crate) fn send_signal(&self, signal: Signal) -> Result<()> {
         let mut state = self.state.lock();
         let child = state.child.as_mut().with_context(|| format!("node {self} is not running"))?;

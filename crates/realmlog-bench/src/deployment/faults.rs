@@ -51,16 +51,17 @@ impl Deployment {
 
     async fn run_node_fault(&self, fault: &ScheduledFault, start_time: Micros) -> Result<()> {
         use FaultKind::*;
-        if !matches!(
-            fault.kind,
-            LeaderCrash
-                | OrganizationRestart
-                | StationMajorityLoss
-                | PowerLoss
-                | NodeLoss
-                | SlowDisk
-                | ReplaySourceCrash
-        ) {
+        if !fault.kind.is_leader_fault()
+            && !matches!(
+                fault.kind,
+                OrganizationRestart
+                    | StationMajorityLoss
+                    | PowerLoss
+                    | NodeLoss
+                    | SlowDisk
+                    | ReplaySourceCrash
+            )
+        {
             return Ok(());
         }
         sleep_until((start_time + fault.interval.start).saturating_sub(SELECTION_LEAD_TIME)).await;
@@ -136,14 +137,25 @@ async fn find_leader_index(organization: &Organization) -> usize {
         .map_or(0, |(_, leader)| leader.into())
 }
 
-async fn apply_node_fault(node: &Node, fault: &ScheduledFault, start_time: Micros) -> Result<()> {
+async fn apply_node_fault(
+    node: &Arc<Node>,
+    fault: &ScheduledFault,
+    start_time: Micros,
+) -> Result<()> {
     sleep_until(start_time + fault.interval.start).await;
     eprintln!("{} on node {node}", format_key(fault.kind));
+    if let Some(impairment) = fault.kind.get_impairment() {
+        let impairment = node.impair(impairment).await?;
+        sleep_until(start_time + fault.interval.end).await;
+        return impairment.remove().await;
+    }
     match fault.kind {
         FaultKind::SlowDisk => {
             node.update_faults(|faults| faults.disk.sync_delay_ms += SLOW_DISK_FSYNC_DELAY_MS)
                 .await?
         }
+        // It fails only if another fault has ended the process.
+        FaultKind::LeaderFreeze => _ = node.pause(),
         FaultKind::PowerLoss => node.cut_power().await?,
         _ => {
             // `kill` blocks until the process is gone, so all selected nodes are frozen first. One may be down already.
@@ -157,7 +169,8 @@ async fn apply_node_fault(node: &Node, fault: &ScheduledFault, start_time: Micro
         FaultKind::SlowDisk => {
             node.update_faults(|faults| faults.disk.sync_delay_ms -= SLOW_DISK_FSYNC_DELAY_MS).await
         }
-        FaultKind::NodeLoss => Ok(()),
+        FaultKind::LeaderFreeze if node.is_running() => node.resume().await,
+        FaultKind::LeaderFreeze | FaultKind::NodeLoss => Ok(()),
         _ if node.is_running() => Ok(()),
         _ => node.start(),
     }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use realmlog_testkit::{LinkFaults, LinkRule, PeerSelector};
+use realmlog_testkit::{Impairment, LinkFaults, LinkRule, PeerSelector};
 
 use super::Deployment;
 use crate::model::Micros;
@@ -20,9 +20,12 @@ impl Deployment {
             self.model.schedule.faults.iter().any(|fault| fault.kind == FaultKind::PowerLoss);
         for (index, organization) in organizations.iter().enumerate() {
             for node in organization.local_nodes() {
-                let conditions = self.compute_link_conditions(index, time);
+                let mut conditions = self.compute_link_conditions(index, time);
                 updates.push(async move {
                     node.update_faults(|faults| {
+                        conditions
+                            .rules
+                            .extend(faults.link.rules.drain(..).filter(Impairment::has_link_rule));
                         faults.link = conditions;
                         faults.disk.is_power_loss_disabled = !has_power_loss;
                     })

@@ -12,6 +12,8 @@ use crate::workload::{Burst, Fault, FaultKind, Limits, Target, Workload};
 
 /// The realm class whose station a `random` target never selects.
 const LARGEST_CLASS: &str = "largest";
+/// The time that a station has to replace an impaired leader.
+const HANDOVER_TIME: Micros = 5_000_000;
 
 /// When everything happens, relative to the start of the warmup.
 #[derive(Clone)]
@@ -93,8 +95,11 @@ impl Schedule {
             final_organization_count: scale.organization_count,
             exclusions: Vec::new(),
         };
-        for fault in &mut schedule.faults {
+        for (fault, definition) in schedule.faults.iter_mut().zip(&scale.faults) {
             fault.interval.end = fault.interval.end.min(schedule.drain_end);
+            if fault.kind == FaultKind::Overload {
+                schedule.bursts.push(fault.build_burst(&definition.target));
+            }
             if fault.kind == FaultKind::ServerJoin {
                 let first_index = schedule.final_organization_count;
                 schedule.final_organization_count += fault.count;
@@ -129,7 +134,8 @@ impl Schedule {
         self.exclusions = vec![Vec::new(); self.final_organization_count];
         for fault in self.faults.iter().filter(|fault| fault.is_outage()) {
             let end = match fault.kind {
-                FaultKind::LeaderCrash | FaultKind::NodeLoss => {
+                kind if kind.get_impairment().is_some() => fault.interval.start + HANDOVER_TIME,
+                FaultKind::LeaderCrash | FaultKind::LeaderFreeze | FaultKind::NodeLoss => {
                     fault.interval.start.saturating_add(seconds_to_micros(limits.failover_seconds))
                 }
                 _ => fault.interval.end.saturating_add(seconds_to_micros(limits.catch_up_seconds)),
@@ -189,21 +195,32 @@ impl ScheduledBurst {
 }
 
 impl ScheduledFault {
-    /// Returns whether the fault impairs its organizations' nodes or links, as opposed to adding work.
+    /// Returns the traffic of an `overload` of `target`.
+    fn build_burst(&self, target: &Target) -> ScheduledBurst {
+        let scope = match target {
+            Target::All => BurstScope::All,
+            _ => BurstScope::Organization(self.organizations[0]),
+        };
+        let (interval, rate_multiplier) = (self.interval.clone(), self.count as f64);
+        ScheduledBurst { scope, interval, ramp: 0, rate_multiplier }
+    }
+
+    /// Returns whether the fault impairs its organizations' nodes or links, or overloads them.
     pub fn is_outage(&self) -> bool {
         use FaultKind::*;
-        matches!(
-            self.kind,
-            LeaderCrash
-                | OrganizationRestart
-                | StationMajorityLoss
-                | PowerLoss
-                | NodeLoss
-                | SlowDisk
-                | SlowReceiver
-                | Partition
-                | OneWayPartition
-        )
+        self.kind.is_leader_fault()
+            || matches!(
+                self.kind,
+                Overload
+                    | OrganizationRestart
+                    | StationMajorityLoss
+                    | PowerLoss
+                    | NodeLoss
+                    | SlowDisk
+                    | SlowReceiver
+                    | Partition
+                    | OneWayPartition
+            )
     }
 }
 
@@ -243,13 +260,15 @@ impl Resolver<'_> {
             (Partition | SlowReceiver | NodeLoss, _) => organizations.truncate(count),
             (_, Target::All) | (MassKeyRotation, Target::Random) => {}
             (PowerLoss | SlowDisk, _) => organizations.truncate(count.div_ceil(replica_count)),
-            (LeaderCrash | OrganizationRestart | OneWayPartition, Target::Random) => {
+            (OrganizationRestart | OneWayPartition, Target::Random) => {
                 organizations.truncate(count)
             }
+            (kind, Target::Random) if kind.is_leader_fault() => organizations.truncate(count),
             _ => organizations.truncate(1),
         }
         let count_nodes = |index: usize| match (fault.kind, &fault.target) {
-            (LeaderCrash | ReplaySourceCrash | NodeLoss, _) => 1,
+            (kind, _) if kind.is_leader_fault() => 1,
+            (ReplaySourceCrash | NodeLoss, _) => 1,
             (StationMajorityLoss, _) | (PowerLoss | SlowDisk, Target::All) => {
                 count.min(replica_count)
             }
@@ -361,6 +380,30 @@ mod tests {
         assert!(!schedule.is_excluded(1, 6_000_000, 6_100_000));
         assert!(!schedule.is_excluded(1, 3_800_000, 3_900_000));
         assert!(!schedule.is_excluded(0, 4_500_000, 4_600_000));
+    }
+
+    #[test]
+    fn impaired_leader_is_excluded_for_five_seconds_even_if_its_fault_is_shorter() {
+        use FaultKind::*;
+        for kind in [LeaderUplinkLoss, SlowLeaderCpu, SlowLeaderDisk, SlowLeaderLinks] {
+            let schedule = create_model_with_fault(kind, Target::OrganizationRank(2), 1).schedule;
+            assert_eq!(schedule.faults[0].node_counts, [1]);
+            assert!(schedule.is_excluded(1, 8_999_999, 9_100_000));
+            assert!(!schedule.is_excluded(1, 9_000_000, 9_100_000));
+            assert!(!schedule.is_excluded(0, 0, Micros::MAX));
+        }
+    }
+
+    #[test]
+    fn overload_multiplies_the_rate_of_its_target_and_excludes_until_the_catch_up_limit() {
+        let schedule =
+            create_model_with_fault(FaultKind::Overload, Target::OrganizationRank(2), 5).schedule;
+        let burst = schedule.bursts.last().unwrap();
+        assert_eq!(burst.scope, BurstScope::Organization(1));
+        let multipliers = [3_999_999, 4_000_000, 6_000_000].map(|time| burst.get_multiplier(time));
+        assert_eq!(multipliers, [1.0, 5.0, 1.0]);
+        assert!(schedule.is_excluded(1, 12_999_999, 13_100_000));
+        assert!(!schedule.is_excluded(0, 0, Micros::MAX));
     }
 
     #[test]

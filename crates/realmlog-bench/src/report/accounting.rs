@@ -258,7 +258,7 @@ impl Accounting<'_> {
             let is_majority = fault.node_counts[position] * 2
                 >= self.model.workload.common.topology.nodes_per_organization;
             match fault.kind {
-                LeaderCrash => {
+                LeaderCrash | LeaderFreeze => {
                     let times =
                         times.filter(|times| times.0 >= fault.interval.start + CRASH_MARGIN);
                     if let Some(earliest) =

@@ -1,5 +1,6 @@
 //! The tables of a workload file. Field names are the file's keys, which `docs/workloads.md` defines.
 
+use realmlog_testkit::Impairment;
 use serde::{Deserialize, Serialize};
 
 use super::Target;
@@ -314,6 +315,12 @@ pub enum FaultKind {
     SlowReceiver,
     Partition,
     OneWayPartition,
+    LeaderUplinkLoss,
+    SlowLeaderCpu,
+    SlowLeaderDisk,
+    SlowLeaderLinks,
+    LeaderFreeze,
+    Overload,
     NewSigners,
     BacklogRevocation,
     MassKeyRotation,
@@ -330,6 +337,22 @@ impl FaultKind {
     /// Returns whether the runner can apply this kind.
     pub fn is_supported(self) -> bool {
         self != Self::Unknown
+    }
+
+    /// Returns what the fault does to a leader that keeps running.
+    pub fn get_impairment(self) -> Option<Impairment> {
+        match self {
+            Self::LeaderUplinkLoss => Some(Impairment::UplinkLoss),
+            Self::SlowLeaderCpu => Some(Impairment::SlowCpu),
+            Self::SlowLeaderDisk => Some(Impairment::SlowDisk),
+            Self::SlowLeaderLinks => Some(Impairment::SlowLinks),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the fault applies to the leader of each of its organizations, and to no other node.
+    pub fn is_leader_fault(self) -> bool {
+        matches!(self, Self::LeaderCrash | Self::LeaderFreeze) || self.get_impairment().is_some()
     }
 
     /// Returns whether `--external-faults` leaves this kind to the operator.

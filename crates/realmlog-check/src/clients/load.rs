@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -60,6 +61,7 @@ impl Workload {
         loop {
             let multiplier =
                 if offset.as_secs().is_multiple_of(BURST_PERIOD_SECONDS) { 2.0 } else { 2.0 / 3.0 };
+            let multiplier = multiplier * f64::from(self.load_multiplier.load(Ordering::Relaxed));
             offset += Duration::from_secs_f64(
                 (1.0 - rng.random::<f64>()).ln().abs() / (total_rate * multiplier),
             );

@@ -1,6 +1,7 @@
 //! The signers, realms and circles of the workload.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -127,6 +128,8 @@ pub struct Workload {
     pub permanent_persons: Vec<Credential>,
     /// Each random operation holds a read lock, so the write lock suspends the load.
     pub load_gate: RwLock<()>,
+    /// The factor on the rate of random operations.
+    pub load_multiplier: AtomicU32,
     /// The write lock suspends the random issuing of grants.
     pub grant_gate: RwLock<()>,
     pub(super) administrators: Vec<Credential>,
@@ -155,6 +158,7 @@ impl Workload {
             realms: Vec::new(),
             permanent_persons: Vec::new(),
             load_gate: RwLock::default(),
+            load_multiplier: AtomicU32::new(1),
             grant_gate: RwLock::default(),
             administrators: Vec::new(),
             signers: Mutex::default(),

@@ -1,6 +1,7 @@
 //! Faults of processes, links, clocks and disk speed. None of them destroys synced data.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -104,6 +105,26 @@ impl FaultInjector<'_> {
         }
         node.update_faults(|faults| faults.clock_offset_ms = offset_ms).await?;
         Ok(Some(format!("{node} by {offset_ms} ms")))
+    }
+
+    /// Returns after a random part of the handover, so that the later faults meet each of its steps.
+    pub(super) async fn impair_leader(
+        &mut self,
+        kind: FaultKind,
+        target: &Target,
+        rng: &mut StdRng,
+    ) -> Result<Option<String>> {
+        let leader = target.organization.find_leader().await;
+        let Some((leader, impairment)) = leader.zip(kind.get_impairment()) else { return Ok(None) };
+        self.impairments.push(leader.impair(impairment).await?);
+        tokio::time::sleep(Duration::from_millis(rng.random_range(1_000..4_000))).await;
+        Ok(Some(leader.to_string()))
+    }
+
+    pub(super) fn multiply_load(&self, rng: &mut StdRng) -> String {
+        let multiplier = rng.random_range(5..=20);
+        self.workload.load_multiplier.store(multiplier, Ordering::Relaxed);
+        format!("{multiplier} times the load")
     }
 
     /// Makes some or all of a station's nodes drop history, and waits until they have had time to.

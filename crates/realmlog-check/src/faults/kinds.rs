@@ -1,6 +1,7 @@
 //! The kinds of fault.
 
 use clap::ValueEnum;
+use realmlog_testkit::Impairment;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 #[value(rename_all = "snake_case")]
@@ -27,6 +28,11 @@ pub enum FaultKind {
     TruncatedDisk,
     CorruptDisk,
     InterruptedRecovery,
+    LeaderUplinkLoss,
+    SlowLeaderCpu,
+    SlowLeaderDisk,
+    SlowLeaderLinks,
+    Overload,
     PacketLoss,
     ConnectionReset,
     SlowProcess,
@@ -69,6 +75,22 @@ impl FaultKind {
     /// Returns whether it has episodes of its own, which take no time from the other kinds.
     pub fn has_own_episodes(self) -> bool {
         self as u8 >= Self::FailedTransfer as u8
+    }
+
+    /// Returns whether a run without `--kinds` has it. Adding a kind there changes every seed's schedule.
+    pub fn is_default(self) -> bool {
+        self != Self::Overload && self.get_impairment().is_none()
+    }
+
+    /// Returns what it does to a leader that keeps running.
+    pub fn get_impairment(self) -> Option<Impairment> {
+        match self {
+            Self::LeaderUplinkLoss => Some(Impairment::UplinkLoss),
+            Self::SlowLeaderCpu => Some(Impairment::SlowCpu),
+            Self::SlowLeaderDisk => Some(Impairment::SlowDisk),
+            Self::SlowLeaderLinks => Some(Impairment::SlowLinks),
+            _ => None,
+        }
     }
 
     pub fn needs_simulation(self) -> bool {

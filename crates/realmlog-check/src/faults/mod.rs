@@ -13,13 +13,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use futures::future::try_join_all;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use realmlog_testkit::{Faults, LocalFederation, Node, Organization};
+use realmlog_testkit::{ActiveImpairment, Faults, LocalFederation, Node, Organization};
 use tokio::task::JoinSet;
 
 use self::disks::Damage;
@@ -67,6 +68,7 @@ pub struct FaultInjector<'a> {
     /// wrong clock.
     fragile_organizations: BTreeSet<usize>,
     lie_tasks: JoinSet<Infallible>,
+    impairments: Vec<ActiveImpairment>,
 }
 
 impl<'a> FaultInjector<'a> {
@@ -84,6 +86,7 @@ impl<'a> FaultInjector<'a> {
             protected_nodes: BTreeSet::new(),
             fragile_organizations: BTreeSet::new(),
             lie_tasks: JoinSet::new(),
+            impairments: Vec::new(),
         }
     }
 
@@ -121,6 +124,10 @@ impl<'a> FaultInjector<'a> {
             | PartialPartition
             | OrganizationPartition
             | OneWayOrganizationPartition => self.partition_network(kind, target, rng).await,
+            LeaderUplinkLoss | SlowLeaderCpu | SlowLeaderDisk | SlowLeaderLinks => {
+                return self.impair_leader(kind, target, rng).await;
+            }
+            Overload => Ok(self.multiply_load(rng)),
             LinkDelay => basic::delay_links(target, rng).await,
             SlowDisk | FullDisk | FailedSync => self.degrade_disks(kind, target, rng).await,
             InterruptedRecovery => self.remove_faults().await.map(|()| "all faults removed".into()),
@@ -167,6 +174,8 @@ impl<'a> FaultInjector<'a> {
     /// Clears every injected fault, and resumes or starts every node.
     async fn remove_faults(&mut self) -> Result<()> {
         self.remove_simulated_faults().await;
+        self.workload.load_multiplier.store(1, Ordering::Relaxed);
+        try_join_all(self.impairments.drain(..).map(ActiveImpairment::remove)).await?;
         for organization in &self.api.organizations {
             set_archive_available(organization, true)?;
         }

@@ -17,6 +17,7 @@ mod fault_check;
 mod format;
 mod former_station;
 mod key_rotation;
+mod leader_health;
 mod lost_commits;
 mod lost_history;
 mod node_faults;

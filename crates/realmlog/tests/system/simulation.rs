@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use serde_json::Value;
 
-use crate::support::Cli;
+use crate::support::{Cli, has_text};
 
 const CONCURRENT_RUN_COUNT: usize = 2;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(600);
@@ -115,4 +115,30 @@ async fn simulation_exits_after_its_output_is_closed() {
 async fn real_processes_refuse_a_simulated_kind_of_fault() {
     let expected_text = "--kinds packet_loss needs `realmlog check simulate`";
     Cli::new().assert_failure("check faults --kinds kill,packet_loss", expected_text).await;
+}
+
+/// In virtual time, each impairment leads to a handover whatever the machine's load.
+#[tokio::test]
+async fn impaired_leaders_hand_over_and_keep_every_promise() {
+    for (kind, reason) in [
+        ("leader_uplink_loss", "reaches other organizations"),
+        ("slow_leader_cpu", "waits for a CPU"),
+        ("slow_leader_disk", "writes its log"),
+        ("slow_leader_links", "reaches its siblings"),
+    ] {
+        let options =
+            "--organizations 3 --duration 1 --max-overlap 1 --hold 6 --output-directory run";
+        let cli = Cli::new();
+        run_simulation(&cli, &format!("--kinds {kind} {options}")).await;
+        let mut entries = std::fs::read_dir(cli.directory().join("run")).unwrap().flatten();
+        let has_handover = entries.any(|it| it.path().is_dir() && has_text(&it.path(), reason));
+        assert!(has_handover, "no handover after {kind}");
+    }
+}
+
+#[tokio::test]
+async fn overload_keeps_every_promise() {
+    let arguments = "--organizations 3 --duration 2 --kinds overload,kill_leader,slow_leader_links";
+    let report = run_simulation(&Cli::new(), arguments).await;
+    assert!(report["faults"]["overload"].as_u64() > Some(0), "{report}");
 }
