@@ -75,6 +75,8 @@ With 200 ms per fsync at one follower, its subscribers had a p99 of 504 to 553 m
 | Keep the floors in Raft while the disk is slow | Not built. It needs a new record, and puts the readers' syncs on the path of commits |
 | **Let the leader raise its own floors** | Chosen. It has every commit that a follower has, so its floor bounds the follower's, and it needs no new storage |
 
+With the slow disk, the subscribers' p99 is now 28 and 30 ms above the deliveries', against 22 ms without the fault and 395 ms before. Those two runs had 10 cores of steal time, and missed 250 ms as the control did.
+
 The leader's floors need no Raft id: a node that has lost its floors replaces them with the stations' heads, which bound all that any node has served.
 The cost is that the slow follower, if it restarts within 5 s of a slow sync, needs that sibling or the stations before it serves. A disk that hangs outright cannot record the delegate, and its reads still fail after 5 s.
 A leader with a slow disk delegates to nobody, because its followers lag behind it.

@@ -45,6 +45,10 @@ No measurement can tell a dishonest sole witness from a broken link, or a quota 
 A throttled follower, 100 ms to one sibling, and 20 ms per fsync on all three nodes caused no election.
 Without an uplink, commits are normal after 3.5 s and deliveries a second later.
 
+These runs used openraft and a release build. On raft-rs only a development build ran, with 10 cores of steal time, under which the delivery p99 exceeded 250 ms at times even without a fault.
+The leader without an uplink and the throttled one each handed over once, and latency was back at that level after 4.5 and 5.5 s. A frozen leader delayed deliveries by up to 2.1 s.
+No handover occurred in 320 node logs of other tests at load averages of 200 to 350.
+
 ## A wrong guess
 
 A former leader first stayed unready until its symptoms ended. In a station whose siblings are 30 ms apart, one symptom never ends. It now repeats the survey instead.
