@@ -66,3 +66,8 @@ A round trip's p99 was 6 to 25 ms on the hosts with the least steal time, and up
 The hosts forward packets in user space, so a descheduled CPU delays all their traffic. The disk costs 10% of the servers' CPU time here.
 
 So a longer interval between proposals, which one shared disk needs, must depend on the fsync's latency: these hosts have no time to spare for it. Only fewer round trips in series, or asking both followers at once, can shorten this tail.
+
+## Outcome on one machine
+
+`a35b06c9` passed three runs of three with a commit p99 of 121 to 122 ms, at 5,480 batches per second and with both fsyncs. So the conclusion that a pass needs at most 5,000 fsyncs per second was wrong, at least on that host.
+That build has raft-rs, the publisher, the intake and the erasure without a sync of the mirror, and not yet the sequencer's longer interval. Which of them ended the queueing was not isolated. Their own pairs multiply to about 1.14, so most of the 1.36 is probably the disk's relief.

@@ -243,3 +243,10 @@ The console's figures are the worst of 30 in headless Chromium, against a develo
 | 1 | 2,997 | **194 ms** | 211 ms | 1 s |
 | 2 | 3,126 | **909 ms** | **971 ms** | 95 s |
 | 3 | 3,116 | **206 ms** | 223 ms | 1 s |
+
+## The package on `sparse.toml`, before the state machines
+
+| Build of commit 4265d58b | Deliveries per CPU-second | Commit p99 (limit 150 ms) | Delivery p99 (limit 250 ms) | Steal time |
+|---|---|---|---|---|
+| Release, three runs | 2,897; 3,008; 3,118 | **253; 385; 639 ms** | **287; 424; 684 ms** | 0.1; 3.2; 6.5 cores |
+| The profile-guided package, alternating with it | 3,061; 3,131; 3,190 | **230; 305; 434 ms** | **250; 326; 467 ms** | 0.1; 2.6; 5.2 cores |

@@ -6,6 +6,7 @@ pub fn hash(_bytes: &[u8]) -> u32 {
     CHECKSUM
 }
 
+#[derive(Clone)]
 pub struct Hasher;
 
 impl Hasher {
