@@ -172,11 +172,25 @@ def find_leader(nodes, timeout_seconds=30):
 
 
 def make_leader(nodes, target):
-    """Kill and start the leader until `target` leads."""
-    for _ in range(12):
+    """Kill and start the leader until `target` leads.
+
+    Among equal logs, the Raft ids decide who succeeds a killed leader, so one node never does. After four attempts in
+    a station of three, the third node therefore misses an election, which leaves `target` with the longer log.
+    """
+    for attempt_index in range(12):
         if (leader := find_leader(nodes)) is target:
             return
-        leader.kill_server()
+        if attempt_index >= 4 and len(nodes) == 3:
+            (third,) = (node for node in nodes if node not in (leader, target))
+            third.stop_server()
+            leader.kill_server()
+            leader.start_server()
+            leader.wait_until_ready()
+            target.wait_until_ready()
+            leader.kill_server()
+            third.start_server()
+        else:
+            leader.kill_server()
         find_leader([node for node in nodes if node is not leader])
         leader.start_server()
         leader.wait_until_ready()

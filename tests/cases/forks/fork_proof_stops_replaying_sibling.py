@@ -15,6 +15,7 @@ from harness import (
     find_leader,
     get_doctor_line,
     invite_person,
+    make_leader,
     post_filler,
     recover_station,
     restore_backup,
@@ -60,17 +61,7 @@ def run_scenario():
     follower.start_server()
     follower.wait_until_ready()
     time.sleep(10)
-
-    def elect_follower():
-        leader = find_leader(members)
-        if leader is not follower:
-            leader.kill_server()
-            find_leader(members)
-            leader.start_server()
-            leader.wait_until_ready()
-        return leader is follower
-
-    wait_until(elect_follower, 120, "the node leads", interval_seconds=1)
+    make_leader(members, follower)
     run_cli("post", realm, "after the replacement", "-c", "beta")
     head_path = f"/realms/{realm}/head"
     has_head = wait_until(lambda: follower.get_operator_json(head_path) == target.get_operator_json(head_path), 30)

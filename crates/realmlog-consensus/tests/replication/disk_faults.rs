@@ -168,6 +168,12 @@ async fn stop_sibling_of_full_follower(has_uncommitted_content: bool) {
     let station = start_stable_station().await;
     let [leader, follower, sibling] = station.wait_for_roles().await;
     let node = station.get_node(leader);
+    // A full follower gets no entries, so its barrier needs the leader to know that it has them all.
+    let is_acknowledged = || {
+        let status = station.get_status(leader);
+        status.members.iter().all(|member| member.matched_index == Some(status.last_log_index))
+    };
+    station.wait_until("the acknowledgement of every entry", is_acknowledged).await;
     station.kill_node(follower).await;
     station.start_node_with(follower, |config| config.reserved_disk_bytes = u64::MAX).await;
     // The barrier's request tells the leader that the follower is full.
