@@ -250,3 +250,12 @@ The console's figures are the worst of 30 in headless Chromium, against a develo
 |---|---|---|---|---|
 | Release, three runs | 2,897; 3,008; 3,118 | **253; 385; 639 ms** | **287; 424; 684 ms** | 0.1; 3.2; 6.5 cores |
 | The profile-guided package, alternating with it | 3,061; 3,131; 3,190 | **230; 305; 434 ms** | **250; 326; 467 ms** | 0.1; 2.6; 5.2 cores |
+
+## `sparse.toml` before the sequencer
+
+`--size small`, release builds, alternately.
+
+| Build | Deliveries per CPU-second | Commit p99 (limit 150 ms) | Delivery p99 (limit 250 ms) | Steal time |
+|---|---|---|---|---|
+| Commit a35b06c9 | 4,035; 4,025; 4,049 | 121; 122; 121 ms | 178; 176; 178 ms | 0.05; 0.2; 0.06 cores |
+| 0.3.0 | 2,966; 2,975; 2,958 | **533; 226; 223 ms** | **606**; 244; 242 ms | 3.1; 0.1; 0.3 cores |
