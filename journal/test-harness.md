@@ -88,11 +88,11 @@ Five cases had races of their own. None of them showed a bug of the product.
 `check simulate` once ran for 25 minutes after its parent had been killed. Reporting the closed pipe panicked, the hook of a simulated node aborted the launcher, and the simulated kernel then looked for a runnable thread without end.
 I first blamed the progress lines, which panicked too, and changing only those left the loop.
 
-Two tests depended on timing that raft-rs changed.
+Two more tests had races. By reading, both mechanisms predate raft-rs.
 
 | Test | Race | Replacement |
 |---|---|---|
 | `fork_proof_stops_replaying_sibling` | It killed leaders until one node won. Among equal logs the Raft ids decide, so one node lost 70 elections in a row | `make_leader` gives that node the longer log after four attempts |
 | `stop_sibling_of_full_follower` | It killed the follower before the leader had its first acknowledgement. A full follower gets no entries, so its barrier never ended | It waits for the acknowledgements first |
 
-I first tried a handover in `make_leader`, by stopping the third node and then the leader. The remaining node never led. The leader may choose the sibling that has just stopped; that was not examined.
+I first tried a handover in `make_leader`, by stopping the third node and then the leader. The remaining node never led. By reading, `select_successor` counts a stopped sibling as reachable for 1.75 s, and the handover tries only one candidate.
