@@ -18,6 +18,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Offboarding as one replicated fact](person-revocation.md)
 - [Transactions and idempotency keys](transactions.md)
 - [Protected records and queues](records-and-queues.md)
+- [Continuing a realm whose station is gone](successor-realms.md)
 
 ## Station and replication
 
@@ -26,6 +27,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Station cycles: pacing, fairness and apply](station-cycles.md)
 - [A saturated station](station-throughput.md)
 - [The cost of a Raft round](raft-round-cost.md)
+- [Fewer rounds and barriers, and a busy leader's stages](fewer-rounds.md)
 - [Why a Raft batch keeps its second fsync](raft-batch-sync.md)
 - [Why `sparse.toml` misses its commit limit on one machine](commit-latency.md)
 - [From openraft to raft-rs](raft-library.md)
@@ -102,18 +104,23 @@ Each note records one design decision: the problem, the options with their numbe
 
 ## Speed and overload
 
+- [Where the time goes at 300 organizations](where-time-goes.md)
 - [The baseline](baseline.md)
 - [The speed of the main job](main-job-speed.md)
 - [One tick per node](tick.md)
 - [When to write to other organizations](flush-tick.md)
 - [The publisher as a state machine](publisher.md)
 - [A connection as a state machine, and hedging against a frozen node](peer-connection.md)
+- [I/O threads for a wide fan-out, and the writes of a leader](io-threads.md)
 - [Cache misses in the live path](cache-misses.md)
 - [Deferring more of a follower's work](follower-deferral.md)
 - [The package's profile-guided build, and huge pages](package-build.md)
+- [Huge pages for the heap and the code](huge-pages.md)
 - [The consortium on many machines](consortium-scale.md)
 - [A burst, a leader's death and slow receivers together](incident.md)
+- [The backlog of an outage](backlog.md)
 - [A revocation that took 64 s under overload](overload-collapse.md)
+- [Overload: refusals on arrival, a low priority for the backlog, and a limit per person](overload-control.md)
 - [Other signers' latency beside a backlog](revocation-backlog.md)
 - [One realm's heavy operation and the other realms' writes](heavy-operations.md)
 - [The load generator](load-generator.md)

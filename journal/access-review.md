@@ -17,6 +17,10 @@ All 20 are fixed. Findings 12 and 18, the cached keys of 10, and the transferred
 A second review, also by reading, found four smaller faults in those fixes, which are fixed without tests of their own: `/ready` could queue tasks without a bound, a failed search for
 other persons left the user's own person live, `replace-key` skipped accounts without naming them, and any agent could start the search by name.
 
+A third model read those four fixes and every source file except `config.rs`, `login.rs`, `pages.rs`, `error.rs` and `scim/discovery.rs`, and ran `tests/access`. Three fixes hold. The second had moved the search
+for other persons behind the account's write, and the offboarding task did not repeat it. If the instance stopped in between, a manually enrolled person kept their keys until the provider
+repeated the request, although the user already read as inactive. The task now holds the addresses until a search has succeeded. The test of a lost revocation has such a person, and failed without the fix.
+
 ## High
 
 ### 1. Enrolment codes of the stolen key survive `replace-key`, and can take over any manually enrolled person

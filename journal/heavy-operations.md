@@ -1,7 +1,7 @@
 # One realm's heavy operation and the other realms' writes
 
 A station applies the commits of all realms in one order, so any step whose time grows with a realm delays every realm. The target is 100 ms.
-`realmlog bench isolation` has a case for each known step. [Performance](../docs/performance.md#heavy-operations-and-stalled-clients) has the results.
+`realmlog bench isolation` has a case for each known step. [Past runs](past-runs.md#heavy-operations-and-stalled-clients) has the results.
 
 | Step | Built | Rejected, by reasoning |
 |---|---|---|

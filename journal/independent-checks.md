@@ -210,3 +210,72 @@ It was written when 0.2.0 was the previous release. [`experiments/history-check.
 | `station recover` needs no member list, and key counters are small | The recovery fails | It runs `consortium sign-members`, and passes no `--counter` |
 
 It has no rules for transactions, policies or queues. `check faults` and `check simulate` judge those, with `--transaction-rate` and `--task-rate`.
+
+Test nodes take ports from its range, so run it in a network namespace of its own.
+
+## Checks of 0.4.0
+
+A model that wrote none of the code ran these on `9b301983`, on a shared machine at load averages of 110 to 480 with a saturated disk.
+
+### The unexplained violation of `check faults --seed 1`
+
+An earlier run had counted one violation and kept no output. Loops of that seed and of new ones, with all output of failures kept, gave 8 failures in 73 runs, 20 of which used an older build. None was a loss, a fork or a leak.
+
+| Runs | Report | Cause | Change |
+|---|---|---|---|
+| 840025 | `slow_catch_up`, 38 s | Its timing, such as 40 s before a restore began, suggests the saturated machine. Its logs were not read | None |
+| Seed 1, three times; 840009 | One violation: `lossy_restore failed: timed out after 60s` | At load averages above 300 the recovery outlasts the timeout. In one run the import of 47 volumes alone took 61 s. The two whose logs were read completed it afterwards | None. The timeout stays |
+| Seed 1 | The same, with one node that never reported | A corrupt mirror made the node restart. It had copied its injected faults for the next process, then confirmed the heal, and came back partitioned. This is inferred from the logs' times | It refuses a change of faults after that copy. No test: the window is a few milliseconds |
+| Seed 1 | `lost_grant` and `unfounded_refusal` | The check cancelled its own revocation after 1 s, and so never recorded it | It records the attempt first |
+| 840005, on `a35b06c9` | An undamaged node rebuilt its mirror | **A product bug.** The erasure queue hid an expired body before readers knew the cutoff, so its intact bytes counted as a broken erasure | Fixed. A ledger test gives the same error without the fix |
+| The same run | A transfer timed out | Its 60 s spanned two losses of its station | A loss restarts that timeout, as other faults do |
+
+The two rows with `lossy_restore` have the earlier run's seed and count. Which of them it was cannot be known. The first guess for the rebuild, a read that overlaps the zeroing, was wrong: the reader repeats such a read.
+
+### History check
+
+| Seed | Options | Receipts | Result |
+|---|---|---|---|
+| 8401 | `--volumes` | 16,069 | Held |
+| 8407 | `--restore-interval 40` | 5,585 | Held |
+| 8402 | Rolling upgrade from 0.3.0 | 13,097; 23,913 | **Missed the time limits for catch-up and writes** at a load of 340. Held on tmpfs with CPU priority |
+| 8403 | `--sdk-load` | 8,897; 28,087 | **Likewise**, and an episode did not end. A commit then followed the final log, which explains two `not_realm_member` alarms. Held on tmpfs with CPU priority |
+| 8422, 8424, 8433, 8437, 8443 | Later builds, with the proposal as a barrier or the floors of releases. On tmpfs | | Held |
+| 8442 | Rolling upgrade from 0.3.0, on a later build | 25,939 | **A follower of 0.3.0 never rejoined** after its disk was wiped |
+
+That follower could not decode an upgraded leader's snapshot. Since states load on first use, every realm summary had `is_closed` as a suffix, and 0.3.0 refuses trailing bytes.
+The flag is now one more member fingerprint, which 0.3.0 reads without harm. `old_follower_installs_snapshot` failed without the fix, and seed 8442 held with it.
+
+Two runs of `check faults` with only impaired leaders, slow disks, kills and power losses had 14 handovers, 7 delegations of floors and no violation.
+Reading the `Sequencer`, the delegation, the handover's driver and the smaller state found no fault of safety.
+
+### Slow cases, and clients of 0.3.0
+
+Of 126 slow cases, 124 had the expected outcome. Six of them first failed, erred or passed unexpectedly on the saturated disk, and had the expected outcome on tmpfs with CPU priority, where two thirds of all cases ran.
+`long_revocation_log_stalls_station`, a known issue, ended in a harness error and was not repeated. `lagging_mirror_refuses_valid_cursor` was not run.
+
+`full_listener_stops_accepting` timed out once more with priority, and then passed. It used 46 s of CPU, against 25 s for 0.3.0 at the same time. Its reads search 5,000 realms for a name; the difference was not profiled.
+
+The tutorial of 0.3.0 ran on new nodes with the old and the new CLI. Its Python tests (50) and its behaviour cases for Python and TypeScript (124) passed, as did 30 of 31 TypeScript tests.
+The other one takes a hold of more than 31 days, which has an upgrade step. The Rust SDK of 0.3.0, the behaviour test of lost history and the fuzz targets were not run.
+
+### Other findings
+
+- `realm continue`, before it landed, refused the retry of a committed event once its person had accepted a successor. Any writer could also restore a deleted copy with a `verified` origin. Both have a case.
+- A test of dropping passed only if an assertion ran before a second release, and failed 60% of its runs on tmpfs. Its "recent" commit was years old.
+- `remote::power_loss_during_releases_loses_nothing` failed once at a load of 470, and its output was not kept. It passed in seven later runs.
+- The access suite's test of a full backlog did not fill it within 60 s at a load of 200. With priority it takes 7 s.
+- [access-review.md](access-review.md) has the review of the access server.
+
+### After the last change
+
+These ran on `d897e6c2`, the release's code.
+
+| Check | Result |
+|---|---|
+| History check, seeds 8501 to 8504 and 8507, on tmpfs: volumes, the rolling upgrade from 0.3.0, SDK load, retention and restores | All held |
+| `check faults`, seeds 9401 to 9406; `check byzantine`, 9401 and 9402; `check simulate`, 9401 to 9440 | All passed |
+| The system test's `check faults --seed 2`, which had [timed out on a retry](bugs/idle-client-misses-generation.md) | 6 of 6 passed |
+| Slow cases | 125 of 126 had the expected outcome. `expired_grants_fill_budget`, a known issue, passed with 5,969 grants. Alone it failed as expected, with 6,027, so it is at the edge of its trigger |
+| Fuzz targets `access`, `proxy`, `check` and `client_binary`, 90 s each | No failure |
+| The demo from the profile-guided package of `d0bd2992` | Passed |

@@ -51,7 +51,18 @@ Each ratio is deliveries per CPU-second of two federations of 16 organizations t
 Except where noted, neither side passed its limits on the loaded machine, and differences under 2% mean little. The last row needs a second message for siblings and 1.6% more bytes to them, for the 1% that the profile predicts.
 
 [One patch](experiments/larger-intake-batches.patch) has the two changes that are not kept yet, with 128 KiB only for a batch of two ticks, and with 2 s. It passed the engine's and the federation's tests, and before the change to raft-rs the three checks.
-It still needs the system tests, the cases, and a pair that passes its limits.
+**They stay out.** Measured alone near the latency limits, the gateway's part gave 1.005 and 1.010, and the follower's 0.976 over 10 s and 1.004 over 24 s.
+The first would delay deliveries and commits in a burst, where the full size misses its limits, and the second would delay erasure and lengthen a takeover.
+
+## Loading stored evidence
+
+A follower stores a copied bundle without checking it, and loads it when the signer first posts to the own station or appears in a subscription. That took 1.8% of all CPU. Each bundle was loaded alone,
+its id was hashed again, and so was its proof, which shows nothing without the signature that a trusted load skips. A proposal's bundles now load together, without those hashes.
+Loading for Raft entries fell from 1.45% to 0.87% of the samples, and two pairs gave 1.000 and 1.014.
+
+## The mirror's checkpoint
+
+In a run of 75 s with one checkpoint, writing it took 0.5% of all CPU on the followers, including the state deltas that it applies. Short runs therefore hide little.
 
 ## Followers
 
@@ -64,4 +75,6 @@ The goal was that a follower does almost nothing for a realm that nobody reads t
 | Install the gateway's checkpoints and segments as files | The only design that removes the work. Logs diverge at each failover and pull, so each would need a full transfer, and a follower's files can hold the only copy of a commit |
 
 With subscribers, copies cost a follower about the same. Its extra CPU goes to rendering events (4.4% of all), applying each Raft entry at once (2%) and syncing floors (2%).
+With [huge pages](huge-pages.md) and subscribers, the followers take 37% of all CPU: 7.1% for copies, 6.0% for applying Raft entries, 4.9% for TLS and Raft's messages, 3.0% for the log without the device,
+and 7% in socket calls and wake-ups. No part has a step above 1%. At the full size, writing into new pages of the page cache adds 3%; [direct writes](tick.md) gained 1% there.
 The intake's two reader states are now one. The two in `realmlog-consensus` remain.

@@ -26,7 +26,7 @@ The median was 40 to 134 ms in all of these runs. The tail consists of stalls of
 
 ## What remains
 
-Four of seven full runs had elections, and those include both runs in which a revocation took over 25 s to commit or to be enforced. [Performance](../docs/performance.md#overload) has every run.
+Four of seven full runs had elections, and those include both runs in which a revocation took over 25 s to commit or to be enforced. [Past runs](past-runs.md#overload) has every run.
 
 ## Not tried
 

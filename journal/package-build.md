@@ -41,7 +41,7 @@ No run had a violation. **No run passed:** all exceeded the commit limit of 150 
 The cause of the difference was not located. The earlier ratios came from two small federations at the same time, and this run has 64 organizations against the training's 8. Without IFMA, signature arithmetic also takes a larger share, and a profile should help it little.
 The next test is a paired run on a CPU with IFMA, and then a training workload with more organizations and less traffic for each.
 
-**Huge pages gain nothing:** 1.01× and 1.00× by the medians. They double an idle node's memory, and five of six runs exceeded the limit of 512 MiB a node. They stay off.
+**Huge pages gain nothing:** 1.01× and 1.00× by the medians. They double an idle node's memory, and five of six runs exceeded the limit of 512 MiB a node. They stayed off until [the cause](huge-pages.md) was found.
 
 ## Decisions
 

@@ -11,7 +11,7 @@ and each member then read a frame and verified a signature per station and tick.
 
 | Change | Why |
 |---|---|
-| A paced station holds commits for two more ticks | One signature, frame and write then serve three ticks, at both ends |
+| A paced station holds commits until three ticks after its last publication | One signature, frame and write then serve three ticks, at both ends |
 | No commit is held beyond 90 ms after an admission | The slowest paths decide p99, and the full size has only about 30 ms to spare. A congested or distant path is published as before |
 | Membership changes and relayed realms are published at once, without the held runs | Clients act on the first, and the second has another hop. The largest stations always have a relayed realm, so publishing everything with it would spare them nothing |
 | The tick calls the publisher just before its writes | No task is woken, and runs share the receipts' writes. A large publication still moves to another thread, and no longer holds the tick open |
@@ -33,8 +33,9 @@ Two federations at the same time, against the previous build, on a machine that 
 The limit became 90 ms because 30 ms more at p99 is all that 100 organizations on many machines have to spare, and the intake takes 16 ms of it.
 In the first run most events were older than 110 ms at their commit, so almost nothing was held. That is the rule's cost: an overloaded station gets no help from it.
 
-At a fiftieth of the rate, where few commits can share a publication, delivery p50 rose from 101 to 128 ms. At 11 events/s it was 60 and 61 ms.
-[A patch](experiments/hold-from-last-publication.patch) counts the hold from the last publication instead, so that a commit after a pause leaves at once. It has passed only its unit tests.
+The hold first counted from the oldest pending commit. At a fiftieth of the rate, where few commits can share a publication, delivery p50 then rose from 101 to 128 ms. At 11 events/s it was 60 and 61 ms.
+It now counts from the last publication, which is the same for a station that commits in every tick. In one pair at that rate, on tmpfs, in which both runs passed, delivery p50 fell from 115 to 96 ms and p99 from 184 to 168 ms.
+That cost 3% more signatures and 2.5% more CPU time per delivery. The new build also had the changes of [io-threads.md](io-threads.md), which do little at that rate.
 
 ## Not built
 

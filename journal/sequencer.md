@@ -46,9 +46,9 @@ That state lasts 60 s longer, because skipping is what makes the disk fast again
 A fixed interval of 45 ms would, by calculation, give 139 ms from a distant signer and 155 ms to a distant station. An entry's admission time shows how much of its budget is spent, so an old entry skips no tick.
 A wrong clock can only add or save one tick. The peers' response times were considered instead, but they are read at ticks and so are multiples of 25 ms.
 
-A proposal no longer serves as the barrier, since forwarded events then waited for an fsync. **That is a loss where fsyncs are fast and barriers slow, as between machines.**
+At first no proposal served as the barrier, since forwarded events then waited for an fsync. **That was a loss where fsyncs are fast and barriers slow, as between machines.**
 With 7 cores of steal time on tmpfs, it made 1.8 times the read rounds and 7% more socket writes. Two failing pairs gave 0.949 and 0.945, against a baseline that was not built incrementally.
-[A patch](experiments/proposal-as-barrier.patch) restores the old behaviour unless the disk is slow. It compiles, and has been neither tested nor measured.
+The proposal [is the barrier again](fewer-rounds.md) unless the disk is slow.
 
 ## Repeats
 
@@ -66,4 +66,5 @@ The next cost is `locate_commit`, at 12%: a backlog's old bases are read from th
 
 ## Not built
 
-Limits per person, a lower priority for backlog, credits for clients, and one signature for receipts and published runs. The last has a share of 0.6%.
+A lower priority for backlog, credits for clients, and one signature for receipts and published runs. The last has a share of 0.6%.
+[Limits per person](overload-control.md) came later.

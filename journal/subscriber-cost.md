@@ -40,6 +40,35 @@ Extra samples in a profile at 20 ms, against 12,220 without subscribers:
 
 Only the last two fall with a longer interval, and the latency limit ends that at 30 ms. The rest needs a follower that renders from the commit that it has just applied, or subscribers at the leader, which applies at once anyway.
 
+## One release per batch of the mirror
+
+A paced gateway applies other stations' commits on every second tick, and the own station commits on every tick. So a subscriber with realms of both kinds got 36 releases a second, and the foreign commits,
+which are the late ones, often waited for the end of a pause. On a busy node the own station's commits now wait for the mirror's next batch. The pause also no longer wakes the thread when nothing is due.
+
+Each row is a pair of federations of 16 organizations with `--subscriptions 10`, with and without that wait, on tmpfs at a load average of 210 to 360. None passed its limits, and [equal builds](huge-pages.md) differed by up to 3%.
+
+| Deliveries per CPU-second | Subscriber p50, ms | Subscriber p99 above delivery, ms | Commit p50, ms |
+|---|---|---|---|
+| 1.027 | 179 to 173 | 31 to 28 | 100 |
+| 1.014 | 190 to 182 | 35 to 37 | 105 |
+| 1.006 | 344 to 328 | 78 to 45 | 170: the ticks were longer than the wait |
+
+**A follower with subscribers still costs twice one without**: 68 to 93 ms of CPU per second against 31 to 46, in a run with huge pages and a commit p99 of 124 ms. In percent of all server CPU:
+
+| Work | |
+|---|---|
+| Reading events from the log, with 900 `pread` calls a second | 2.0 |
+| Authors and display names | 1.1 |
+| JSON | 0.7 |
+| The mirror's flush and the floors, without the device | 1.5 |
+| Socket writes of all followers, with Raft's | 2.0 |
+
+| Option | Why it was not built |
+|---|---|
+| Defer a reading follower's Raft entries | The profiles show about the same cost per event in batches of 25 and of 250 ms |
+| Keep the reading follower in the quorum | With 20 barriers a second it saves an estimated 0.5%, and costs more when both followers have readers |
+| Keep the flushed records in memory for the streams | An estimated 0.4% |
+
 ## The cost of the read features to the main job
 
 Without subscribers, 7 of the 12,220 samples are in the delivery of display names and in the listener for subscriptions, and none in the indexes. With them it is 62 of 14,963.

@@ -10,4 +10,4 @@
 
 **Cost.** One request per such tenure.
 
-**No fix.** If the station never ran a later version with that key, no confirmation exists, and nothing tells the transfer from a forgery. `confirmed_transfers` supplies that fact.
+**No fix.** If the station never ran a later version with that key, no confirmation exists, and nothing tells the transfer from a forgery. `confirmed_transfers` supplies that fact, which `upgrade/unconfirmed_transfer_needs_operator` checks.

@@ -7,7 +7,7 @@
 | `fast_writer_is_refused_before_any_replica_exceeds_the_budget` | A follower reached 33,738,752 of 33,554,432 bytes | Since d44a0668 a follower without a writable quorum takes entries up to 99%, with no room for the 512 KiB segment that the log then preallocates. 99% plus that segment is 33,743,176. This is inferred from the figure and the code | A segment that does not fit below 98.5% is only as large as its batch: `log_near_the_end_of_the_budget_allocates_little_more_than_its_batches` |
 | The same | Found by reading | The reservation of an entry ended at its apply, but the ledger writes its buffer only before the next one. A whole batch was in neither count | The buffer is reserved: `buffered_bytes_count_once_against_the_budget` |
 | `join_transfer_and_refill_stay_within_the_budget_while_own_realms_commit`, `realm_that_left_and_returned_keeps_its_private_bodies_although_it_exceeds_the_budget` | `replica_behind` until the timeout, at 70 and 130 ms per fsync | A full mirror takes history only as fast as it releases. A trace showed about 27 fsyncs in sequence per span of 1.5 MiB, and the thread waited for a core after each: 1.9 of 4 s at a load of 160 | While a writer waits, one compaction releases up to 16 spans: `mirror_releases_several_spans_in_one_compaction` |
-| The case `peers/closed_redactions_without_quota`, once at a load of over 200 | A partner's redactions filled the node, whose own realm then refused posts. 150 ms per fsync reproduced it in 3 of 4 runs | A share left out the index entries in memory. A late checkpoint added 1.1 MiB of them after the partner had been stopped, and a restart one log segment | **Open.** [A patch](../experiments/count-index-entries.patch) counts them. Only the store's tests have run with it |
+| The case `peers/closed_redactions_without_quota`, once at a load of over 200 | A partner's redactions filled the node, whose own realm then refused posts. 150 ms per fsync reproduced it in 3 of 4 runs | A share left out the index entries in memory. A late checkpoint added 1.1 MiB of them after the partner had been stopped, and a restart one log segment | The budget and the shares count them, which `index_entries_reduce_the_share_before_and_after_their_checkpoint` checks. With 150 ms added to each fsync by strace, the case failed 4 of 4 runs before and none of 4 after |
 
 The two tests `realm_larger_than_the_budget_*` wait for the same releases. They did not fail at 70 ms.
 

@@ -6,6 +6,8 @@
 
 **Cause.** The wait includes the station of every open realm. Leaving or closing the realm needs a commit of that station.
 
-**Open.** Omitting the station was considered and not implemented: it still orders the realm for members that lack the withdrawal, so the wait would confirm a revocation that is not in force there. The station's nodes cannot be reached after the withdrawal, so no confirmation can be obtained either, and status 6 is the true answer under promise P5.
+**Limit.** The wait cannot simply omit the station: it still orders the realm for members that lack the withdrawal, so the wait would confirm a revocation that is not in force there. The station's nodes cannot be reached after the withdrawal, so no confirmation can be obtained either, and status 6 is the true answer under promise P5.
 
-**Test.** `reads/withdrawn_open_realm_fails_every_wait` is expected to fail.
+**Remedy.** The operator gives the station up by denying it. The wait then omits it, and the report says so. If no other partner remains, the wait writes to the archive.
+
+**Test.** `reads/withdrawn_open_realm_fails_every_wait`. It first required success after the withdrawal alone, which would have been a false confirmation.

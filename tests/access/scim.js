@@ -116,6 +116,10 @@ test("another instance completes a SCIM offboarding, and a reactivation keeps on
 test("a SCIM deactivation whose revocation is lost gets no success, and another instance completes it", async (context) => {
   const user = await provisionUser("paul");
   const { credential } = await logIn(scimUrl, "paul");
+  // A second person, whom only the search by address finds.
+  await runAs("admin@alpha", "grant", "issue", "p.l@example.org", "--output", "pl.json");
+  const emails = [{ value: "p.l@example.org" }];
+  assert.equal((await callScim("PUT", `/Users/${user.id}`, { ...user, emails })).status, 200);
   let hasDroppedRevocation = false;
   const proxy = createServer((client) => {
     const node = connect(new URL(endpoints[0]).port, "127.0.0.1");
@@ -136,9 +140,8 @@ test("a SCIM deactivation whose revocation is lost gets no success, and another 
   await waitUntil(() => hasDroppedRevocation);
   await instance.stop();
   assert.equal(await response, null);
-  await waitUntil(() =>
-    assert.rejects(runAs(credential, "whoami"), /grant_revoked/).then(() => true),
-  );
+  for (const path of [credential, "pl.json"])
+    await waitUntil(() => assert.rejects(runAs(path, "whoami"), /grant_revoked/).then(() => true));
 });
 
 test("a hosted agent with a full backlog does not block the SCIM deactivation of its person", async (context) => {

@@ -55,7 +55,7 @@ from harness.organizations import (
     get_person_reference,
 )
 from harness.outcome import run_case, run_comparison_case
-from harness.partitions import partitioned_nodes, peer_stream_gates, start_peer_proxy
+from harness.partitions import partitioned_nodes, peer_stream_gates, refused_dialers, start_peer_proxy
 from harness.ports import allocate_port
 from harness.raw_events import (
     POST_ACTION,

@@ -7,7 +7,7 @@ import os
 import threading
 from pathlib import Path
 
-partitioned_nodes, peer_stream_gates = [], []
+partitioned_nodes, peer_stream_gates, refused_dialers = [], [], []
 
 
 def is_socket_owner(node, local_port):
@@ -24,6 +24,7 @@ def is_socket_owner(node, local_port):
 def start_peer_proxy(node):
     """Move the stopped node's peer listener behind a TCP proxy that discards the traffic of `partitioned_nodes`.
 
+    It closes the connections that `refused_dialers` open.
     Clearing an event of `peer_stream_gates` holds that stream's next chunk, and its later ones for 0.3 s more.
     """
     listen_port = node.move_peer_listener()
@@ -46,6 +47,8 @@ def start_peer_proxy(node):
         is_source = functools.cache(lambda other: is_socket_owner(other, writer.get_extra_info("peername")[1]))
         is_cut = lambda: any(other is node or is_source(other) for other in partitioned_nodes)
         with contextlib.suppress(OSError), contextlib.closing(writer):
+            if any(map(is_source, refused_dialers)):
+                return
             node_reader, node_writer = await asyncio.open_connection("127.0.0.1", listen_port)
             await asyncio.gather(copy_stream(reader, node_writer, is_cut), copy_stream(node_reader, writer, is_cut))
 

@@ -28,23 +28,35 @@ const MAX_CONCURRENT_TASKS: usize = 16;
 struct Task {
     account_id: String,
     person: PersonId,
+    /// The addresses for which [`Directory::revoke_persons_without_account`] has not succeeded.
+    #[serde(default)]
+    addresses: Vec<String>,
     created_at: Timestamp,
     attempt_count: u32,
     next_attempt_at: Timestamp,
 }
 
+fn build_task_key(account_id: &str) -> String {
+    format!("{TASK_PREFIX}{account_id}")
+}
+
 impl Directory {
     /// Call it before saving the deactivation, so that any instance can complete that.
-    pub async fn schedule_offboarding(&self, account: &Account) -> Result<()> {
+    pub async fn schedule_offboarding(
+        &self,
+        account: &Account,
+        addresses: &[String],
+    ) -> Result<()> {
         let created_at = get_current_time();
         let task = Task {
             account_id: account.id.clone(),
             person: account.person,
+            addresses: addresses.to_vec(),
             created_at,
             attempt_count: 0,
             next_attempt_at: created_at + FIRST_ATTEMPT_DELAY_MS,
         };
-        let key = format!("{TASK_PREFIX}{}", account.id);
+        let key = build_task_key(&account.id);
         Ok(self.store.write_value(&key, ExpectedVersion::Any, &task).await.map(drop)?)
     }
 
@@ -76,10 +88,17 @@ impl Directory {
         Err(report_contention())
     }
 
-    /// Revokes each live person who has one of `addresses` as their name and has no account.
-    /// An administrator has enrolled such a person beside the user's own.
-    pub async fn revoke_persons_without_account(&self, addresses: Vec<String>) -> Result<()> {
-        let addresses = BTreeSet::from_iter(addresses);
+    /// Revokes each live person who has no account, and whose name is one of `addresses` or of those
+    /// in the task of `account_id`. An administrator has enrolled such a person beside the user's own.
+    pub async fn revoke_persons_without_account(
+        &self,
+        account_id: &str,
+        addresses: &[String],
+    ) -> Result<()> {
+        let entry = self.store.read_entry::<Task>(build_task_key(account_id)).await?;
+        let mut task = entry.value.filter(|task| !task.addresses.is_empty());
+        let mut addresses = BTreeSet::from_iter(addresses.iter().cloned());
+        addresses.extend(task.iter_mut().flat_map(|task| task.addresses.drain(..)));
         let mut persons = BTreeSet::new();
         for address in &addresses {
             let (kind, name) = (Some(GrantKind::Person), Some(address.clone()));
@@ -99,14 +118,23 @@ impl Directory {
                 "person {person} with one of the addresses {addresses:?} is revoked; to end their memberships, run `realmlog person offboard {person} --root-key FILE`"
             );
         }
+        if let Some(task) = task {
+            self.store.write_value(&entry.key, entry.version, &task).await?;
+        }
         Ok(())
     }
 
-    /// Revokes the person of each due task that no attempt has reached.
+    /// Revokes the persons of each due task that no attempt has reached.
     pub async fn complete_revocations(&self) -> Result<()> {
         self.run_due_tasks(|_, task| async move {
-            if task.attempt_count == 0 {
-                self.revoke_inactive_person(&task.account_id, task.person, false).await?;
+            if task.attempt_count == 0
+                && self
+                    .revoke_inactive_person(&task.account_id, task.person, false)
+                    .await?
+                    .is_some()
+                && !task.addresses.is_empty()
+            {
+                self.revoke_persons_without_account(&task.account_id, &[]).await?;
             }
             Ok(())
         })
@@ -152,6 +180,10 @@ impl Directory {
             }
             return Ok(());
         };
+        // `complete_revocations` needs the task until it has searched these addresses.
+        if !task.addresses.is_empty() {
+            return Ok(());
+        }
         task.next_attempt_at =
             now + (MIN_RETRY_DELAY_MS << task.attempt_count.min(16)).min(MAX_RETRY_DELAY_MS);
         task.attempt_count += 1;

@@ -11,6 +11,7 @@ mod body_memory;
 mod body_wait;
 mod closed_redactions;
 mod connections;
+mod continuations;
 mod decompression;
 mod denials;
 mod display_names;

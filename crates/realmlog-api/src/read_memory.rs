@@ -3,7 +3,9 @@
 use axum::Json;
 use borsh::BorshSerialize;
 use realmlog_audit::Encoded;
-use realmlog_client::{CircleList, Content, EventDetail, Head, RealmView, RecordResponse};
+use realmlog_client::{
+    CircleList, CommitStations, Content, EventDetail, Head, RealmView, RecordResponse,
+};
 use realmlog_protocol::Role;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -85,6 +87,12 @@ impl<Key: Copy, Value> ReadResult for Vec<(Key, Value)> {
 impl<T: BorshSerialize> ReadResult for Json<Encoded<T>> {
     fn estimate_heap_bytes(&self) -> usize {
         borsh::object_length(&self.0.0).unwrap_or(MAX_RESULT_BYTES)
+    }
+}
+
+impl ReadResult for CommitStations {
+    fn estimate_heap_bytes(&self) -> usize {
+        size_of_val(&self.stations[..])
     }
 }
 

@@ -61,7 +61,7 @@ impl MockPeer {
             station_key,
             consortium_key: Some(VerifyingKey::parse(&pinned_key)?),
             max_tick_interval: DEFAULT_MAX_TICK_INTERVAL,
-            io_thread_count: 0,
+            core_count: 1,
         })?;
         for organization in federation.list_organizations() {
             transport.directory().insert_entry(organization.directory_entry().clone())?;

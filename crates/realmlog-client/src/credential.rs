@@ -157,7 +157,12 @@ impl Credential {
         action: Action,
         content: Bytes,
     ) -> Submission {
-        let (event, body) = self.build_event(realm, circle, basis, action, content);
+        self.sign_draft(realm, basis, Draft::new(circle, action, content))
+    }
+
+    /// Like [`Self::sign_event`], with the nonce and salt of the draft's citation if it has one.
+    pub fn sign_draft(&self, realm: RealmId, basis: Basis, draft: Draft) -> Submission {
+        let (event, body) = self.build_event(realm, basis, draft);
         Submission { event: event.sign(self.key()), body }
     }
 
@@ -169,9 +174,7 @@ impl Credential {
         drafts: impl IntoIterator<Item = Draft>,
         idempotency: Option<Idempotency>,
     ) -> Vec<Submission> {
-        let build_event = |draft: Draft| {
-            self.build_event(realm, draft.circle, basis, draft.action, draft.content)
-        };
+        let build_event = |draft: Draft| self.build_event(realm, basis, draft);
         let (mut events, bodies): (Vec<_>, Vec<_>) = drafts.into_iter().map(build_event).unzip();
         link_transaction(&mut events, idempotency);
         let sign = |(event, body): (Event, _)| Submission { event: event.sign(self.key()), body };
@@ -181,19 +184,20 @@ impl Credential {
     fn build_event(
         &self,
         realm: RealmId,
-        circle: CircleId,
         basis: Basis,
-        action: Action,
-        content: Bytes,
+        Draft { circle, action, content, citation }: Draft,
     ) -> (Event, Option<Body>) {
         let is_message = matches!(action, Action::MessagePost | Action::MessageEdit(_));
-        let body = (is_message || !content.is_empty()).then(|| Body::new(content));
+        let body = (is_message || !content.is_empty()).then(|| match citation {
+            Some(citation) => Body { salt: citation.salt, content },
+            None => Body::new(content),
+        });
         let event = Event {
             realm,
             circle,
             evidence_id: self.evidence_id(),
             basis,
-            nonce: rand::random(),
+            nonce: citation.map_or_else(rand::random, |citation| citation.nonce.to_le_bytes()),
             not_after: None,
             transaction: None,
             action,

@@ -42,10 +42,11 @@ pub mod types;
 
 pub use all_realms::{AllRealmsItem, AllRealmsSubscription};
 pub use client::{
-    ClaimOptions, Client, Committed, CommittedTransaction, DEFAULT_MAX_ATTEMPTS, DisplayName,
-    Draft, IdempotentRequest, ListingChanges, NameVersion, NameVersionQuery, Operation,
-    RecordListing, RecordWrite, RecoveryConfirmation, RestoredDisplayName, RestoredState, Task,
-    TaskChange, TaskClaim, Transaction, TransactionResult,
+    Citation, ClaimOptions, Client, Committed, CommittedTransaction, CopyObstacle, CopyOptions,
+    CopyReport, DEFAULT_MAX_ATTEMPTS, DisplayName, Draft, IdempotentRequest, ListingChanges,
+    NameVersion, NameVersionQuery, Operation, RecordListing, RecordWrite, RecoveryConfirmation,
+    RestoredDisplayName, RestoredState, Task, TaskChange, TaskClaim, Transaction,
+    TransactionResult,
 };
 pub use connection::{
     Attempts, Connection, ConnectionOptions, align_transaction_outcomes, conclude_transaction,

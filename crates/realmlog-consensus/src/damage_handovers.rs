@@ -32,10 +32,10 @@ pub(crate) async fn hand_over_to_next_voter(
     let (mut counts, has_untried) =
         (count_handovers(replica, target), has_untried_voter(replica, target));
     counts.retain(|id, count| {
-        replica.peers.is_reachable(*id) && (*count < MAX_HANDOVERS_PER_VOTER || !has_untried)
+        replica.is_connected_to(*id) && (*count < MAX_HANDOVERS_PER_VOTER || !has_untried)
     });
     let min_count = counts.values().copied().min().unwrap_or(0);
-    let successor = select_successor(running, |id| counts.get(&id) == Some(&min_count))?;
+    let successor = select_successor(running, |id| counts.get(&id) == Some(&min_count)).await?;
     let result = hand_over_to_voter(running, successor).await;
     *replica.handover_counts.lock().entry((target, successor)).or_default() += 1;
     result

@@ -124,6 +124,12 @@ impl Consensus {
         barrier::wait_for_barrier(&self.get_running()?.replica, Some(is_irrelevant)).await
     }
 
+    /// Returns the highest time that a majority of clocks has reached, or `None` while no quorum is
+    /// reachable. Unlike station time, it follows every jump of the clocks.
+    pub fn compute_agreed_time(&self) -> Option<u64> {
+        Some(self.node.get_running()?.replica.compute_agreed_time()).filter(|time_ms| *time_ms > 0)
+    }
+
     /// Returns bounds on the present time that one wrong clock of a minority cannot falsify, or `None`
     /// while no quorum is reachable. The upper one is not below station time.
     pub fn compute_time_bounds(&self) -> Option<RangeInclusive<u64>> {

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tokio::time::Instant;
+
 use crate::compaction::is_own_log_needed;
+use crate::message::{Body, Response};
 use crate::records::{
     Membership, RaftId, generate_raft_id, get_index_or_zero, get_next_index, get_node_index,
 };
@@ -168,7 +171,7 @@ pub(crate) async fn add_node(
     node_index: NodeIndex,
 ) -> Result<(), ConsensusError> {
     const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-    let deadline = tokio::time::Instant::now() + CHANGE_TIMEOUT;
+    let deadline = Instant::now() + CHANGE_TIMEOUT;
     loop {
         let membership = wait_for_stable_membership(running).await?;
         let nodes: BTreeSet<NodeIndex> =
@@ -184,7 +187,7 @@ pub(crate) async fn add_node(
         // No replica has this id. `plan_repair` replaces it with the one that the node offers.
         let edit = Edit { added_learner: Some(generate_raft_id(node_index)), ..Edit::default() };
         let result = commit_edit(running, &membership, edit).await;
-        if result.is_ok() || tokio::time::Instant::now() >= deadline {
+        if result.is_ok() || Instant::now() >= deadline {
             return result;
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -248,19 +251,41 @@ async fn hand_over_to_candidate(
     running: &RunningReplica,
     is_candidate: impl Fn(RaftId) -> bool,
 ) -> Result<(), ConsensusError> {
-    hand_over_to_voter(running, select_successor(running, is_candidate)?).await
+    hand_over_to_voter(running, select_successor(running, is_candidate).await?).await
 }
 
-/// Returns the most current reachable voter for which `is_candidate` holds.
-pub(crate) fn select_successor(
+/// Returns the most current voter for which `is_candidate` holds and that answers a request now. A
+/// voter that has stopped still counts as reachable for [`crate::peers::CONTACT_TIMEOUT`].
+pub(crate) async fn select_successor(
     running: &RunningReplica,
     is_candidate: impl Fn(RaftId) -> bool,
 ) -> Result<RaftId, ConsensusError> {
     let (replica, membership) = (&running.replica, running.replica.get_membership());
-    let candidates = membership.voter_sets.last().into_iter().flatten().copied();
+    let (config, ballot) = (&replica.node.config, replica.get_ballot());
+    let ballot = ballot.ok_or(ConsensusError::NoQuorum)?;
+    let mut candidates =
+        Vec::from_iter(membership.voter_sets.last().into_iter().flatten().copied());
+    candidates.retain(|id| is_candidate(*id) && replica.is_connected_to(*id));
     candidates
-        .filter(|id| is_candidate(*id) && replica.peers.is_reachable(*id))
-        .max_by_key(|id| (replica.peers.is_writable(*id), replica.raft.get_matched_index(*id)))
+        .sort_by_key(|id| (replica.peers.is_writable(*id), replica.raft.get_matched_index(*id)));
+    let (mut responses, deadline) =
+        (replica.node.responses.open_queue(), Instant::now() + config.leader_timeout);
+    let mut best_index = None;
+    // A better candidate is awaited only until the end of the attempt in which another has answered.
+    while best_index.is_none() && !candidates.is_empty() && Instant::now() < deadline {
+        for &id in &candidates {
+            replica.send_message(id, responses.request_id, Body::ConfirmLeader(ballot));
+        }
+        while best_index != Some(candidates.len() - 1)
+            && let Some(response) = responses.receive_within(config.heartbeat_interval).await
+        {
+            if let Response::LeaderConfirmed { voter, .. } = response {
+                best_index = best_index.max(candidates.iter().position(|id| *id == voter));
+            }
+        }
+    }
+    best_index
+        .map(|index| candidates[index])
         .ok_or_else(|| ConsensusError::InvalidOperation("no other voter is reachable".to_owned()))
 }
 

@@ -242,6 +242,11 @@ impl Replica {
         !self.is_halted() && self.node.send_message(get_node_index(target), &message)
     }
 
+    /// Returns whether `sibling` has a connection, and has recently sent a message.
+    pub fn is_connected_to(&self, sibling: RaftId) -> bool {
+        self.peers.is_reachable(sibling) && self.node.network.is_connected(get_node_index(sibling))
+    }
+
     pub fn send_response(&self, requester: Requester, response: Response) {
         if requester.request_id != NO_RESPONSE {
             self.send_message(requester.raft_id, requester.request_id, Body::Response(response));

@@ -4,7 +4,7 @@ use foldhash::{HashMap, HashMapExt};
 use realmlog_crypto::{BatchItem, Hash, Signature, VerifyingKey, verify_batch};
 use realmlog_protocol::BatchSignature;
 
-/// Whether signatures are verified. Every other rule applies under both policies.
+/// Whether signatures and the proofs of grants are verified. Every other rule applies under both policies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SignaturePolicy {
     Verify,

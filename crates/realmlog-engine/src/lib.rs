@@ -6,6 +6,7 @@
 // A test reads the clock once, for the origin of its simulated time.
 #![cfg_attr(test, allow(clippy::disallowed_methods))]
 
+pub mod backlog;
 pub mod cache;
 pub mod connection;
 pub mod entitlement;

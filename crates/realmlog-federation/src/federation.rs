@@ -196,8 +196,9 @@ impl Federation {
     }
 
     /// Waits until a restarted node has caught up in `realm`, or in all realms if it is `None`.
-    /// Fails with `replica_behind` after 3 s.
+    /// Fails with `replica_behind` after 3 s. A deferred pull of `realm` starts, since it has a reader.
     pub async fn wait_for_initial_heads(&self, realm: Option<&RealmId>) -> Result<(), Rejection> {
+        realm.inspect(|realm| self.0.catch_up.end_deferral(realm));
         self.0.wait_for_initial_heads(realm).await
     }
 
@@ -236,6 +237,11 @@ impl Federation {
     /// Returns the organizations that share a realm with this one, or did since the node started.
     pub fn list_partner_organizations(&self) -> Vec<OrganizationId> {
         self.0.topology.list_organizations()
+    }
+
+    /// Returns whether the mirror policy refuses the realms of `station`.
+    pub fn is_station_denied(&self, station: &OrganizationId) -> bool {
+        self.0.config.mirror_policy.find_station_exclusion(station).is_some()
     }
 
     /// Returns the number of the last commit of this station's tenures in each realm at `link`.

@@ -106,6 +106,11 @@ impl Handler for StreamHandler {
     fn handle_session_up(&self, session: &Session) {
         let Some(context) = self.get_context(session) else { return };
         let link = session.link();
+        if let Link::Organization(peer) = link
+            && let Some(close_time) = context.catch_up.record_connection(peer)
+        {
+            context.withdraw_evidence_offers(&peer, close_time);
+        }
         context.refresh_topology();
         context.add_to_audiences(session.peer().organization);
         context.open_outbound_stream(session);
@@ -119,7 +124,10 @@ impl Handler for StreamHandler {
     fn handle_session_down(&self, session: &Session) {
         let Some(context) = self.get_context(session) else { return };
         context.close_outbound_stream(session.link());
-        if let Link::Organization(_) = session.link() {
+        if let Link::Organization(peer) = session.link() {
+            if context.transport.get_session(session.link()).is_none() {
+                context.catch_up.record_disconnection(peer, context.is_gateway());
+            }
             // A gateway that has been replaced is likely to be frozen, cut off or restarting.
             context.evidence_fetcher.penalize_source(Link::Bulk(session.peer()));
         }

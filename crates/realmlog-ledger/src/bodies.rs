@@ -123,6 +123,10 @@ impl RealmReader<'_> {
         if self.content.store.is_body_expired(body) || self.content.store.has_lost_redaction(body) {
             return Ok(false);
         }
+        // A queued body can still be intact. An expiry queues one without a redaction.
+        if self.content.state.lock().erasures.hides_body(body) {
+            return Ok(false);
+        }
         // In this order, because an erasure can begin at any time.
         let result = self.content.store.create_reader().require_complete_erasure(body);
         Ok(self.is_redaction_lost(event)?

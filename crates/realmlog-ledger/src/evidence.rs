@@ -10,7 +10,7 @@ use realmlog_store::StoreError;
 use crate::batch::LedgerBatch;
 use crate::content::Content;
 use crate::error::{LedgerError, Result};
-use crate::evidence_closure::{EvidenceReader, load_closure};
+use crate::evidence_closure::{EvidenceReader, load_closure, preload_closures};
 use crate::keys::Key;
 use crate::ledger::Ledger;
 use crate::remote::EvidenceMarks;
@@ -195,6 +195,11 @@ impl Ledger {
     /// is neither cached nor stored.
     pub fn load_evidence(&self, id: &EvidenceId) -> Result<bool> {
         load_closure(&self.shared.evidence_cache, id, self)
+    }
+
+    /// Tries to load `ids` together, which makes [`Self::load_evidence`] for each of them cheaper.
+    pub fn preload_evidence(&self, ids: &[EvidenceId]) {
+        preload_closures(&self.shared.evidence_cache, ids, self);
     }
 }
 

@@ -14,6 +14,8 @@ use crate::revocation_log::RevocationSegment;
 const MAX_SEGMENT_LENGTH: usize = 8_192;
 /// Loads of one closure whose dependencies the cache keeps evicting before they are used.
 const MAX_LOAD_ATTEMPTS: usize = 4;
+/// Bounds the memory of one step of [`preload_closures`].
+const MAX_PRELOADED_CLOSURES: usize = 16;
 
 type Batch = Vec<(EvidenceId, EvidenceObject)>;
 
@@ -181,7 +183,7 @@ pub(crate) fn load_closure(
     reader: &impl EvidenceReader,
 ) -> Result<bool> {
     for _ in 0..MAX_LOAD_ATTEMPTS {
-        match try_load_closure(cache, id, reader) {
+        match try_load_closure(cache, &[*id], reader) {
             Ok(false) => {}
             Err(LedgerError::MissingEvidence(_)) => return Ok(false),
             result => return result,
@@ -190,15 +192,26 @@ pub(crate) fn load_closure(
     Err(LedgerError::MissingEvidence(*id))
 }
 
+/// Inserts the closures of `ids` into `cache`, with their keys decompressed in parallel lanes. It reports
+/// no failure, so the caller then uses [`load_closure`] for each id that the cache lacks.
+pub(crate) fn preload_closures(
+    cache: &EvidenceCache,
+    ids: &[EvidenceId],
+    reader: &impl EvidenceReader,
+) {
+    for group in ids.chunks(MAX_PRELOADED_CLOSURES).filter(|group| group.len() > 1) {
+        let _ = try_load_closure(cache, group, reader);
+    }
+}
+
 /// Returns `false` if the cache has evicted a dependency meanwhile.
 fn try_load_closure(
     cache: &EvidenceCache,
-    id: &EvidenceId,
+    ids: &[EvidenceId],
     reader: &impl EvidenceReader,
 ) -> Result<bool> {
-    for batch in EvidenceClosure::find(reader, &[*id], |id| cache.contains(id))? {
-        let objects: Vec<_> = batch?.into_iter().map(|(_, object)| object).collect();
-        let verdicts = cache.insert_trusted(&objects);
+    for batch in EvidenceClosure::find(reader, ids, |id| cache.contains(id))? {
+        let verdicts = cache.insert_stored(&batch?);
         if verdicts.iter().any(|(_, verdict)| matches!(verdict, Err(CheckError::Pending(_)))) {
             return Ok(false);
         }

@@ -83,8 +83,12 @@ pub(crate) struct RealmSummary {
     pub is_closed: Option<bool>,
 }
 
-/// A realm's summary and member fingerprints in a checkpoint. Since 0.4.0, its generation and
-/// `is_closed` follow them.
+/// The last member fingerprint of an open and of a closed realm's [`SavedSummary`]. Release 0.3.0 takes
+/// it for a member's, and omits it once it has loaded the state.
+const CLOSURE_MARKERS: [u64; 2] = [u64::MAX - 1, u64::MAX];
+
+/// A realm's summary and member fingerprints in a checkpoint, which a sibling of 0.3.0 must be able to
+/// install. A generation follows them only after a succession, which that release cannot apply.
 pub(crate) struct SavedSummary {
     pub summary: RealmSummary,
     pub members: Vec<u64>,
@@ -92,10 +96,12 @@ pub(crate) struct SavedSummary {
 
 impl BorshDeserialize for SavedSummary {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let (mut summary, members) = <(RealmSummary, _)>::deserialize_reader(reader)?;
+        let (mut summary, mut members) = <(RealmSummary, Vec<u64>)>::deserialize_reader(reader)?;
+        let marker = members.pop_if(|last| CLOSURE_MARKERS.contains(last));
+        summary.is_closed = marker.map(|marker| marker == CLOSURE_MARKERS[1]);
         let mut suffix = Vec::new();
         if reader.read_to_end(&mut suffix)? > 0 {
-            (summary.generation, summary.is_closed) = borsh::from_slice(&suffix)?;
+            summary.generation = borsh::from_slice(&suffix)?;
         }
         Ok(Self { summary, members })
     }
@@ -251,7 +257,12 @@ impl Realm {
 impl RealmSummary {
     /// Returns the encoding of a [`SavedSummary`].
     pub fn encode_with_members(&self, members: &[u64]) -> Vec<u8> {
-        encode(&(self, members, self.generation, self.is_closed))
+        let marker = self.is_closed.map(|is_closed| CLOSURE_MARKERS[usize::from(is_closed)]);
+        let mut bytes = encode(&(self, [members, marker.as_slice()].concat()));
+        if self.generation != Generation::default() {
+            bytes.extend(encode(&self.generation));
+        }
+        bytes
     }
 
     fn copy_organizations(&mut self, state: &RealmState) {

@@ -169,6 +169,8 @@ impl Shared {
         let Some(period_ms) = policy.period_ms else { return Ok(()) };
         let Some(now) = self.retention.clock.get().and_then(|clock| clock()) else { return Ok(()) };
         let cutoff = policy.compute_cutoff(*now.start());
+        // Readers must know `cutoff` before it removes a body, however long ago this pass began.
+        content.expiry_cutoffs.erasable.fetch_max(cutoff, Ordering::Relaxed);
         let newest_commit_time = content
             .changes
             .lock()

@@ -140,6 +140,10 @@ impl PeerServices for FederationAdapter {
         self.0.has_succession_support(organization)
     }
 
+    fn is_station_denied(&self, station: &OrganizationId) -> bool {
+        self.0.is_station_denied(station)
+    }
+
     fn list_partner_organizations(&self) -> Vec<OrganizationId> {
         self.0.list_partner_organizations()
     }

@@ -20,7 +20,6 @@ use crate::identity::IdentityDirectory;
 
 /// The name of the configuration file in a node's directory.
 pub const CONFIG_FILE_NAME: &str = "node.toml";
-const MAX_IO_THREADS: usize = 8;
 
 /// The settings of one node. Relative paths start at the configuration file's directory.
 #[derive(Clone, Debug, Deserialize)]
@@ -41,6 +40,8 @@ pub struct NodeConfig {
     pub max_flush_interval_ms: Option<Bounded<0, 1000>>,
     /// The longest interval between two ticks.
     pub max_cycle_interval_ms: Option<Bounded<0, 1000>>,
+    /// The rate beyond which the content of a person and their agents yields to that of others.
+    pub person_events_per_second: Option<Bounded<1, 10_000_000>>,
     /// The number of realms that the signers of one other organization may create at this station.
     pub max_hosted_realms_per_organization: Option<u64>,
     /// Exceptions to that number, by organization id.
@@ -179,14 +180,12 @@ impl NodeConfig {
         interval.min(publish_limit).min(convert(self.max_flush_interval_ms).unwrap_or(interval))
     }
 
-    /// Returns the threads that relieve a saturated event loop. With 2 cores, the second one is
-    /// needed for large batches.
-    pub(crate) fn get_io_thread_count(&self) -> usize {
-        let core_count = match self.worker_threads {
+    /// Returns the number of cores for which the node sizes its threads.
+    pub(crate) fn get_core_count(&self) -> usize {
+        match self.worker_threads {
             Some(count) => count.0 as usize,
             None => std::thread::available_parallelism().map_or(1, usize::from),
-        };
-        (core_count.saturating_sub(1) / 2).min(MAX_IO_THREADS)
+        }
     }
 
     /// Reads `path`: a configuration file, or a directory that holds [`CONFIG_FILE_NAME`].

@@ -220,7 +220,8 @@ impl Node {
             tracing::error!("the mirror ledger is corrupt; restarting to rebuild it");
             self.ledgers.mirror.set_aside()?;
             return Ok(Exit::Restart(RunOptions {
-                faults: self.faults.lock().clone(),
+                // The next process would lack a later change, which this one therefore refuses.
+                faults: self.faults.lock().take(),
                 is_restored: false,
             }));
         }
@@ -262,7 +263,7 @@ fn create_transport(config: &NodeConfig, secret: &StationSecret) -> Result<Trans
         station_key: secret.to_signing_key(),
         consortium_key: directory.parse_consortium_key()?,
         max_tick_interval: config.get_max_tick_interval(),
-        io_thread_count: config.get_io_thread_count(),
+        core_count: config.get_core_count(),
     })?;
     for statement in directory.roots {
         if let Err(error) = transport.directory().insert_confirmed_root(statement) {
@@ -315,6 +316,9 @@ fn build_station_config(config: &NodeConfig) -> StationConfig {
     station.head_log_path = Some(config.identity().get_head_log_path());
     if let Some(thread_count) = config.worker_threads {
         station.core_count = thread_count.0 as usize;
+    }
+    if let Some(rate) = config.person_events_per_second {
+        station.person_events_per_second = rate.0 as u32;
     }
     if let Some(realm_count) = config.max_hosted_realms_per_organization {
         station.max_hosted_realms_per_organization = realm_count;

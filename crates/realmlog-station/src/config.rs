@@ -16,6 +16,8 @@ pub struct StationConfig {
     /// The memory for submissions that are not yet answered. Each event counts as its body plus
     /// 1 KiB, and one signer or organization can hold at most 56%.
     pub max_queued_bytes: usize,
+    /// The rate beyond which the content of a person and their agents yields to that of others.
+    pub person_events_per_second: u32,
     /// The number of cores that the node may use.
     pub core_count: usize,
     /// The number of realms that the signers of one other organization may create at this station.
@@ -35,6 +37,7 @@ impl Default for StationConfig {
         Self {
             request_timeout: Duration::from_secs(4),
             max_queued_bytes: 64 << 20,
+            person_events_per_second: 5_000,
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
             max_hosted_realms_per_organization: 10_000,
             hosted_realm_limits: BTreeMap::new(),

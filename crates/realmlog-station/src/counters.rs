@@ -58,6 +58,8 @@ define_counters! {
     signed_events_verified,
     /// Events that were verified apart from others because their sender sent bad signatures.
     events_isolated,
+    /// Events that yielded to others because their person exceeded `person_events_per_second`.
+    events_throttled,
     /// Admissions made.
     events_admitted,
     /// Events sent to another organization.
@@ -96,6 +98,7 @@ impl Counters {
         self.events_shed.add(increase.events_shed);
         self.signed_events_queued.add(increase.signed_events_queued);
         self.events_isolated.add(increase.events_isolated);
+        self.events_throttled.add(increase.events_throttled);
         self.events_retried.add(increase.events_retried);
         self.cycles.add(increase.cycles);
         self.overlapped_cycles.add(increase.overlapped_cycles);

@@ -39,6 +39,9 @@ pub(crate) struct Node {
     pub peers: OnceLock<Arc<dyn PeerServices>>,
     pub inbox: Inbox,
     pub workers: Workers,
+    /// Replace `workers` while the leader is saturated. At their low priority, the backlog forms
+    /// before the Raft log, and the event loop and the apply thread stay free for revocations.
+    pub backlog_workers: Workers,
     /// Runs what must neither wait for `workers` nor occupy them: control events and suspects.
     pub auxiliary_workers: Workers,
     pub removal_pacer: RemovalPacer,
@@ -49,7 +52,7 @@ pub(crate) struct Node {
     pub control_limits: ControlLimits,
     pub notices: Notices,
     pub maintenance: Maintenance,
-    pub read_gate: ReadGate,
+    pub read_gate: Arc<ReadGate>,
     pub generations: Generations,
     pub counters: Arc<Counters>,
 }

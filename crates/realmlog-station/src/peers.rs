@@ -34,6 +34,9 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Lists the other organizations that share a realm with this one.
     fn list_partner_organizations(&self) -> Vec<OrganizationId>;
 
+    /// Returns whether the mirror policy refuses the realms of `station`.
+    fn is_station_denied(&self, station: &OrganizationId) -> bool;
+
     /// Returns whether every node of `organization` is known to decode a commit with a succession.
     fn has_succession_support(&self, organization: &OrganizationId) -> bool;
 

@@ -3,28 +3,41 @@
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::node::Node;
+use crate::pipeline::read_thread_cpu_time;
 
 /// The ledger bytes of a revocation or a removal in a commit of its own.
 const EVENT_BYTES: u64 = 1 << 10;
 const MIN_INTERVAL: Duration = Duration::from_millis(250);
-/// The pause after an estimate, in multiples of its duration, which grows with the realms and grants.
+/// The pause after an estimate, in multiples of its CPU time, which grows with the realms and grants.
 const PAUSE_FACTOR: u32 = 50;
 
 /// Updates the budget's standby room for as long as the node runs.
 pub(crate) async fn maintain_standby_room(node: Arc<Node>) {
     let budget = node.ledgers.governed.get_disk_budget();
     loop {
-        let (start_time, job_node) = (Instant::now(), node.clone());
+        let (mut pause, job_node) = (MIN_INTERVAL, node.clone());
         if budget.is_strict() {
-            let estimate = tokio::task::spawn_blocking(move || estimate_standby_bytes(&job_node));
-            let Ok(byte_count) = estimate.await else { return };
+            let job = move || run_estimate(|| estimate_standby_bytes(&job_node));
+            let Ok((byte_count, job_pause)) = tokio::task::spawn_blocking(job).await else {
+                return;
+            };
             budget.set_standby_bytes(byte_count);
+            pause = job_pause;
         }
-        sleep(MIN_INTERVAL.max(start_time.elapsed() * PAUSE_FACTOR)).await;
+        sleep(pause).await;
     }
+}
+
+/// Returns the result of `estimate` and the pause before the next one. Time spent waiting for a lock
+/// or a core does not extend the pause, during which the standby room is stale.
+fn run_estimate(estimate: impl FnOnce() -> u64) -> (u64, Duration) {
+    let start_cpu_time = read_thread_cpu_time();
+    let byte_count = estimate();
+    let cpu_time = read_thread_cpu_time().saturating_sub(start_cpu_time);
+    (byte_count, MIN_INTERVAL.max(cpu_time * PAUSE_FACTOR))
 }
 
 /// Returns the room to revoke every live grant, to remove every member from each of the station's
@@ -42,4 +55,19 @@ fn estimate_standby_bytes(node: &Node) -> u64 {
     (grant_count + ledgers.governed.count_realm_members()) as u64 * EVENT_BYTES
         + ledgers.governed.estimate_checkpoint_bytes()
         + ledgers.mirror.estimate_checkpoint_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocked_time_does_not_extend_the_pause() {
+        let blocked_time = Duration::from_millis(500);
+        let (_, pause) = run_estimate(|| {
+            std::thread::sleep(blocked_time);
+            0
+        });
+        assert!(pause < blocked_time * PAUSE_FACTOR, "the pause is {pause:?}");
+    }
 }

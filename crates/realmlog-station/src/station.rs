@@ -70,19 +70,21 @@ impl Station {
         let organization = keys.identity.genesis.compute_id();
         let (shared_state, counters) =
             (Arc::new(SharedState::new(organization)), Arc::<Counters>::default());
-        let workers = Workers::new("station-worker", config.get_worker_count());
+        let worker_count = config.get_worker_count();
+        let workers = Workers::new("station-worker", worker_count);
         let head_log = config.head_log_path.as_ref();
         let head_log = head_log.map(|path| HeadLog::open(path, consensus.is_restored));
         let head_log = Arc::new(head_log.unwrap_or_default());
+        let read_gate = Arc::new(ReadGate::load(&consensus)?);
         let machine = Machine::open(
             ledgers.governed.clone(),
             head_log.clone(),
+            read_gate.clone(),
             shared_state.clone(),
             counters.clone(),
             (config.core_count > 2).then(|| workers.clone()),
             governed_corruption,
         )?;
-        let (read_gate, gate_files) = ReadGate::load(&consensus)?;
         let preserved_directory = realmlog_consensus::get_preserved_directory(&consensus.directory);
         let (clock, disk) = (consensus.clock.clone(), consensus.disk.clone());
         let (consensus, proposer) =
@@ -102,6 +104,8 @@ impl Station {
             peers: OnceLock::new(),
             inbox: Inbox::new(counters.clone()),
             workers,
+            backlog_workers: Workers::new("station-backlog", worker_count)
+                .with_priority(realmlog_ledger::ThreadPriority::Background),
             auxiliary_workers: Workers::new("station-aux", 2),
             removal_pacer: Default::default(),
             follower_budget: Budget::new(config.max_queued_bytes),
@@ -124,7 +128,7 @@ impl Station {
         ));
         start_maintenance(&node, &mut tasks);
         start_generations(&node, &mut tasks);
-        start_read_gate(&node, gate_files, &mut tasks);
+        start_read_gate(&node, &mut tasks);
         Ok(Self { node, tasks: Arc::new(Mutex::new(tasks)) })
     }
 
@@ -220,6 +224,11 @@ impl Station {
     ) -> Result<RevocationReport, Rejection> {
         let timeout_ms = u32::try_from(timeout.as_millis()).unwrap_or(u32::MAX);
         self.node.call_leader(LeaderRequest::PushRevocations { timeout_ms }).await
+    }
+
+    /// Lists the partners that `report` omits because they are withdrawn and denied.
+    pub fn list_omitted_partners(&self, report: &RevocationReport) -> Vec<OrganizationId> {
+        self.node.list_omitted_partners(report)
     }
 }
 

@@ -206,7 +206,10 @@ impl Node {
 
     fn queue_submissions(&self, client: ClientId, submissions: Vec<Submission>, reply: Reply) {
         let sender = identify_sender(client, &submissions);
-        self.inbox.push_request(NewRequest::from_submissions(sender, submissions), reply);
+        let person = submissions
+            .first()
+            .and_then(|first| self.evidence.find_person(&first.event.evidence_id));
+        self.inbox.push_request(NewRequest::from_submissions(sender, person, submissions), reply);
     }
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use realmlog_ledger::{ThreadPriority, lower_thread_priority};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -19,6 +20,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct Workers {
     thread_name: &'static str,
     max_thread_count: usize,
+    priority: Option<ThreadPriority>,
     state: Arc<Mutex<State>>,
 }
 
@@ -39,7 +41,11 @@ struct State {
 
 impl Workers {
     pub fn new(thread_name: &'static str, max_thread_count: usize) -> Self {
-        Self { thread_name, max_thread_count, state: Arc::default() }
+        Self { thread_name, max_thread_count, priority: None, state: Arc::default() }
+    }
+
+    pub fn with_priority(self, priority: ThreadPriority) -> Self {
+        Self { priority: Some(priority), ..self }
     }
 
     /// Queues `job`, which runs in the context of the current runtime.
@@ -64,6 +70,7 @@ impl Workers {
     }
 
     fn run_thread(&self, runtime: &Handle) {
+        self.priority.into_iter().for_each(lower_thread_priority);
         let (_context, wakeup) = (runtime.enter(), Arc::new(Condvar::new()));
         let mut state = self.state.lock();
         loop {

@@ -89,6 +89,7 @@ impl Store {
             let levels = Arc::make_mut(&mut state.index_levels);
             levels.frozen_memtables.drain(..memtables.len());
             levels.runs.extend(run.map(Arc::new));
+            state.update_buffer_room();
         })?;
         self.directory
             .remove_seal_markers(manifest.seals.get(saved_seal_count..).unwrap_or(&[]))?;

@@ -90,7 +90,7 @@ pub(crate) struct StoreState {
     /// The record location of the last seal.
     pub span_start: u64,
     write_thread: WriteThread,
-    /// The room of the appended bytes that are in no file yet.
+    /// The room of the appended bytes and the index entries that are in no file yet.
     buffer_room: RoomReservation,
 }
 
@@ -122,10 +122,13 @@ impl StoreState {
         self.record_flush_result(result)
     }
 
-    /// Makes the disk budget count the bytes that the next flush will write.
+    /// Makes the disk budget count the bytes that the next flush and the next checkpoint's index will write.
     pub fn update_buffer_room(&mut self) {
         let logs = self.logs.iter();
-        let byte_count: u64 = logs.map(|log| log.get_end() - log.get_written_extent().end).sum();
+        let log_bytes: u64 = logs.map(|log| log.get_end() - log.get_written_extent().end).sum();
+        let frozen_memtables = self.index_levels.frozen_memtables.iter();
+        let frozen_bytes: u64 = frozen_memtables.map(|table| table.estimate_run_bytes()).sum();
+        let byte_count = log_bytes + frozen_bytes + self.memtable.estimate_run_bytes();
         self.buffer_room.resize(byte_count - byte_count % BUFFER_ROOM_UNIT_BYTES);
     }
 
@@ -209,7 +212,7 @@ impl Store {
             seals: manifest.seals.clone(),
             span_start: 0,
             write_thread: WriteThread::default(),
-            buffer_room: directory.disk.get_budget().reserve_room(0),
+            buffer_room: directory.disk.get_budget().create_buffer_room(),
         };
         state.apply_last_seal();
         let last_compacted = manifest.seals.iter().rfind(|seal| seal.is_compacted);

@@ -1,5 +1,6 @@
 //! What the command-line client and the access server share. All of it uses only the SDK.
 
+mod complete_listings;
 pub mod explanation;
 pub mod mcp;
 pub mod offboarding;

@@ -55,9 +55,14 @@ impl RecordAccess<'_> {
         if self.wait_for_claims([(key, view.as_ref().map(|view| view.version))]).await? {
             view = self.client.get_record(self.realm, self.circle, key).await?;
         }
-        let record = view.as_ref().map(|view| (view.version, &view.value));
-        self.store_reads(vec![(self.compute_id(key), describe_read(record))])?;
+        self.observe_record(key, view.as_ref())?;
         Ok(view)
+    }
+
+    fn observe_record(&self, key: &str, view: Option<&RecordView>) -> Result<()> {
+        self.void_newer_listings(self.client.get_min_commit(self.realm).unwrap_or(0))?;
+        let record = view.map(|view| (view.version, &view.value));
+        self.store_reads(vec![(self.compute_id(key), describe_read(record))])
     }
 
     /// Takes the keys and versions that a read has returned. If one precedes the worker's claim,
@@ -112,6 +117,7 @@ impl RecordAccess<'_> {
             let entry = describe_read(Some((view.version, &view.value)));
             Some((self.compute_id(view.key.as_ref()?), entry))
         };
+        self.void_newer_listings(head.commit_number)?;
         let is_named = self.seen_versions.get_worker_name().is_some();
         let listing = (
             self.compute_listing_id(prefix.unwrap_or_default(), is_named),
@@ -131,6 +137,14 @@ impl RecordAccess<'_> {
         // The newest event of a record counts, whatever the order of the page.
         let mut events = Vec::from_iter(events);
         events.sort_by_key(|event| event.cursor);
+        let mut oldest_commits = BTreeMap::new();
+        for event in events.iter().filter(|event| event.key.is_some()) {
+            oldest_commits.entry(event.circle).or_insert(event.cursor.commit_number);
+        }
+        for (circle, commit_number) in oldest_commits {
+            // A later event of the same commit can have deleted the record.
+            Self { circle, ..*self }.void_newer_listings(commit_number.saturating_sub(1))?;
+        }
         let newest_reads = BTreeMap::from_iter(events.into_iter().filter_map(describe));
         self.store_reads(newest_reads.into_iter().collect())
     }
@@ -154,6 +168,11 @@ impl RecordAccess<'_> {
         match self.find_read_state(key)? {
             ReadState::Unread if !self.seen_versions.has_files() => Ok(ExpectedVersion::Absent),
             ReadState::Unread => self.resolve_unread_version(key).await,
+            ReadState::Seen(SeenVersion {
+                version: ExpectedVersion::Exact(version @ 1..),
+                is_claim: false,
+                ..
+            }) if self.has_listed_deletion(key, version).await? => Ok(ExpectedVersion::Absent),
             ReadState::Seen(seen) => Ok(seen.version),
             ReadState::Unknown => Err(self.report_unknown_version(key)),
         }
@@ -284,11 +303,10 @@ impl RecordAccess<'_> {
     ) -> Result<(Committed, Content)> {
         let view = self.read_claim_target(key, &options).await?;
         // A missing record or value is a result that a write can follow, as after `get_record`.
-        let record = view.as_ref().map(|view| (view.version, &view.value));
         // Without a worker, that read would fail every later claim, and so a loop that polls with claims.
-        let is_missing = record.is_none_or(|(_, value)| value.is_none());
+        let is_missing = view.as_ref().is_none_or(|view| view.value.is_none());
         if is_missing && !options.is_extension && self.seen_versions.is_worker() {
-            self.store_reads(vec![(self.compute_id(key), describe_read(record))])?;
+            self.observe_record(key, view.as_ref())?;
         }
         let (view, value) = require_value(key, view)?;
         self.client.synchronize_realm_clock(self.realm).await?;
@@ -463,7 +481,7 @@ impl RecordAccess<'_> {
         })
     }
 
-    fn store_reads(&self, reads: Vec<(Hash, Observation)>) -> Result<()> {
+    pub(crate) fn store_reads(&self, reads: Vec<(Hash, Observation)>) -> Result<()> {
         if reads.is_empty() {
             return Ok(());
         }
@@ -516,7 +534,7 @@ impl RecordAccess<'_> {
     }
 
     /// An agent keeps its entries when its grant is renewed.
-    fn compute_id(&self, key: &str) -> Hash {
+    pub(crate) fn compute_id(&self, key: &str) -> Hash {
         let credential = self.client.credential();
         let actor = (credential.identity(), credential.grant().agent);
         Domain::RecordKey.hash(&(actor, self.circle, key))

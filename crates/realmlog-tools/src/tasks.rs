@@ -22,14 +22,18 @@ pub fn parse_claim(circle: CircleId, key: String, text: &str) -> Result<TaskClai
 }
 
 pub fn describe_task(Task { claim, is_last_attempt, record, .. }: &Task) -> Value {
-    json!({
+    let mut task = json!({
         "key": claim.key,
         "claim": format!("{}.{}", claim.version, claim.attempt),
         "attempt_count": claim.attempt,
         "is_last_attempt": is_last_attempt,
         "author": record.author,
         "value": record.value,
-    })
+    });
+    if let Some(origin) = &record.origin {
+        task["origin"] = json!(origin);
+    }
+    task
 }
 
 pub(crate) fn reject_lost_claim(TaskClaim { key, attempt, .. }: &TaskClaim) -> Rejection {

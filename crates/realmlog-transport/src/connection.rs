@@ -16,7 +16,7 @@ use crate::faults::Conditions;
 use crate::handler::Frame;
 use crate::link::Link;
 use crate::release_probe::{needs_release_probe, record_release};
-use crate::session::{Responder, Session};
+use crate::session::{Responder, SegmentContent, Session};
 use crate::tick::TickSocket;
 use crate::tls::TlsStream;
 use crate::transport::Shared;
@@ -72,6 +72,7 @@ impl CountedSocket {
     fn record_load(&self, byte_count: usize) {
         if matches!(self.session.link(), Link::Organization(_)) {
             self.shared.ticker.record_traffic(byte_count);
+            self.shared.io_threads.record_organization_call();
         }
     }
 }
@@ -184,10 +185,15 @@ impl Connection {
     /// Encrypts queued frames, and writes or holds them. Returns false if none are due.
     fn write_new_segment(&mut self, context: &mut Context<'_>, now: Instant) -> io::Result<bool> {
         WRITE_BUFFERS.with_borrow_mut(|buffers| {
-            let drain_chunks = |output: &mut _, limit| self.session.drain_chunks(output, limit);
+            let mut content = SegmentContent::PromptFrames;
+            let drain_chunks =
+                |output: &mut _, limit| content = self.session.drain_chunks(output, limit);
             let Some(mut ciphertext) = self.machine.encrypt_segment(buffers, drain_chunks)? else {
                 return Ok(false);
             };
+            if matches!(self.session.link(), Link::Organization(_)) {
+                self.shared.counters.record_organization_segment(content);
+            }
             let release_at = self.schedule_segment(ciphertext.len(), now);
             if release_at <= now && self.machine.poll_timeout().is_none() {
                 ciphertext = &ciphertext[self.socket.write_bytes(context, ciphertext)?..];

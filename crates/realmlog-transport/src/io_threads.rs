@@ -3,11 +3,11 @@
 //! A node runs its tasks on one thread, because a wake-up of another thread costs more than most of
 //! them. Once that thread is busy, each connection's task moves to an I/O thread at its next wake-up,
 //! with its system calls, TLS and parsing. Its socket and timers stay registered with the event loop.
-//! See `journal/main-job-speed.md`.
+//! See `journal/io-threads.md`.
 
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -17,10 +17,25 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
 
 const LOAD_WINDOW: Duration = Duration::from_millis(100);
-/// The I/O threads start when the event loop was busy for this fraction of a window.
-const START_LOAD: f64 = 0.6;
-/// They stop when the event loop and they together were busy for less than this.
-const STOP_LOAD: f64 = 0.5;
+const MAX_THREAD_COUNT: usize = 8;
+/// With fewer cores, the second one is needed for large batches, and takes only a wide fan-out.
+const MIN_CORES_FOR_ANY_LOAD: usize = 3;
+
+/// When the I/O threads are needed. A load is the busy time of the event loop and of those threads,
+/// as a fraction of a window.
+struct Thresholds {
+    load: f64,
+    /// A lower load suffices with a wide fan-out, whose writes delay each Raft round.
+    fan_out_load: f64,
+    /// The socket reads and writes on organization links that count as a wide fan-out. Their rate
+    /// would not do: it falls when the event loop is saturated, because the ticks become longer.
+    fan_out_calls_per_tick: usize,
+}
+
+const START_THRESHOLDS: Thresholds =
+    Thresholds { load: 0.6, fan_out_load: 0.35, fan_out_calls_per_tick: 128 };
+const CONTINUE_THRESHOLDS: Thresholds =
+    Thresholds { load: 0.5, fan_out_load: 0.25, fan_out_calls_per_tick: 64 };
 
 /// A node's I/O threads, which start on first use. Clones share them.
 #[derive(Clone)]
@@ -28,6 +43,11 @@ pub struct IoThreads(Arc<Shared>);
 
 struct Shared {
     thread_count: usize,
+    /// Whether a load without a wide fan-out starts the threads too.
+    takes_any_load: bool,
+    /// The socket calls on organization links, and the ticks, in the current window.
+    call_count: AtomicUsize,
+    tick_count: AtomicUsize,
     /// Holds `None` if the threads could not be started.
     runtime: OnceLock<Option<Runtime>>,
     is_active: AtomicBool,
@@ -41,22 +61,42 @@ struct LoadWindow {
 }
 
 impl LoadWindow {
-    /// Starts the next window, and returns whether the I/O threads are needed in it.
-    fn advance(&mut self, now: Instant, busy_duration: Duration, is_active: bool) -> bool {
+    /// Starts the next window, and returns the load of the one that has ended.
+    fn advance(&mut self, now: Instant, busy_duration: Duration) -> f64 {
         let previous = std::mem::replace(self, Self { start_time: now, busy_duration });
-        let load = busy_duration
+        busy_duration
             .saturating_sub(previous.busy_duration)
-            .div_duration_f64(now - previous.start_time);
-        load >= if is_active { STOP_LOAD } else { START_LOAD }
+            .div_duration_f64(now - previous.start_time)
+    }
+}
+
+struct LoadSample {
+    load: f64,
+    calls_per_tick: usize,
+}
+
+impl LoadSample {
+    fn needs_threads(&self, takes_any_load: bool, is_active: bool) -> bool {
+        let thresholds = if is_active { CONTINUE_THRESHOLDS } else { START_THRESHOLDS };
+        let is_wide = self.calls_per_tick >= thresholds.fan_out_calls_per_tick;
+        (takes_any_load && self.load >= thresholds.load)
+            || (is_wide && self.load >= thresholds.fan_out_load)
     }
 }
 
 impl IoThreads {
-    /// With a `thread_count` of 0, tasks leave the event loop only when they are pinned.
-    pub fn new(thread_count: usize) -> Self {
+    /// With a `core_count` below 2, tasks leave the event loop only when they are pinned.
+    pub fn new(core_count: usize) -> Self {
+        let thread_count = match core_count {
+            0 | 1 => 0,
+            _ => ((core_count - 1) / 2).clamp(1, MAX_THREAD_COUNT),
+        };
         let window = LoadWindow { start_time: Instant::now(), busy_duration: Duration::ZERO };
         Self(Arc::new(Shared {
             thread_count,
+            takes_any_load: core_count >= MIN_CORES_FOR_ANY_LOAD,
+            call_count: AtomicUsize::new(0),
+            tick_count: AtomicUsize::new(0),
             runtime: OnceLock::new(),
             is_active: AtomicBool::new(false),
             window: Mutex::new(window),
@@ -68,11 +108,34 @@ impl IoThreads {
         self.0.is_active.load(Ordering::Relaxed)
     }
 
+    /// Returns the number of I/O threads that run the tasks now.
+    pub(crate) fn count_active_threads(&self) -> usize {
+        if self.is_active() { self.0.thread_count } else { 0 }
+    }
+
+    /// Counts one socket read or write on an organization link.
+    pub(crate) fn record_organization_call(&self) {
+        self.0.call_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn record_tick(&self) {
+        self.0.tick_count.fetch_add(1, Ordering::Relaxed);
+    }
+
     /// Spawns `task` on the current runtime, from which it moves while that is saturated.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         match self.0.thread_count {
             0 => drop(tokio::spawn(task)),
             _ => self.spawn_pinnable_task(task, || None),
+        }
+    }
+
+    /// Like [`Self::spawn_task`], for a connection that carries Raft's messages. They must not wait
+    /// behind the writes to all peers on a thread that exists only for those.
+    pub(crate) fn spawn_sibling_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        match self.0.takes_any_load {
+            true => self.spawn_task(task),
+            false => drop(tokio::spawn(task)),
         }
     }
 
@@ -142,9 +205,13 @@ impl Shared {
         {
             let runtimes = self.get_runtime().map(Runtime::handle).into_iter().chain([event_loop]);
             let busy_duration = runtimes.map(measure_busy_duration).sum();
-            let is_active =
-                window.advance(now, busy_duration, self.is_active.load(Ordering::Relaxed))
-                    && self.runtime.get_or_init(|| start_runtime(self.thread_count)).is_some();
+            let [call_count, tick_count] =
+                [&self.call_count, &self.tick_count].map(|count| count.swap(0, Ordering::Relaxed));
+            let load = window.advance(now, busy_duration);
+            let sample = LoadSample { load, calls_per_tick: call_count / tick_count.max(1) };
+            let is_active = sample
+                .needs_threads(self.takes_any_load, self.is_active.load(Ordering::Relaxed))
+                && self.runtime.get_or_init(|| start_runtime(self.thread_count)).is_some();
             self.is_active.store(is_active, Ordering::Relaxed);
         }
         self.is_active.load(Ordering::Relaxed)
@@ -191,8 +258,27 @@ mod tests {
         let mut is_active = false;
         for (load, expected) in [(0.55, false), (0.7, true), (0.55, true), (0.4, false)] {
             let busy_duration = window.busy_duration + LOAD_WINDOW.mul_f64(load);
-            is_active = window.advance(window.start_time + LOAD_WINDOW, busy_duration, is_active);
+            let load = window.advance(window.start_time + LOAD_WINDOW, busy_duration);
+            is_active = LoadSample { load, calls_per_tick: 0 }.needs_threads(true, is_active);
             assert_eq!(is_active, expected, "{load}");
+        }
+    }
+
+    #[test]
+    fn a_node_with_two_cores_needs_its_thread_only_for_a_wide_fan_out() {
+        let threads = IoThreads::new(2);
+        assert_eq!(threads.0.thread_count, 1);
+        let mut is_active = false;
+        for (load, calls_per_tick, expected) in [
+            (1.0, 100, false),
+            (0.3, 500, false),
+            (0.4, 150, true),
+            (0.3, 100, true),
+            (1.0, 50, false),
+        ] {
+            let sample = LoadSample { load, calls_per_tick };
+            is_active = sample.needs_threads(threads.0.takes_any_load, is_active);
+            assert_eq!(is_active, expected, "load {load}, calls_per_tick {calls_per_tick}");
         }
     }
 
@@ -214,7 +300,7 @@ mod tests {
 
     #[tokio::test]
     async fn connection_leaves_a_saturated_event_loop_and_returns() {
-        let (mut client, mut echo_thread) = spawn_echo(&IoThreads::new(1)).await;
+        let (mut client, mut echo_thread) = spawn_echo(&IoThreads::new(3)).await;
         let run_phases = async {
             for is_saturated in [true, false, true] {
                 for byte in (0..=u8::MAX).cycle() {

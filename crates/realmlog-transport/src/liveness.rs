@@ -39,6 +39,11 @@ impl Liveness {
         self.idle_ticks = 0;
     }
 
+    /// Any written byte is a sign of life, so no keepalive has to follow.
+    pub fn record_write(&mut self) {
+        self.unacknowledged_ticks = None;
+    }
+
     pub fn record_receipt(&mut self, received: Received) {
         self.unanswered_ticks = None;
         self.silent_ticks = 0;

@@ -66,6 +66,8 @@ struct SharedSession {
 struct SessionState {
     encoder: Encoder,
     flush_state: FlushState,
+    /// Whether `encoder` holds a frame that is not lazy, after which the peer must send a sign of life.
+    has_prompt_frame: bool,
     /// All bytes that the connection has taken from `encoder`.
     drained_bytes: u64,
     /// All ciphertext that the connection has read.
@@ -89,6 +91,15 @@ impl Traffic {
         (self.sent_bytes + self.received_bytes)
             .saturating_sub(earlier.sent_bytes + earlier.received_bytes)
     }
+}
+
+/// The most urgent frames of a segment, which are the reason for its socket write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SegmentContent {
+    /// At most a keepalive or a ping.
+    Signal,
+    LazyFrames,
+    PromptFrames,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -269,6 +280,7 @@ impl Session {
         if !is_lazy {
             // A lazy frame may wait for longer than the peer waits for a sign of life.
             state.liveness.record_send();
+            state.has_prompt_frame = true;
         }
         match state.flush_state {
             FlushState::WaitingForTick | FlushState::Flushing => return Ok(()),
@@ -296,7 +308,9 @@ impl Session {
 impl Session {
     /// Queues a one-way frame without checking any bound, and without scheduling a flush.
     pub(crate) fn push_unchecked_frame(&self, channel: Channel, payload: &[u8]) {
-        self.0.state.lock().encoder.push_frame(channel, FrameKind::OneWay, payload.into());
+        let mut state = self.0.state.lock();
+        state.encoder.push_frame(channel, FrameKind::OneWay, payload.into());
+        state.has_prompt_frame = true;
     }
 
     pub(crate) fn new(info: SessionInfo, ticker: Ticker) -> Self {
@@ -373,20 +387,34 @@ impl Session {
         self.wake_connection();
     }
 
-    /// Moves about `byte_limit` bytes of plaintext to `output`, if a flush is due.
-    pub(crate) fn drain_chunks(&self, output: &mut Vec<u8>, byte_limit: usize) {
+    /// Moves about `byte_limit` bytes of plaintext to `output`, if a flush is due, and returns what
+    /// they hold.
+    pub(crate) fn drain_chunks(&self, output: &mut Vec<u8>, byte_limit: usize) -> SegmentContent {
         let mut state = self.0.state.lock();
         if state.flush_state != FlushState::Flushing {
-            return;
+            return SegmentContent::Signal;
         }
         let queued_bytes = state.encoder.queued_bytes();
-        state.encoder.drain_chunks(output, byte_limit);
+        let content = match queued_bytes {
+            0 => SegmentContent::Signal,
+            _ if state.has_prompt_frame => SegmentContent::PromptFrames,
+            _ => SegmentContent::LazyFrames,
+        };
+        if content == SegmentContent::LazyFrames && self.protocol_version() >= ProtocolVersion::V3 {
+            state.encoder.drain_passive_chunks(output, byte_limit);
+        } else {
+            state.encoder.drain_chunks(output, byte_limit);
+        }
+        if content != SegmentContent::Signal {
+            state.liveness.record_write();
+        }
         state.drained_bytes += (queued_bytes - state.encoder.queued_bytes()) as u64;
         if state.encoder.queued_bytes() == 0 {
-            state.flush_state = FlushState::Empty;
+            (state.flush_state, state.has_prompt_frame) = (FlushState::Empty, false);
         }
         drop(state);
         self.0.queue_drained.notify_waiters();
+        content
     }
 
     pub(crate) fn record_receipt(&self, received: Received, byte_count: usize) {

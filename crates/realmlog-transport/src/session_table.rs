@@ -245,7 +245,11 @@ impl RegisteredSession {
     pub fn spawn_connection(self, stream: TlsStream) -> Session {
         let session = self.session.clone();
         let connection = Connection::new(self.shared.clone(), session.clone(), stream);
-        self.shared.io_threads.clone().spawn_task(self.run_connection(connection));
+        let io_threads = self.shared.io_threads.clone();
+        match session.link() {
+            Link::Sibling(_) => io_threads.spawn_sibling_task(self.run_connection(connection)),
+            _ => io_threads.spawn_task(self.run_connection(connection)),
+        }
         session
     }
 

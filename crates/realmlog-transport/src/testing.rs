@@ -84,7 +84,7 @@ impl TestNetwork {
                 station_key: station_key.clone(),
                 consortium_key: VerifyingKey::parse(&self.consortium_key.public_key()).ok(),
                 max_tick_interval: self.max_tick_interval,
-                io_thread_count: 0,
+                core_count: 1,
             };
             let transport = create_transport(&config, ProtocolVersion::LATEST, &nodes);
             nodes.push(TestNode { config, listener, transport });
@@ -146,7 +146,7 @@ pub fn start_unlisted_node(
         station_key,
         consortium_key: None,
         max_tick_interval: DEFAULT_MAX_TICK_INTERVAL,
-        io_thread_count: 0,
+        core_count: 1,
     };
     let transport = create_transport(&config, ProtocolVersion::LATEST, &[]);
     let listener = bind_node(node_index).0.try_into().expect("a runtime is running");

@@ -57,8 +57,8 @@ pub struct TransportConfig {
     pub consortium_key: Option<VerifyingKey>,
     /// Usually [`DEFAULT_MAX_TICK_INTERVAL`](crate::DEFAULT_MAX_TICK_INTERVAL).
     pub max_tick_interval: Duration,
-    /// The threads that serve connections while the runtime is saturated. It may be 0.
-    pub io_thread_count: usize,
+    /// The cores for which the [`IoThreads`] are sized. With 1, there are none.
+    pub core_count: usize,
 }
 
 /// A node's connections. Clones share them.
@@ -143,7 +143,7 @@ impl Transport {
             probed_processes: ProbedProcesses::default(),
             handlers: HandlerTable::new(),
             ticker: Ticker::new(config.max_tick_interval),
-            io_threads: IoThreads::new(config.io_thread_count),
+            io_threads: IoThreads::new(config.core_count),
             descriptors: DescriptorBudget::default(),
             faults: FaultState::new(local_node.organization),
             counters: AtomicCounters::default(),
@@ -174,7 +174,7 @@ impl Transport {
         let shared = &self.0;
         shared.runtime.set(Handle::current()).expect("the transport is started once");
         shared.spawn(accept_connections(shared.clone(), listener));
-        shared.spawn(shared.ticker.clone().run_ticks());
+        shared.spawn(shared.ticker.clone().run_ticks(shared.io_threads.clone()));
         shared.spawn(shared.clone().follow_directory());
         shared.spawn(shared.clone().detect_dead_peers());
     }

@@ -73,6 +73,7 @@ pub fn run(arguments: Arguments, json: bool) -> Result<()> {
     let _lock = arguments.lock.then(|| DataLock::acquire(&arguments.config)).transpose()?;
     crate::server::install_logger(Default::default());
     realmlog_server::process::raise_open_file_limit();
+    crate::allocator::start_purge_thread();
     let thread_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_THREADS);
     Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?.block_on(async {
         tokio::select! {

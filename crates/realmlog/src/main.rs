@@ -1,12 +1,15 @@
 //! The `realmlog` command: parses arguments and dispatches to one module per command.
 
 mod access_server;
+mod allocator;
 mod archive;
 mod argument_secrets;
 mod audit;
 mod audit_events;
 mod audit_head;
 mod check;
+#[cfg(target_os = "linux")]
+mod code_pages;
 mod demo;
 mod dev;
 mod dev_access_server;
@@ -30,9 +33,6 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::argument_secrets::ArgumentSecrets;
 use crate::runtime::run_until_interrupted;
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A federated, signed event log for the people and agents of many organizations.
 #[derive(Parser)]

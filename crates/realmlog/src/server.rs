@@ -59,6 +59,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         abort_on_panic();
     });
     realmlog_server::process::raise_open_file_limit();
+    if !realmlog_simulator::is_active() {
+        crate::allocator::start_purge_thread();
+        #[cfg(target_os = "linux")]
+        crate::code_pages::start_code_collapse();
+    }
     let options = RunOptions { faults: arguments.fault_injection, is_restored: arguments.restored };
     // A work-stealing runtime would cost a fifth more CPU. Other threads take only what saturates
     // this one: see `journal/main-job-speed.md`.

@@ -39,6 +39,7 @@ export type {
   RealmEvent,
   RealmList,
   RealmRecord,
+  RecordOrigin,
   RecordPage,
   StaleReason,
   StoredPolicy,

@@ -32,7 +32,7 @@ import {
 } from "./types.js";
 
 export interface RecordView
-  extends Pick<RealmRecord, "author" | "event_id" | "protection" | "reservation"> {
+  extends Pick<RealmRecord, "author" | "event_id" | "origin" | "protection" | "reservation"> {
   task?: { attempt_count: number };
   key: string | null;
   hashed_key: string;
@@ -63,6 +63,7 @@ interface RecordChangePage {
 
 export function parseRecord(key: string, view: RecordView): RealmRecord {
   const record = createRecord(key, parseContent(view.value), view.version, view.hold?.until);
+  if (view.origin) record.origin = view.origin;
   if (view.protection) record.protection = view.protection;
   if (view.reservation) record.reservation = view.reservation;
   if (view.task) record.attempt_count = view.task.attempt_count;

@@ -9,7 +9,6 @@ import {
   UnknownOutcomeError,
 } from "./errors.js";
 import { decodeVersion, encodeCommit, isLost, isReplaced, isSameGeneration } from "./generation.js";
-import { fetchEvents } from "./pages.js";
 import { verifyCommitSignature, verifyInclusion } from "./proofs.js";
 import {
   type Basis,
@@ -197,7 +196,7 @@ export class RealmSession {
     if (isKnown || signer === (await this.#waitForCommitNumber(header.number)).station) {
       return signer;
     }
-    if (signer === (await this.#findTransferTarget(header.number))) return signer;
+    if ((await this.#listStations(header.number)).includes(signer)) return signer;
     throw new InvalidResponseError(`${signer} is not the station of realm ${this.realmId}`);
   }
 
@@ -265,16 +264,9 @@ export class RealmSession {
     return Math.max(await this.#clock.getTime(), this.#commitTime);
   }
 
-  /** Returns the station named by the last transfer before the commit with the plain `number`. */
-  async #findTransferTarget(number: number): Promise<string | undefined> {
-    const { events } = await fetchEvents(this, this.realmId, {
-      limit: 1,
-      newestFirst: true,
-      action: "realm.transfer",
-      before: `${encodeCommit(this.generation, number)}.0`,
-    });
-    const action = events.at(0)?.action;
-    return action?.type === "realm.transfer" ? action.station : undefined;
+  /** Lists the stations that may certify the commit with the plain `number`. */
+  async #listStations(number: number): Promise<string[]> {
+    return (await this.fetchJson<{ stations: string[] }>(`/commits/${number}/stations`)).stations;
   }
 
   /** Waits for a commit whose `number` is plain, and whose generation may be unknown. */

@@ -138,9 +138,18 @@ export interface StoredPolicy extends PolicyFields {
   author: Identity;
 }
 
+/** The put of a predecessor realm that a copied record cites, as the node has verified it. */
+export interface RecordOrigin {
+  status: "verified" | "superseded" | "unverified" | "invalid";
+  realm: string;
+  event_id: string | null;
+  author: Author | null;
+  timestamp: number | null;
+}
+
 /**
  * One version of a record. The changes that `watchRecords` yields have no `protection`,
- * `reservation` or `attempt_count`.
+ * `reservation`, `attempt_count` or `origin`.
  */
 export interface RealmRecord {
   key: string;
@@ -159,6 +168,8 @@ export interface RealmRecord {
   /** The signer of `event_id`, which is the put. Both are absent in the result of a write. */
   author?: Author;
   event_id?: string;
+  /** Present if the put is a copy from a predecessor realm. `author` is then only the copier. */
+  origin?: RecordOrigin;
   protection?: StoredPolicy;
   reservation?: StoredPolicy;
   /** How often this version has been claimed as a task, if at all. */

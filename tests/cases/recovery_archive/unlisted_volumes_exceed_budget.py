@@ -4,6 +4,7 @@ It replays them without listing them, so their commits stay on disk. The damaged
 `--control` damages no volume.
 """
 
+import time
 from pathlib import Path
 
 from harness import (
@@ -26,6 +27,8 @@ from harness import (
 )
 
 BUDGET_MIB = 32
+RECOVERY_TIMEOUT_SECONDS = 60
+STALL_TIMEOUT_SECONDS = 15
 TABLE = f'[storage]\ndisk_budget = "{BUDGET_MIB} MiB"\nmin_local_history = "1s"\ncheckpoint_interval_seconds = 1\n'
 
 
@@ -35,6 +38,22 @@ def post_and_archive(realm, text):
     path = wait_until(lambda: find_files_with("archive", text), 60, f"{text} is archived")[0].with_suffix(".manifest")
     wait_until(path.exists, 60, f"{path} exists")
     return event_id, path
+
+
+def wait_for_resumed_recovery(node, deadline):
+    """Wait until `node` has completed its recovery without an operator, which makes it ready."""
+    applied_index, progress_time = 0, time.monotonic()
+
+    def check_readiness():
+        nonlocal applied_index, progress_time
+        status = node.try_get_operator_json("/status")
+        if status and status["consensus"]["applied_index"] > applied_index:
+            applied_index, progress_time = status["consensus"]["applied_index"], time.monotonic()
+        if time.monotonic() - progress_time > STALL_TIMEOUT_SECONDS:
+            raise RuntimeError(f"the recovery has stalled for {STALL_TIMEOUT_SECONDS} s at {applied_index=}")
+        return status and status["is_ready"]
+
+    wait_until(check_readiness, deadline - time.monotonic(), "the resumed recovery has ended")
 
 
 def run_scenario():
@@ -57,13 +76,17 @@ def run_scenario():
     command = [BINARY, *build_recover_arguments(certify_key(node, "alpha"), "--skip-archive", "--wait", 5)]
     recovery = start_process([*command, "--config", node.directory], "recover.log")
     # The next attempt must continue beside the volumes that this one has written with its new key.
-    if not IS_CONTROL and wait_until(lambda: len(set(Path("archive").rglob("*.manifest")) - old_manifests) > 2, 60):
+    is_interrupted = not IS_CONTROL and wait_until(
+        lambda: len(set(Path("archive").rglob("*.manifest")) - old_manifests) > 2, 60
+    )
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    if is_interrupted:
         node.kill_server()
         recovery.kill()
         node.start_server()
-        node.wait_until_ready()
+        wait_for_resumed_recovery(node, deadline)
         recovery = start_process(recovery.args, "recover.log")
-    wait_until(lambda: recovery.poll() is not None, 60)
+    wait_until(lambda: recovery.poll() is not None, deadline - time.monotonic())
     is_available = recovery.poll() == 0 and read_body_status(realm, event_id, "alpha") == "available"
     return is_available and max(sizes) <= BUDGET_MIB, (
         f"{is_available=}; a peak of {max(sizes):.0f} MiB; exit status of recover: {recovery.poll()}"

@@ -1,6 +1,6 @@
 """An agent that may not read the root circle gets `unknown_outcome` for a committed write between two transfers.
 
-Clients find the station of a past commit in the root circle's `realm.transfer` events. The agent last saw alpha as the
+The agent cannot read the `realm.transfer` events, which name the station of a past commit. It last saw alpha as the
 station. Beta commits its post, and a proxy delays the response until the realm has returned to alpha. The control
 omits that transfer.
 """

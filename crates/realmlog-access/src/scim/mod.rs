@@ -167,15 +167,16 @@ async fn create_user(
     let mut account = directory.build_account(generate_id(), "");
     replace_user(&mut account, &resource)?;
     directory.adopt_enrolled_person(&mut account).await?;
+    let addresses = account.list_addresses();
     if !account.is_active() {
-        directory.schedule_offboarding(&account).await?;
+        directory.schedule_offboarding(&account, &addresses).await?;
     }
     for _ in 0..MAX_WRITE_ATTEMPTS {
         let version = directory.store.read_account(&account.id).await?.version;
         if directory.store.save_account(&account, None, version).await? {
             server.apply_account(&account, true).await?;
             if !account.is_active() {
-                directory.revoke_persons_without_account(account.list_addresses()).await?;
+                directory.revoke_persons_without_account(&account.id, &addresses).await?;
             }
             let body = build_response(server.format_user(&account, &projection));
             return Ok((StatusCode::CREATED, [(LOCATION, server.build_user_url(&account))], body)
@@ -249,8 +250,9 @@ impl Server {
             }
             let mut account = previous.clone();
             change(&mut account)?;
+            let addresses = [previous.list_addresses(), account.list_addresses()].concat();
             match (previous.is_active(), account.is_active()) {
-                (true, false) => directory.schedule_offboarding(&account).await?,
+                (true, false) => directory.schedule_offboarding(&account, &addresses).await?,
                 (false, true) => {
                     // After this, a delayed revocation from the deactivation has no effect.
                     directory.revoke_inactive_person(id, account.person, false).await?;
@@ -263,8 +265,7 @@ impl Server {
             {
                 self.apply_account(&account, account.name != previous.name).await?;
                 if account.state == AccountState::Inactive {
-                    let addresses = [previous.list_addresses(), account.list_addresses()].concat();
-                    directory.revoke_persons_without_account(addresses).await?;
+                    directory.revoke_persons_without_account(id, &addresses).await?;
                 }
                 return Ok(account);
             }

@@ -209,7 +209,8 @@ async fn get_revocation_delivery(
     let log_length = reader.authorize(&state).await?.get_revocation_count();
     require!(count <= log_length, NotFound, "count {count} exceeds the {log_length} revocations");
     let report = state.station.wait_for_revocation_push(DELIVERY_TIMEOUT).await?;
-    Ok(Json(RevocationDelivery { stored: report.stored, unreachable: report.unreachable }))
+    let omitted = state.station.list_omitted_partners(&report);
+    Ok(Json(RevocationDelivery { stored: report.stored, unreachable: report.unreachable, omitted }))
 }
 
 /// Lists live grants. Only an administrator sees the agents of other persons.

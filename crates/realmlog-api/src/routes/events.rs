@@ -73,7 +73,8 @@ async fn get_event(
         }
         let header = entry.entry.event.clone();
         let chain = state.build_chain_view(&*state.resolve_signer(&header.evidence_id)?)?;
-        Ok(EventDetail { head, event: source.build_event_view(entry)?, header, chain })
+        let salt = entry.body.get_present().filter(|_| event_id.0 == realm.0).map(|body| body.salt);
+        Ok(EventDetail { head, event: source.build_event_view(entry)?, header, chain, salt })
     };
     let wait = BodyWait::start();
     loop {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use axum::Json;
 use futures::future::join_all;
 use realmlog_client::{
-    BodyStatus, CircleList, CircleView, Head, MemberList, MemberView, ReadQuery, RealmAcceptance,
-    RealmList, RealmQuery, RealmView, is_id_prefix,
+    AcceptanceQuery, BodyStatus, CircleList, CircleView, Continuation, Head, MemberList,
+    MemberView, ReadQuery, RealmAcceptance, RealmList, RealmQuery, RealmView, is_id_prefix,
 };
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_protocol::{
@@ -36,6 +36,7 @@ pub(super) fn list_routes() -> Routes {
         .routes(routes!(list_realms))
         .routes(routes!(accept_realm))
         .routes(routes!(get_realm))
+        .routes(routes!(get_continuation))
         .routes(routes!(get_head))
         .routes(routes!(list_circles))
         .routes(routes!(list_members))
@@ -266,6 +267,13 @@ fn build_listed_view(
         return Ok(None);
     }
     let view = build_realm_view(&RealmSource::open(api, realm)?, bundle)?;
+    // The name passes to the accepted successor, unless the scope excludes that.
+    let is_in_scope = |successor: RealmId| {
+        bundle.list_links().all(|link| link.grant.scope.realms.has_match(|id| *id == successor))
+    };
+    if !has_id && view.successor.is_some_and(is_in_scope) {
+        return Ok(None);
+    }
     let is_selected =
         pending.map_or(has_id || !view.is_pending, |pending| view.is_pending == pending);
     Ok(is_selected.then_some(view))
@@ -279,12 +287,14 @@ fn has_name(api: &ApiState, realm: RealmId, name: &str) -> Result<bool> {
     Ok(descriptor.is_ok_and(|descriptor| descriptor.name == name))
 }
 
-/// Accepts an invitation for the caller's person, so that the realm's name resolves.
-#[utoipa::path(post, path = "/v1/acceptances", request_body = RealmAcceptance,
+/// Accepts an invitation for the caller's person, so that the realm's name resolves. A successor
+/// takes the name of its predecessor, and ends the person's writes to that.
+#[utoipa::path(post, path = "/v1/acceptances", params(AcceptanceQuery), request_body = RealmAcceptance,
     responses((status = OK, body = RealmView)))]
 async fn accept_realm(
     state: State,
     reader: Reader,
+    Query(query): Query<AcceptanceQuery>,
     JsonBody(acceptance): JsonBody<RealmAcceptance>,
 ) -> Result<Json<RealmView>> {
     let (bundle, realm) = (&reader.bundle, acceptance.realm);
@@ -303,6 +313,7 @@ async fn accept_realm(
     state
         .record_stations(Vec::from_iter(state.ledgers.get_head(&realm).map(|head| head.station)))
         .await?;
+    reader.accept_successor(&state, &view, query.allow_differences).await?;
     state.store_acceptance(bundle.get_identity(), realm).await?;
     Ok(state.encode_response(&realm, RealmView { is_pending: false, ..view }))
 }
@@ -321,6 +332,20 @@ async fn get_realm(
     Ok(state.encode_response(&realm, view))
 }
 
+/// Compares a realm that `realm continue` has created with this node's state of its predecessor.
+#[utoipa::path(get, path = "/v1/realms/{realm}/continuation",
+    params(("realm" = String, Path), ReadQuery), responses((status = OK, body = Continuation)))]
+async fn get_continuation(
+    state: State,
+    reader: Reader,
+    Path(realm): Path<RealmId>,
+    Query(query): Query<ReadQuery>,
+) -> Result<Json<Continuation>> {
+    let continuation = reader.read_continuation(&state, realm, query.min_commit).await?;
+    let reject_realm = || reject!(InvalidRequest, "realm {realm} continues no realm of the caller");
+    Ok(Json(continuation.ok_or_else(reject_realm)?))
+}
+
 fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result<RealmView> {
     let id = source.realm;
     let (role, head, settings) = source.read_state(|state| {
@@ -332,7 +357,18 @@ fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result
     let stop_reason = source.api.node.check_realm(&id).err();
     let stall_reason = source.api.node.get_stall_reason(&id);
     let is_pending = source.is_pending(bundle)?;
-    Ok(RealmView { id, name, is_pending, role, head, settings, stop_reason, stall_reason })
+    let successor = source.api.station.find_successor(bundle.get_identity().person, id)?;
+    Ok(RealmView {
+        id,
+        name,
+        is_pending,
+        role,
+        head,
+        settings,
+        stop_reason,
+        stall_reason,
+        successor,
+    })
 }
 
 /// Returns a realm's newest commit on this node.

@@ -58,6 +58,7 @@ async fn list_record_changes(
                 _ => changes.push(change),
             }
         }
+        source.verify_origins(&bundle, circle, changes.iter_mut().flat_map(|it| &mut it.record));
         let next = page.entries.last().map(|entry| entry.position).or(query.after);
         Ok(Some(RecordChangePage { head, changes, next: next.filter(|_| !page.is_complete) }))
     };

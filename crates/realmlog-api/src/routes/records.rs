@@ -1,22 +1,28 @@
 //! Records and their state proofs.
 
+use std::ops::Bound;
+
 use axum::Json;
 use realmlog_client::{
-    BodyStatus, EventQuery, RecordListQuery, RecordPage, RecordQuery, RecordResponse, RecordView,
+    BodyStatus, DEFAULT_PAGE_ITEMS, EventQuery, RecordListQuery, RecordPage, RecordQuery,
+    RecordResponse, RecordView,
 };
 use realmlog_core::{RealmState, VerifiedBundle};
-use realmlog_protocol::{CircleId, RealmId, StateKey, reject, require};
+use realmlog_protocol::{CircleId, EventId, RealmId, RecordKey, StateKey, reject, require};
 use utoipa_axum::routes;
 
 use super::Routes;
 use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
-use crate::extract::{Path, Query, State, resolve_limit};
+use crate::extract::{MAX_PAGE_BYTES, Path, Query, State, resolve_limit};
 use crate::reader::{Reader, RealmSource};
 use crate::views::{RecordPageRequest, RecordState, build_head};
 
 pub(super) fn list_routes() -> Routes {
-    Routes::new().routes(routes!(get_record)).routes(routes!(list_records))
+    Routes::new()
+        .routes(routes!(get_record))
+        .routes(routes!(list_records))
+        .routes(routes!(list_record_states))
 }
 
 /// Returns a record or its absence, optionally with a proof.
@@ -96,7 +102,8 @@ fn read_record(
             &entry.ok_or_else(|| ApiError::from_lost_realm(&source.realm))?,
         )
     };
-    let record = record.map(build_view).transpose()?;
+    let mut record = record.map(build_view).transpose()?;
+    source.verify_origins(bundle, circle, &mut record);
     if let Some(view) = &record
         && source.is_erased_version(circle, view)?
     {
@@ -116,6 +123,16 @@ async fn list_records(
     Path((realm, circle)): Path<(RealmId, CircleId)>,
     Query(query): Query<RecordListQuery>,
 ) -> Result<Json<RecordPage>> {
+    let (request, query) = build_page_request(&reader, circle, query)?;
+    reader.read_page(&state, realm, query, move |source, _| source.read_record_page(&request)).await
+}
+
+/// Splits `query` into the selection of records and the position that the read must have reached.
+pub(super) fn build_page_request(
+    reader: &Reader,
+    circle: CircleId,
+    query: RecordListQuery,
+) -> Result<(RecordPageRequest, EventQuery)> {
     let request = RecordPageRequest {
         bundle: reader.bundle.clone(),
         circle,
@@ -123,6 +140,45 @@ async fn list_records(
         after: query.after,
         max_records: resolve_limit(query.limit)?,
     };
+    Ok((request, EventQuery { min_commit: query.min_commit, ..EventQuery::default() }))
+}
+
+/// Returns a page of all records of a circle in the order of their hashed keys. It waits for no body,
+/// so a record can be `unavailable`. It takes no `prefix`.
+#[utoipa::path(get, path = "/v1/realms/{realm}/circles/{circle}/record-states",
+    params(("realm" = String, Path), ("circle" = String, Path), RecordListQuery),
+    responses((status = OK, body = RecordPage)))]
+async fn list_record_states(
+    state: State,
+    reader: Reader,
+    Path((realm, circle)): Path<(RealmId, CircleId)>,
+    Query(query): Query<RecordListQuery>,
+) -> Result<Json<RecordPage>> {
+    require!(query.prefix.is_none(), InvalidRequest, "this route takes no `prefix`");
+    let (bundle, limit) =
+        (reader.bundle.clone(), resolve_limit(query.limit)?.min(DEFAULT_PAGE_ITEMS));
+    let start = query.after.map_or(Bound::Unbounded, |token| Bound::Excluded(RecordKey(token.0)));
+    let read = move |source: &RealmSource<'_>, _| {
+        let (head, states, next) = source.read_state(|state| {
+            state.check_read(&bundle, &circle)?;
+            let records = state.get_circle(&circle).map(|circle| &circle.records);
+            let (mut states, mut byte_count) = (Vec::new(), 0);
+            for (key, record) in
+                records.into_iter().flat_map(|it| it.range((start, Bound::Unbounded)))
+            {
+                states.extend(RecordState::read(state, circle, *key));
+                byte_count += record.body.length as usize;
+                if states.len() == limit || byte_count >= MAX_PAGE_BYTES {
+                    return Ok((build_head(state)?, states, Some(EventId(key.0))));
+                }
+            }
+            Ok((build_head(state)?, states, None))
+        })?;
+        let views = source.build_record_views(states)?;
+        let mut records = Vec::from_iter(views.into_iter().map(|(view, _)| view));
+        source.verify_origins(&bundle, circle, &mut records);
+        Ok(Some(RecordPage { head, records, next, has_transactions: false }))
+    };
     let query = EventQuery { min_commit: query.min_commit, ..EventQuery::default() };
-    reader.read_page(&state, realm, query, move |source, _| source.read_record_page(&request)).await
+    reader.read_page(&state, realm, query, read).await
 }

@@ -1,17 +1,17 @@
-//! Reads that first wait for the commits that other stations report.
+//! Reads about a realm's stations. Most first wait for the commits that other stations report.
 
 use std::time::Duration;
 
 use axum::Json;
 use futures::future::join_all;
-use realmlog_client::{Head, ReadQuery, RealmList, RealmListQuery};
+use realmlog_client::{CommitStations, Head, ReadQuery, RealmList, RealmListQuery};
 use realmlog_core::RealmState;
 use realmlog_protocol::{GrantKind, OrganizationId, RealmId, reject, require};
 use utoipa_axum::routes;
 
 use super::Routes;
 use super::realms::build_whole_list;
-use crate::error::Result;
+use crate::error::{ApiError, Result};
 use crate::extract::{Path, Query, State};
 use crate::reader::{LiveReader, Reader, RealmSource};
 use crate::views::build_head;
@@ -21,7 +21,36 @@ use crate::{ApiState, access};
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) fn list_routes() -> Routes {
-    Routes::new().routes(routes!(get_station_head)).routes(routes!(get_realm_list))
+    Routes::new()
+        .routes(routes!(get_station_head))
+        .routes(routes!(get_realm_list))
+        .routes(routes!(list_commit_stations))
+}
+
+/// Lists the station that ordered the commit with the plain `number`, and each later station.
+#[utoipa::path(get, path = "/v1/realms/{realm}/commits/{number}/stations",
+    params(("realm" = String, Path), ("number" = u64, Path), ReadQuery),
+    responses((status = OK, body = CommitStations)))]
+async fn list_commit_stations(
+    state: State,
+    reader: Reader,
+    Path((realm, number)): Path<(RealmId, u64)>,
+    Query(query): Query<ReadQuery>,
+) -> Result<Json<CommitStations>> {
+    let read = |source: &RealmSource<'_>| {
+        let head = source.read_state(|state| {
+            access::check_realm(state, &reader.bundle)?;
+            build_head(state)
+        })?;
+        require!(number <= head.commit_number, NotFound, "realm {realm} has no commit {number}");
+        let tenures = source.ledger.list_tenures(&realm);
+        let tenures = tenures.ok_or_else(|| ApiError::from_lost_realm(&realm))?;
+        let later_index = tenures.partition_point(|(first_commit, _)| *first_commit <= number);
+        let stations = tenures[later_index.saturating_sub(1)..].iter().map(|(_, station)| *station);
+        Ok(CommitStations { head, stations: stations.collect() })
+    };
+    let stations = reader.read_realm(&state, realm, query.min_commit, read).await?;
+    Ok(state.encode_response(&realm, stations))
 }
 
 /// Returns a head that covers every commit that the realm's station had made before the request.

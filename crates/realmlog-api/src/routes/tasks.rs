@@ -8,10 +8,11 @@ use realmlog_protocol::{CircleId, RealmId, require};
 use utoipa_axum::routes;
 
 use super::Routes;
+use super::records::build_page_request;
 use crate::error::Result;
-use crate::extract::{Path, Query, State, resolve_limit};
+use crate::extract::{Path, Query, State};
 use crate::reader::{Reader, RealmSource};
-use crate::views::{FreeTaskRequest, RecordPageRequest};
+use crate::views::FreeTaskRequest;
 
 /// The SDKs probe a node that has not answered within 250 ms.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(200);
@@ -66,13 +67,6 @@ async fn list_dead_tasks(
     Path((realm, circle)): Path<(RealmId, CircleId)>,
     Query(query): Query<RecordListQuery>,
 ) -> Result<Json<RecordPage>> {
-    let request = RecordPageRequest {
-        bundle: reader.bundle.clone(),
-        circle,
-        prefix: query.prefix.unwrap_or_default(),
-        after: query.after,
-        max_records: resolve_limit(query.limit)?,
-    };
-    let query = EventQuery { min_commit: query.min_commit, ..EventQuery::default() };
+    let (request, query) = build_page_request(&reader, circle, query)?;
     reader.read_page(&state, realm, query, move |source, _| source.read_dead_tasks(&request)).await
 }

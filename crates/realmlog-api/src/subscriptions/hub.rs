@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
+use futures::FutureExt;
 use futures::future::try_join;
 use parking_lot::Mutex;
 use realmlog_client::{HEARTBEAT_INTERVAL, StaleReason};
-use realmlog_engine::pacer::Pacer;
-use realmlog_ledger::{AppliedBatch, Ledgers};
+use realmlog_ledger::{AppliedBatch, LedgerKind, Ledgers};
 use realmlog_protocol::{Grant, RealmId, Rejection, require};
 use realmlog_station::{AuthorityView, Station};
 use tokio::runtime::Handle;
@@ -17,6 +17,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, broadcast, watch};
 
 use super::limits::{Reservation, SubscriptionCounts};
 use super::messages::RecentMessages;
+use super::release_schedule::ReleaseSchedule;
 use super::staleness::StationMonitor;
 use crate::NodeView;
 use crate::error::Result;
@@ -31,14 +32,7 @@ const STATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A heartbeat that is due within a second shares the socket write of an event.
 const EARLY_HEARTBEAT_INTERVAL: Duration =
     HEARTBEAT_INTERVAL.saturating_sub(Duration::from_secs(1));
-/// The pause after a tick for each stream that it woke. With many subscribers, this lets events
-/// share a socket write and leaves CPU time for commits.
-const PAUSE_PER_WOKEN_STREAM: Duration = Duration::from_micros(5);
-/// A release costs a barrier, an fsync and a write to each socket, whatever it holds. So a node that applies
-/// more than one realm's commits per this time collects them for up to [`MAX_RELEASE_INTERVAL`].
-const COST_PER_CHANGED_REALM: Duration = Duration::from_millis(2);
-/// Just under a busy leader's tick, so that each tick's commits share one release. See `journal/subscriber-cost.md`.
-const MAX_RELEASE_INTERVAL: Duration = Duration::from_millis(28);
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
 /// A stream that misses more changes of membership lists its reader's realms again.
 const MAX_QUEUED_MEMBERSHIP_CHANGES: usize = 4_096;
@@ -120,7 +114,8 @@ pub(crate) struct Hub {
     ledgers: Ledgers,
     station_monitor: StationMonitor,
     state: Mutex<HubState>,
-    realm_changed: Notify,
+    /// Notified when the next release becomes due earlier.
+    release_advanced: Notify,
     membership_changes: broadcast::Sender<RealmId>,
     catch_up_permits: Semaphore,
     /// The last result of [`Self::count_closed_redactions`], and its time.
@@ -134,8 +129,7 @@ struct HubState {
     /// Each feed and the number of its handles.
     feeds: HashMap<RealmId, (Arc<Feed>, usize)>,
     changed_realms: HashSet<RealmId>,
-    /// How often any realm has got commits since the last release.
-    change_count: usize,
+    schedule: ReleaseSchedule,
     subscriptions: SubscriptionCounts,
     is_ticking: bool,
 }
@@ -156,18 +150,20 @@ impl Hub {
             station,
             ledgers,
             state: Mutex::default(),
-            realm_changed: Notify::new(),
+            release_advanced: Notify::new(),
             membership_changes: broadcast::Sender::new(MAX_QUEUED_MEMBERSHIP_CHANGES),
             catch_up_permits: Semaphore::new(MAX_CATCHING_UP_STREAMS),
             closed_redaction_total: Mutex::default(),
             node_runtime: Handle::current(),
         });
-        let weak_hub = Arc::downgrade(&hub);
-        hub.ledgers.add_listener(Arc::new(move |batch| {
-            if let Some(hub) = weak_hub.upgrade() {
-                hub.notify_readers(batch);
-            }
-        }));
+        for ledger in [&hub.ledgers.governed, &hub.ledgers.mirror] {
+            let (weak_hub, kind) = (Arc::downgrade(&hub), ledger.get_kind());
+            ledger.add_listener(Arc::new(move |batch| {
+                if let Some(hub) = weak_hub.upgrade() {
+                    hub.notify_readers(kind, batch);
+                }
+            }));
+        }
         hub
     }
 
@@ -292,23 +288,26 @@ impl Hub {
         FeedHandle { feed: feed.clone(), hub: self.clone(), realm, reservation }
     }
 
-    fn notify_readers(&self, batch: &AppliedBatch) {
+    fn notify_readers(&self, kind: LedgerKind, batch: &AppliedBatch) {
         if self.membership_changes.receiver_count() > 0 {
             for run in batch.runs.iter().filter(|run| run.membership_changed) {
                 let _ = self.membership_changes.send(run.head.realm);
             }
         }
-        let HubState { feeds, changed_realms, change_count, .. } = &mut *self.state.lock();
+        let HubState { feeds, changed_realms, schedule, .. } = &mut *self.state.lock();
         if feeds.is_empty() {
             return;
         }
-        *change_count += batch.runs.len();
         for realm in batch.runs.iter().map(|run| run.head.realm) {
             let Some((feed, _)) = feeds.get(&realm) else { continue };
             feed.commit_applied.notify_waiters();
-            if feed.release.receiver_count() > 0 && changed_realms.insert(realm) {
-                self.realm_changed.notify_one();
+            if feed.release.receiver_count() > 0 {
+                changed_realms.insert(realm);
             }
+        }
+        let has_change = !changed_realms.is_empty();
+        if schedule.record_batch(kind, batch.runs.len(), has_change, Instant::now()) {
+            self.release_advanced.notify_one();
         }
     }
 
@@ -324,14 +323,8 @@ impl Hub {
     async fn run_ticks(&self) {
         let mut revocations = self.station.watch_revocation_count();
         let mut last_heartbeat_scan = Instant::now();
-        let mut pacer = Pacer::new(COST_PER_CHANGED_REALM, MAX_RELEASE_INTERVAL);
         loop {
-            let has_revocation = tokio::select! {
-                biased;
-                Ok(()) = revocations.changed() => true,
-                () = self.realm_changed.notified() => false,
-                () = tokio::time::sleep(BARRIER_INTERVAL) => false,
-            };
+            let has_revocation = self.wait_for_release(&mut revocations).await;
             if self.stop_if_unused() {
                 return;
             }
@@ -343,11 +336,27 @@ impl Hub {
                 self.mark_feeds(|feed| feed.is_heartbeat_due(now));
                 self.mark_redacted_feeds();
             }
-            pacer.charge_batch(now, std::mem::take(&mut self.state.lock().change_count));
-            let pause = PAUSE_PER_WOKEN_STREAM * self.release_commits().await;
-            let pause = pause.max(pacer.compute_delay(Instant::now()));
-            if pause >= Duration::from_millis(1) {
-                tokio::time::sleep(pause).await;
+            self.state.lock().schedule.start_release(now);
+            let stream_count = self.release_commits().await;
+            self.state.lock().schedule.finish_release(stream_count, Instant::now());
+        }
+    }
+
+    /// Waits until the next release is due, and returns whether the revocation log has grown.
+    async fn wait_for_release(&self, revocations: &mut watch::Receiver<u64>) -> bool {
+        let (barrier_deadline, mut has_revocation) = (Instant::now() + BARRIER_INTERVAL, false);
+        loop {
+            has_revocation |= matches!(revocations.changed().now_or_never(), Some(Ok(())));
+            let due_time = self.state.lock().schedule.get_due_time(has_revocation);
+            let due_time = due_time.unwrap_or(barrier_deadline);
+            if due_time < Instant::now() + TIMER_RESOLUTION {
+                return has_revocation;
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = revocations.changed() => has_revocation = true,
+                () = self.release_advanced.notified() => {}
+                () = tokio::time::sleep_until(due_time.into()) => {}
             }
         }
     }

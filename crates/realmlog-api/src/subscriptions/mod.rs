@@ -11,6 +11,7 @@ mod hub;
 mod idle_realms;
 mod limits;
 mod messages;
+mod release_schedule;
 mod staleness;
 mod start_marker;
 mod stream;

@@ -30,7 +30,8 @@ impl RealmResponse for EventDetail {
 }
 
 fn list_record_authors(record: &mut RecordView) -> impl Iterator<Item = &mut Author> {
-    record.author.iter_mut().chain(&mut record.holder)
+    let original_author = record.origin.iter_mut().flat_map(|origin| &mut origin.author);
+    record.author.iter_mut().chain(&mut record.holder).chain(original_author)
 }
 
 impl RealmResponse for RecordPage {

@@ -5,6 +5,7 @@ mod authors;
 mod bodies;
 mod labels;
 mod names;
+mod origins;
 mod realm_names;
 mod record_pages;
 mod records;

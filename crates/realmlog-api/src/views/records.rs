@@ -53,6 +53,7 @@ impl RealmSource<'_> {
             event_id: Some(entry.event_id),
             holder: holder.transpose()?,
             author: Some(author),
+            origin: self.find_citation(&entry.entry.event)?.map(Box::new),
             protection,
             reservation,
             task,
@@ -64,7 +65,8 @@ impl RealmSource<'_> {
         })
     }
 
-    /// Returns one view for each of `records`, in their order.
+    /// Returns one view for each of `records`, in their order. A record can occur twice: a page's
+    /// index can have it both under its erased key and under the key of a later put.
     pub fn build_record_views(
         &self,
         records: Vec<RecordState>,
@@ -75,7 +77,10 @@ impl RealmSource<'_> {
         let mut entries = Vec::from_iter(entries.into_iter().map(Some));
         let build_view = |record: RecordState| {
             let index = positions.partition_point(|position| *position < record.get_position());
-            let entry = entries[index].take().expect("each put has written one record");
+            let entry = entries[index..]
+                .iter_mut()
+                .find_map(Option::take)
+                .expect("each record has an entry");
             Ok((self.build_record_view(record, &entry)?, entry))
         };
         records.into_iter().map(build_view).collect()

@@ -4,9 +4,9 @@
 
 use axum::Json;
 use realmlog_client::{
-    CircleList, EventDetail, EventPage, EventQuery, EventView, Head, IdempotencyKeyResponse,
-    IdempotentTransaction, MemberList, OperationReceipt, RealmView, RecordChange, RecordChangePage,
-    RecordPage, RecordResponse, RecordView,
+    CircleList, CommitStations, EventDetail, EventPage, EventQuery, EventView, Head,
+    IdempotencyKeyResponse, IdempotentTransaction, MemberList, OperationReceipt, RealmView,
+    RecordChange, RecordChangePage, RecordPage, RecordResponse, RecordView,
 };
 use realmlog_ledger::LedgerKind;
 use realmlog_protocol::{Cursor, ErrorCode, Generation, RealmId, reject, require};
@@ -66,6 +66,7 @@ macro_rules! encode_fields {
 encode_fields! {
     RealmView { head }
     CircleList { head }
+    CommitStations { head }
     MemberList { head }
     EventView { cursor }
     EventDetail { head, event }

@@ -25,6 +25,7 @@ use crate::history::{
 };
 
 /// An event before it is signed.
+#[derive(Clone)]
 pub struct EventDraft {
     pub realm: RealmId,
     pub circle: CircleId,
@@ -261,14 +262,17 @@ impl RecordedApi {
         grant: GrantId,
     ) -> Result<u64> {
         let start = self.recorder.get_time();
-        let result = self.create_client(node, revoker).revoke_grant(grant).await;
-        let interval = self.recorder.get_interval_since(start);
+        // The revocation can commit although the caller has dropped this future.
         self.recorder.add_record(Record::Revocation {
             grant,
-            interval,
-            is_committed: result.is_ok(),
+            interval: self.recorder.get_interval_since(start),
+            is_committed: false,
         });
-        Ok(result?.revocation_count)
+        let result = self.create_client(node, revoker).revoke_grant(grant).await;
+        let revocation_count = result?.revocation_count;
+        let interval = self.recorder.get_interval_since(start);
+        self.recorder.add_record(Record::Revocation { grant, interval, is_committed: true });
+        Ok(revocation_count)
     }
 
     /// Returns the number of other stations that have stored the revocation of `grant`.

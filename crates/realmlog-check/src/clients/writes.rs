@@ -4,14 +4,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{fmt, slice};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use realmlog_client::{Credential, get_time_after};
 use realmlog_protocol::{
-    Action, Basis, EventId, ExpectedVersion, GrantKind, Hash, Idempotency, RealmId, RecordBody,
-    Role, Submission, encode,
+    Action, Basis, Event, EventId, ExpectedVersion, GrantKind, Hash, Idempotency, RealmId,
+    RecordBody, Role, Submission, encode,
 };
 use tokio::time::sleep;
 
@@ -25,11 +25,21 @@ const RECORD_KEY_COUNT: usize = 3;
 
 /// The error of [`Workload::require_receipt`] for an event that no retry commits.
 #[derive(Debug)]
-pub struct PermanentRefusal(String);
+pub struct PermanentRefusal {
+    message: String,
+    has_newer_basis: bool,
+}
+
+impl PermanentRefusal {
+    /// Returns whether `error` is of an expired event that a client would sign again.
+    pub fn has_newer_basis(error: &anyhow::Error) -> bool {
+        error.downcast_ref::<Self>().is_some_and(|refusal| refusal.has_newer_basis)
+    }
+}
 
 impl fmt::Display for PermanentRefusal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0)
+        formatter.write_str(&self.message)
     }
 }
 
@@ -106,10 +116,45 @@ impl Workload {
     }
 
     /// Signs `draft` and commits it, or fails after the liveness timeout.
-    pub async fn require_commit(&self, signer: &Credential, draft: EventDraft) -> Result<EventId> {
-        let submission = self.api.sign_event(signer, draft);
-        self.require_receipt(signer, &submission).await?;
-        Ok(submission.event.compute_id())
+    pub async fn require_commit(
+        &self,
+        signer: &Credential,
+        mut draft: EventDraft,
+    ) -> Result<EventId> {
+        loop {
+            let submission = self.api.sign_event(signer, draft.clone());
+            match self.require_receipt(signer, &submission).await {
+                Err(error) if PermanentRefusal::has_newer_basis(&error) => {
+                    draft.basis = self.get_confirmed_head(submission.event.realm);
+                }
+                result => return result.map(|_| submission.event.compute_id()),
+            }
+        }
+    }
+
+    /// Makes the head at `node` the next basis in the realm of `event`. Fails unless it is newer than
+    /// the basis of `event`.
+    async fn advance_basis(
+        &self,
+        node: NodeIndex,
+        signer: &Credential,
+        event: &Event,
+    ) -> Result<()> {
+        let loss_count = self.get_loss_count();
+        let head = self.api.create_client(node, signer).get_head(event.realm).await?.get_basis();
+        ensure!(
+            head.commit_number > event.basis.commit_number,
+            "event {} has expired although its basis is the head",
+            event.compute_id()
+        );
+        let mut recent_commits = self.recent_commits.lock();
+        let commits = recent_commits.entry(event.realm).or_default();
+        if loss_count == self.get_loss_count()
+            && commits.back().is_none_or(|last| last.commit_number < head.commit_number)
+        {
+            commits.push_back(head);
+        }
+        Ok(())
     }
 
     /// Submits the same bytes until they get a receipt. Fails on a permanent refusal, or after the
@@ -129,9 +174,14 @@ impl Workload {
                 "{} did not commit event {id} in realm {realm}: {answer:?}",
                 self.api.nodes[node]
             );
+            // After a loss, the bases are a backup's, which a recovery and two transfers end.
+            let has_newer_basis = matches!(answer, Answer::Expired) && self.get_loss_count() > 0;
+            if has_newer_basis {
+                self.advance_basis(node, signer, &submission.event).await?;
+            }
             match needs_retry(&answer) {
                 true => Err(anyhow!(message)),
-                false => Ok(Err(anyhow::Error::msg(PermanentRefusal(message)))),
+                false => Ok(Err(anyhow::Error::msg(PermanentRefusal { message, has_newer_basis }))),
             }
         };
         self.retry_on_nodes(signer, attempt).await?

@@ -11,7 +11,8 @@ use realmlog_protocol::{
 use super::RealmPosition;
 use super::writes::is_closed_redaction;
 use crate::{
-    BodyStatus, CircleView, Client, ClientError, Committed, Draft, Result, collect_write_results,
+    BodyStatus, CircleView, Citation, Client, ClientError, Committed, Draft, Result,
+    collect_write_results,
 };
 
 /// The rules of a new realm. Every station supports them; `realm.upgrade` selects later ones.
@@ -22,7 +23,7 @@ const REMOVAL_BATCH_EVENTS: usize = 16;
 impl Client {
     /// Creates a realm that `station` orders, with this client's person as its owner.
     pub async fn create_realm(&self, name: &str, station: OrganizationId) -> Result<RealmId> {
-        self.send_genesis(name, station, None).await
+        self.send_genesis(create_descriptor(name)?, None, station, None).await
     }
 
     /// Creates a realm that names `predecessor` as the state that it continues.
@@ -32,7 +33,7 @@ impl Client {
         station: OrganizationId,
         predecessor: Predecessor,
     ) -> Result<RealmId> {
-        self.send_genesis(name, station, Some(predecessor)).await
+        self.send_genesis(create_descriptor(name)?, None, station, Some(predecessor)).await
     }
 
     /// Creates a child of `parent`, with this client's person as its owner. Fails if a visible child
@@ -177,19 +178,17 @@ impl Client {
         result.map(Some)
     }
 
-    async fn send_genesis(
+    pub(super) async fn send_genesis(
         &self,
-        name: &str,
+        descriptor: Vec<u8>,
+        citation: Option<Citation>,
         station: OrganizationId,
         predecessor: Option<Predecessor>,
     ) -> Result<RealmId> {
         let owner = self.credential().identity();
         let genesis = Genesis { station, owner, rules_version: INITIAL_RULES_VERSION, predecessor };
-        let draft = Draft::new(
-            CircleId::ZERO,
-            Action::RealmCreate(Box::new(genesis)),
-            create_descriptor(name)?,
-        );
+        let action = Action::RealmCreate(Box::new(genesis));
+        let draft = Draft { citation, ..Draft::new(CircleId::ZERO, action, descriptor) };
         let position = RealmPosition::create_initial(station);
         loop {
             let credential = self.credential();

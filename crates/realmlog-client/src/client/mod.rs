@@ -1,7 +1,9 @@
 //! One signer's view of its organization: the credential, the read token and each realm's basis.
 
 mod actions;
+mod circle_copies;
 mod circle_paths;
+mod continuations;
 mod current_views;
 mod display_names;
 mod enrolment;
@@ -35,6 +37,7 @@ use realmlog_protocol::{Actor, CircleId, CircleSecret, Hash, RealmId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::circle_copies::{CopyObstacle, CopyOptions, CopyReport};
 pub use self::display_names::DisplayName;
 pub use self::name_versions::{NameVersion, NameVersionQuery};
 pub use self::operations::{Operation, TaskChange};
@@ -47,7 +50,7 @@ use self::shared_reads::SharedReads;
 use self::signer::Signer;
 pub use self::tasks::{ClaimOptions, DEFAULT_MAX_ATTEMPTS, Task, TaskClaim};
 pub use self::transactions::CommittedTransaction;
-pub use self::writes::{Committed, Draft};
+pub use self::writes::{Citation, Committed, Draft};
 use crate::transport::Request;
 use crate::{ClientError, Connection, Credential, Result};
 

@@ -80,7 +80,8 @@ impl Client {
         self.get_position(realm).map(|position| position.generation).unwrap_or_default()
     }
 
-    pub(crate) fn get_min_commit(&self, realm: RealmId) -> Option<u64> {
+    /// Returns the newest commit of `realm` that this client has seen, which its reads reflect.
+    pub fn get_min_commit(&self, realm: RealmId) -> Option<u64> {
         self.state.lock().get_min_commit(&realm)
     }
 

@@ -6,9 +6,10 @@ use serde_json::json;
 use super::circle_paths::{select_circle, split_circle_path};
 use crate::transport::Request;
 use crate::{
-    Author, CircleList, Client, ClientError, Denial, EventDetail, EventPage, EventQuery,
-    ExplainRequest, Explanation, Head, MAX_PAGE_ITEMS, MemberList, OrganizationView, PersonLabel,
-    ReadQuery, RealmAcceptance, RealmQuery, RealmView, Result, Subscription, select_by_name,
+    AcceptanceQuery, Author, CircleList, Client, ClientError, Denial, EventDetail, EventPage,
+    EventQuery, ExplainRequest, Explanation, Head, MAX_PAGE_ITEMS, MemberList, OrganizationView,
+    PersonLabel, ReadQuery, RealmAcceptance, RealmQuery, RealmView, Result, Subscription,
+    select_by_name,
 };
 
 impl Client {
@@ -32,13 +33,30 @@ impl Client {
     /// Accepts the invitation to a realm, so that its name resolves for this person and their
     /// agents. `reference` is an id, an id prefix or the name of one pending realm.
     pub async fn accept_realm(&self, reference: &str) -> Result<RealmView> {
+        let realm = self.find_invitation(reference).await?.id;
+        self.submit_acceptance(realm, AcceptanceQuery::default()).await
+    }
+
+    /// Returns the realm that [`Self::accept_realm`] would accept.
+    pub async fn find_invitation(&self, reference: &str) -> Result<RealmView> {
         let mut views = self.query_realms(reference, Some(true)).await?;
         if views.is_empty() {
             views = self.find_realms(reference).await?;
         }
-        let acceptance =
-            RealmAcceptance::new(select_realm(reference, views)?.id, self.credential().key());
-        let view = self.post_query("/v1/acceptances", &acceptance).await;
+        select_realm(reference, views)
+    }
+
+    /// Like [`Self::accept_realm`], with the options for a successor realm.
+    pub async fn submit_acceptance(
+        &self,
+        realm: RealmId,
+        query: AcceptanceQuery,
+    ) -> Result<RealmView> {
+        const PATH: &str = "/v1/acceptances";
+        let acceptance = RealmAcceptance::new(realm, self.credential().key());
+        let mut request = Request::post_json(PATH, &acceptance);
+        request.path = Request::get(PATH, &query)?.path;
+        let view = self.fetch_json(request).await;
         view.inspect(|RealmView { id, head, .. }| _ = self.observe_head(*id, head))
     }
 

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
-use realmlog_protocol::{CircleId, RealmId, RecordKey};
+use realmlog_protocol::limits::MAX_ENTRIES_PER_COMMIT;
+use realmlog_protocol::{CircleId, Cursor, RealmId, RecordKey};
 
 use crate::{
     Client, Head, MAX_PAGE_ITEMS, RecordChangePage, RecordChangeQuery, RecordListQuery, RecordPage,
@@ -40,6 +41,42 @@ impl Client {
         limit: usize,
     ) -> RecordListing<'a> {
         RecordListing { client: self, realm, circle, query, limit, record_count: 0, summary: None }
+    }
+
+    /// Returns whether record `key` is absent, and has not been written after `cursor`.
+    pub async fn is_record_absent_since(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        key: &str,
+        cursor: Cursor,
+    ) -> Result<bool> {
+        if self.get_record(realm, circle, key).await?.is_some() {
+            return Ok(false);
+        }
+        let commit_number = self.get_min_commit(realm).unwrap_or(0).max(cursor.commit_number);
+        let through = Cursor { commit_number, entry_index: MAX_ENTRIES_PER_COMMIT as u32 - 1 };
+        let prefix = Some(key.to_owned());
+        let query = RecordChangeQuery { prefix, after: cursor, through, min_commit: None };
+        let hashed_key = self.hash_record_key(realm, circle, key).await?;
+        Ok(!self.collect_record_changes(realm, circle, query).await?.contains_key(&hashed_key))
+    }
+
+    /// Returns the last write of each key in the range of `query`, which is `None` for a deletion.
+    async fn collect_record_changes(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        mut query: RecordChangeQuery,
+    ) -> Result<HashMap<RecordKey, Option<RecordView>>> {
+        let path = format!("/v1/realms/{realm}/circles/{circle}/record-changes");
+        let mut changes = HashMap::default();
+        loop {
+            let page: RecordChangePage = self.get_json(&path, &query).await?;
+            changes.extend(page.changes.into_iter().map(|it| (it.hashed_key, it.record)));
+            let Some(next) = page.next else { return Ok(changes) };
+            query.after = next;
+        }
     }
 }
 
@@ -83,16 +120,9 @@ impl RecordListing<'_> {
             return Ok((summary, ListingChanges::default()));
         }
         let (after, through) = (summary.head.get_cursor(), last_head.get_cursor());
-        let mut query =
+        let query =
             RecordChangeQuery { prefix: query.prefix.clone(), after, through, min_commit: None };
-        let path = format!("/v1/realms/{realm}/circles/{circle}/record-changes");
-        let mut changes = HashMap::default();
-        loop {
-            let page: RecordChangePage = client.get_json(&path, &query).await?;
-            changes.extend(page.changes.into_iter().map(|it| (it.hashed_key, it.record)));
-            let Some(next) = page.next else { break };
-            query.after = next;
-        }
+        let changes = client.collect_record_changes(realm, circle, query).await?;
         let changed_keys = changes.keys().copied().collect();
         let mut records = Vec::from_iter(changes.into_values().flatten());
         sort_records(&mut records);
@@ -141,6 +171,7 @@ mod tests {
             version,
             event_id: None,
             author: None,
+            origin: None,
             protection: None,
             reservation: None,
             task: None,

@@ -112,7 +112,16 @@ impl Client {
         operations: &[Operation],
         idempotency: Option<Idempotency>,
     ) -> Result<CommittedTransaction> {
-        let mut drafts = self.create_drafts(realm, operations).await?;
+        self.submit_drafts(realm, self.create_drafts(realm, operations).await?, idempotency).await
+    }
+
+    /// Commits `drafts` as one transaction.
+    pub(super) async fn submit_drafts(
+        &self,
+        realm: RealmId,
+        mut drafts: Vec<Draft>,
+        idempotency: Option<Idempotency>,
+    ) -> Result<CommittedTransaction> {
         let byte_count = drafts.iter().map(|draft| draft.content.len()).sum();
         if byte_count > MAX_TRANSACTION_BYTES {
             return Err(ClientError::Refused(reject!(

@@ -6,13 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use realmlog_protocol::{
     Action, CircleId, CommitCertificate, CommitHeader, Cursor, ErrorCode, EventId, Generation,
-    OrganizationId, Outcome, Permission, RealmId, Receipt, Rejection, Submission,
+    OrganizationId, Outcome, RealmId, Receipt, Rejection, Submission,
 };
 use tokio::time::Instant;
 
 use super::RealmPosition;
 use super::signer::is_grant_error;
-use crate::{Client, ClientError, EventOrder, EventQuery, Head, Result};
+use crate::{Client, ClientError, CommitStations, Head, ReadQuery, Result};
 
 /// The head is read again before a write if the known one is older than this.
 const MAX_BASIS_AGE: Duration = Duration::from_secs(60);
@@ -26,12 +26,23 @@ pub struct Draft {
     pub action: Action,
     /// The body's content.
     pub content: Bytes,
+    /// Replaces the random nonce and salt.
+    pub citation: Option<Citation>,
+}
+
+/// The values with which an event of a successor realm cites its original.
+#[derive(Clone, Copy, Debug)]
+pub struct Citation {
+    /// For a record, the original's version without a generation's offset.
+    pub nonce: u64,
+    /// The salt of the original's body.
+    pub salt: [u8; 16],
 }
 
 impl Draft {
     /// Creates a draft.
     pub fn new(circle: CircleId, action: Action, content: impl Into<Bytes>) -> Self {
-        Self { circle, action, content: content.into() }
+        Self { circle, action, content: content.into(), citation: None }
     }
 }
 
@@ -159,9 +170,7 @@ impl Client {
         drafts: Vec<Draft>,
     ) -> Vec<Result<Committed>> {
         let credential = self.credential();
-        let sign = |draft: Draft| {
-            credential.sign_event(realm, draft.circle, position.basis, draft.action, draft.content)
-        };
+        let sign = |draft: Draft| credential.sign_draft(realm, position.basis, draft);
         let submissions: Vec<_> = drafts.into_iter().map(sign).collect();
         if submissions.is_empty() {
             return Vec::new();
@@ -229,7 +238,7 @@ impl Client {
         })
     }
 
-    /// Checks that `known_station`, the current station or the station at that commit certified
+    /// Checks that `known_station`, the station at that commit or a later one certified
     /// `header`. Returns that station.
     pub(super) async fn verify_commit(
         &self,
@@ -242,7 +251,7 @@ impl Client {
         if signer == known_station
             || self.get_position(realm).is_some_and(|position| position.station == signer)
             || Box::pin(self.wait_for_commit_number(realm, number)).await?.station == signer
-            || Box::pin(self.find_transfer_target(realm, number)).await? == Some(signer)
+            || Box::pin(self.list_commit_stations(realm, number)).await?.contains(&signer)
         {
             return Ok(signer);
         }
@@ -252,25 +261,15 @@ impl Client {
         Err(ClientError::InvalidResponse(message))
     }
 
-    /// Returns the station named by the last transfer before the commit with the plain `number`.
-    async fn find_transfer_target(
+    /// Lists the stations that may certify the commit with the plain `number`.
+    async fn list_commit_stations(
         &self,
         realm: RealmId,
         number: u64,
-    ) -> Result<Option<OrganizationId>> {
-        let commit_number = self.get_generation(realm).encode_commit(number);
-        let query = EventQuery {
-            before: Some(Cursor { commit_number, entry_index: 0 }),
-            order: EventOrder::Newest,
-            circle: Some(realm.get_root_circle()),
-            action: Some(Permission::RealmTransfer),
-            ..EventQuery::default()
-        };
-        let page = self.collect_events(realm, &query, 1).await?;
-        Ok(page.events.first().and_then(|event| match &event.action {
-            Action::RealmTransfer(transfer) => Some(transfer.station),
-            _ => None,
-        }))
+    ) -> Result<Vec<OrganizationId>> {
+        let path = format!("/v1/realms/{realm}/commits/{number}/stations");
+        let query = ReadQuery { min_commit: self.get_min_commit(realm) };
+        Ok(self.get_json::<CommitStations>(&path, &query).await?.stations)
     }
 
     /// Waits for a commit whose `number` is plain, and whose generation this client may not know.

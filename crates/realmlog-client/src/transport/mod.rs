@@ -214,10 +214,13 @@ impl Transport {
             let suspicion_delay = SUSPICION_DELAY.min(self.request_timeout);
             sleep(upload_duration + suspicion_delay).await;
             let check = Box::pin(wait_until_hung(&self.nodes, node_index, traffic, start_time));
-            timeout(self.request_timeout - suspicion_delay, check).await.unwrap_or_else(|_| {
+            let result = timeout(self.request_timeout - suspicion_delay, check).await;
+            result.map(|error| (error, SUSPICION_DELAY)).unwrap_or_else(|_| {
                 self.upload_rate.record_request(byte_count, start_time.elapsed());
                 let message = format!("no response within {:.1?}", start_time.elapsed());
-                io::Error::new(io::ErrorKind::TimedOut, message)
+                // An overloaded node answers in batches, with pauses that no check found to be a hang.
+                let max_silence = SUSPICION_DELAY.max(self.request_timeout / 3);
+                (io::Error::new(io::ErrorKind::TimedOut, message), max_silence)
             })
         };
         let response = tokio::select! {
@@ -226,10 +229,10 @@ impl Transport {
                 node.get_activity(traffic).record_response();
                 self.upload_rate.record_request(byte_count, start_time.elapsed());
             }),
-            error = wait_for_failure => {
+            (error, max_silence) = wait_for_failure => {
                 node.reconnect_if_silent(traffic, start_time);
                 // A node that answers other requests is busy, and another would only forward to it.
-                if measure_silence(&self.nodes, node_index, traffic) < SUSPICION_DELAY.min(start_time.elapsed()) {
+                if measure_silence(&self.nodes, node_index, traffic) < max_silence.min(start_time.elapsed()) {
                     return Err(ClientError::Transport { url: node.address.url.clone(), cause: error });
                 }
                 Err(error)

@@ -242,4 +242,8 @@ pub struct RevocationDelivery {
     pub stored: Vec<OrganizationId>,
     #[schema(value_type = Vec<String>)]
     pub unreachable: Vec<OrganizationId>,
+    /// They share an open realm, and were not asked because they are withdrawn and denied.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub omitted: Vec<OrganizationId>,
 }

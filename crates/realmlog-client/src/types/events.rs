@@ -193,6 +193,10 @@ pub struct EventDetail {
     pub header: SignedEvent,
     /// From the grant that the root issued to the signer's.
     pub chain: Vec<GrantView>,
+    /// The salt of the body of a `realm.create`, which the genesis of a successor repeats.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<u8>>)]
+    pub salt: Option<[u8; 16]>,
 }
 
 /// The events of a range of the log that match a query and that the caller may read.

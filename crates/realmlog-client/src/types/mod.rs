@@ -1,6 +1,7 @@
 //! The requests, responses and limits of the HTTP API. The server uses the same types.
 
 mod console;
+mod continuations;
 mod control;
 mod effective_scope;
 pub(crate) mod encoding;
@@ -16,6 +17,7 @@ mod transactions;
 use std::time::Duration;
 
 pub use console::*;
+pub use continuations::*;
 pub use control::*;
 pub use effective_scope::*;
 pub use encoding::Content;

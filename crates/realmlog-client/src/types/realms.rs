@@ -151,6 +151,10 @@ pub struct RealmView {
     /// Why the realm has been unable to commit or catch up for at least 10 s. The node keeps retrying.
     #[serde(default)]
     pub stall_reason: Option<String>,
+    /// The successor that the person has accepted, which has ended their writes to this realm.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub successor: Option<RealmId>,
 }
 
 /// A circle of which the caller's person is a member.
@@ -181,6 +185,14 @@ pub struct CircleView {
 pub struct CircleList {
     pub head: Head,
     pub circles: Vec<CircleView>,
+}
+
+/// The stations that may certify a commit: the one that ordered it, and its successors.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CommitStations {
+    pub head: Head,
+    #[schema(value_type = Vec<String>)]
+    pub stations: Vec<OrganizationId>,
 }
 
 /// A member of a circle.

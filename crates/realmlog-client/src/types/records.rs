@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::encoding::{cursor_text, optional_cursor, optional_proof};
-use super::{Author, BodyStatus, Content, Head};
+use super::{Author, BodyStatus, Content, Head, RecordOrigin};
 
 /// Where the caller's person or their agents hold records that they can no longer read.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -42,6 +42,9 @@ pub struct RecordView {
     /// The signer of that put. A node of 0.3.0 omits it.
     #[serde(default)]
     pub author: Option<Author>,
+    /// Present if that put is a copy from a predecessor realm. `author` is then only the copier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Box<RecordOrigin>>,
     /// The creator's policy: `author`, `writers`, `excludes_agents` and `is_immutable`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]

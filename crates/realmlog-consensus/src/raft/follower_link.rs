@@ -117,7 +117,7 @@ pub(super) struct FollowerLink {
     last_heartbeat_at: Instant,
     /// The number of heartbeats since the follower's last message.
     unanswered_count: u32,
-    policy: SendPolicy,
+    pub policy: SendPolicy,
 }
 
 impl FollowerLink {

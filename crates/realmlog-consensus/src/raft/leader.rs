@@ -9,6 +9,7 @@ use super::elections::get_lease_duration;
 use super::follower_link::{FollowerLink, LeaderState, LinkEvent};
 use super::log_view::encode_log_term;
 use super::pending_writes::Dependency;
+use super::send_policy::promote_standbys;
 use crate::ConsensusError;
 use crate::message::{Body, NO_RESPONSE, RaftRequest, Response};
 use crate::planted_bug::PlantedBug;
@@ -38,6 +39,9 @@ impl Leadership {
     }
 
     pub fn record_commit(&mut self, tracker: &ProgressTracker, committed_end: u64, now: Instant) {
+        promote_standbys(&mut self.links, |link| {
+            (&mut link.policy, get_matched_end(tracker, link.target) >= committed_end)
+        });
         for link in &mut self.links {
             link.record_commit(committed_end, get_matched_end(tracker, link.target), now);
         }
@@ -317,7 +321,7 @@ impl RaftCore {
             && get_next_index(self.membership.log_id) <= self.raft.raft_log.committed;
         if is_removed && leadership.transfer_deadline.is_none() {
             let voters = self.membership.voter_sets.iter().flatten().copied();
-            let voters = voters.filter(|id| replica.peers.is_reachable(*id));
+            let voters = voters.filter(|id| replica.is_connected_to(*id));
             if let Some(successor) = voters.max_by_key(|id| get_matched_end(self.raft.prs(), *id)) {
                 self.transfer_leadership(replica, successor);
             }

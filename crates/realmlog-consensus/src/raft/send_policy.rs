@@ -84,6 +84,21 @@ impl SendPolicy {
     }
 }
 
+/// Call it before [`SendPolicy::record_commit`]. If that makes any follower a standby, the standbys
+/// that have acknowledged the commit replace it. Otherwise the next commit would wait for hedging.
+/// `select_follower` returns a link's policy, and whether its follower has acknowledged the commit.
+pub(super) fn promote_standbys<Link>(
+    links: &mut [Link],
+    select_follower: impl Fn(&mut Link) -> (&mut SendPolicy, bool),
+) {
+    let mut followers = links.iter_mut().map(&select_follower);
+    if followers.any(|(policy, is_acknowledged)| !policy.is_standby && !is_acknowledged) {
+        for (policy, is_acknowledged) in links.iter_mut().map(&select_follower) {
+            policy.is_standby &= !is_acknowledged;
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -119,6 +134,27 @@ mod tests {
             policy.record_entries(index, now)
         };
         assert_eq!((1..20).take_while(may_wait).count(), 5);
+    }
+
+    #[test]
+    fn standby_that_acknowledges_first_replaces_the_quorums_follower() {
+        for (acknowledgements, expected_deferrals) in [
+            ([false, true], [true, false]),
+            ([true, false], [false, true]),
+            ([true, true], [false, true]),
+        ] {
+            let (mut standby, now) = create_standby();
+            standby.record_send(now);
+            let mut active = SendPolicy::default();
+            active.record_entries(2, now);
+            let mut links = [(active, acknowledgements[0]), (standby, acknowledgements[1])];
+            promote_standbys(&mut links, |(policy, is_acknowledged)| (policy, *is_acknowledged));
+            let deferrals = links.map(|(mut policy, is_acknowledged)| {
+                policy.record_commit(2, is_acknowledged, now);
+                policy.record_entries(3, now)
+            });
+            assert_eq!(deferrals, expected_deferrals, "acknowledgements {acknowledgements:?}");
+        }
     }
 
     #[test]

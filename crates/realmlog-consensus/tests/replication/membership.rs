@@ -107,3 +107,29 @@ async fn graceful_shutdown_transfers_leadership() {
     assert_eq!(station.get_node(leader).consensus.wait_until_stopped().await, Ok(()));
     station.commit_payload("write").await;
 }
+
+#[tokio::test]
+async fn leadership_goes_to_the_sibling_that_still_runs() {
+    for is_killed in [true, false] {
+        let station = start_stable_station().await;
+        let [leader, mut stopped, mut running] = station.wait_for_roles().await;
+        // Among equal logs, the highest Raft id is the first choice.
+        if station.get_status(stopped).raft_id < station.get_status(running).raft_id {
+            std::mem::swap(&mut stopped, &mut running);
+        }
+        station.wait_until_converged().await;
+        let has_equal_logs = || {
+            let members = station.get_status(leader).members;
+            members.iter().all(|member| member.matched_index == members[0].matched_index)
+        };
+        station.wait_until("the acknowledgements", has_equal_logs).await;
+        match is_killed {
+            true => station.kill_node(stopped).await,
+            false => station.isolate_node(stopped),
+        }
+
+        station.get_node(leader).consensus.transfer_leadership().await.unwrap();
+
+        assert_eq!(station.wait_for_leader().await, running, "is_killed is {is_killed}");
+    }
+}

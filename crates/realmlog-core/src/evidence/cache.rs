@@ -5,7 +5,8 @@ use std::{collections::VecDeque, sync::Arc};
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 use realmlog_protocol::{
-    AuthorityCheckpoint, ErrorCode, EvidenceId, OrganizationId, Rejection, RootAuthority, require,
+    AuthorityCheckpoint, ErrorCode, EvidenceId, OrganizationId, PersonId, Rejection, RootAuthority,
+    require,
 };
 
 use super::{
@@ -157,6 +158,14 @@ impl EvidenceCache {
         match self.get_object(id) {
             Some(CachedObject::Bundle(bundle)) => Ok(bundle),
             other => Err(self.explain_mismatch(id, other, "a bundle", ErrorCode::InvalidEvidence)),
+        }
+    }
+
+    /// Returns the person of the bundle `id`, if the cache holds it.
+    pub fn find_person(&self, id: &EvidenceId) -> Option<PersonId> {
+        match self.objects.read().by_id.get(id) {
+            Some(CachedObject::Bundle(bundle)) => Some(bundle.get_identity().person),
+            _ => None,
         }
     }
 

@@ -52,6 +52,15 @@ impl EvidenceCache {
         self.insert_objects(objects, SignaturePolicy::Trusted)
     }
 
+    /// Like [`Self::insert_trusted`], for objects that were read from storage together with their ids.
+    pub fn insert_stored(
+        &self,
+        objects: &[(EvidenceId, EvidenceObject)],
+    ) -> Vec<(EvidenceId, Result<(), CheckError>)> {
+        let objects = objects.iter().map(|(id, object)| (*id, object));
+        self.insert_identified(objects.collect(), SignaturePolicy::Trusted)
+    }
+
     /// Calls [`Self::verify_and_insert`] or [`Self::insert_trusted`], according to `policy`.
     pub fn insert_objects<'a>(
         &self,
@@ -78,7 +87,7 @@ impl EvidenceCache {
         policy: SignaturePolicy,
     ) -> Vec<(EvidenceId, Result<(), CheckError>)> {
         let prepared_parts =
-            objects.chunks(GROUP_LENGTH).flat_map(|group| self.prepare_new_parts(group));
+            objects.chunks(GROUP_LENGTH).flat_map(|group| self.prepare_new_parts(group, policy));
         let mut verdicts = Vec::with_capacity(objects.len());
         let mut staged_parts = Vec::new();
         let mut staged_bundles = StagedBundles::default();
@@ -102,7 +111,7 @@ impl EvidenceCache {
                 (None, EvidenceObject::Revocation(entry)) => self.insert_revocation(id, entry),
                 (None, EvidenceObject::Grant(part)) => {
                     let prepared =
-                        prepared.unwrap_or_else(|| prepare_parts(&[part]).swap_remove(0));
+                        prepared.unwrap_or_else(|| prepare_parts(&[part], policy).swap_remove(0));
                     self.stage_part(object_index, id, part, prepared, &staged_bundles).map(
                         |staged| {
                             staged_bundles.insert(id, staged.bundle.clone());
@@ -126,6 +135,7 @@ impl EvidenceCache {
     fn prepare_new_parts(
         &self,
         objects: &[(EvidenceId, &EvidenceObject)],
+        policy: SignaturePolicy,
     ) -> Vec<Option<PreparedPart>> {
         let parts: Vec<_> = objects
             .iter()
@@ -134,8 +144,8 @@ impl EvidenceCache {
                 _ => None,
             })
             .collect();
-        let mut prepared =
-            prepare_parts(&Vec::from_iter(parts.iter().flatten().copied())).into_iter();
+        let new_parts = Vec::from_iter(parts.iter().flatten().copied());
+        let mut prepared = prepare_parts(&new_parts, policy).into_iter();
         parts.iter().map(|part| part.and_then(|_| prepared.next())).collect()
     }
 

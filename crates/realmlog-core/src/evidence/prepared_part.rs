@@ -6,27 +6,34 @@ use realmlog_protocol::{
     VerifyingKey,
 };
 
+use crate::SignaturePolicy;
+
 /// What rule V2 derives from one bundle part without any other evidence.
 pub(super) struct PreparedPart {
     pub grant_id: GrantId,
     pub subject_key: Result<VerifyingKey, KeyError>,
     /// Whether the proof shows the grant live in the state that it names.
     pub is_proven: bool,
-    /// What the proof's certificate must sign, or `None` if its path is malformed.
+    /// What the proof's certificate must sign, or `None` if its path is malformed or trusted.
     pub certified_message: Option<Hash>,
 }
 
-/// Returns one item per part.
-pub(super) fn prepare_parts(parts: &[&GrantEvidence]) -> Vec<PreparedPart> {
+/// Returns one item per part. A proof shows nothing without its certificate's signature, so
+/// [`SignaturePolicy::Trusted`] skips both.
+pub(super) fn prepare_parts(
+    parts: &[&GrantEvidence],
+    policy: SignaturePolicy,
+) -> Vec<PreparedPart> {
     let grant_ids = Grant::DOMAIN.hash_batch(parts.iter().map(|part| &part.grant.content));
     let keys =
         VerifyingKey::parse_batch(&Vec::from_iter(parts.iter().map(|part| part.grant.subject_key)));
-    let (verdicts, messages) = (check_proofs(parts, &grant_ids), compute_certified_messages(parts));
+    let proofs = (policy == SignaturePolicy::Verify)
+        .then(|| (check_proofs(parts, &grant_ids), compute_certified_messages(parts)));
     let build_part = |(index, subject_key): (usize, _)| PreparedPart {
         grant_id: GrantId(grant_ids[index]),
         subject_key,
-        is_proven: verdicts[index],
-        certified_message: messages[index],
+        is_proven: proofs.as_ref().is_none_or(|(verdicts, _)| verdicts[index]),
+        certified_message: proofs.as_ref().and_then(|(_, messages)| messages[index]),
     };
     keys.into_iter().enumerate().map(build_part).collect()
 }

@@ -6,7 +6,7 @@ use realmlog_protocol::{
     require,
 };
 
-use super::{Candidate, RealmState};
+use super::{Candidate, RealmState, RecordTable};
 
 /// A `record.put` that the next operation of its transaction can protect.
 #[derive(Clone, Copy)]
@@ -23,6 +23,12 @@ impl RealmState {
 
     pub fn get_reservation(&self, circle: CircleId, key: RecordKey) -> Option<&StoredPolicy> {
         self.map.get_record_tables()?.reservations.get(&(circle, key))
+    }
+
+    /// Returns the protections and the reservations, which share their memory with this state.
+    pub fn clone_policy_tables(&self) -> (RecordTable<StoredPolicy>, RecordTable<StoredPolicy>) {
+        let tables = self.map.get_record_tables();
+        tables.map(|it| (it.protections.clone(), it.reservations.clone())).unwrap_or_default()
     }
 
     /// Returns how many milliseconds after its commit time a hold in `circle` may end.

@@ -24,6 +24,10 @@ const MAX_CHUNK_BYTES: usize = (1 << 14) - 1;
 /// Chunk headers without content: a sign of life, and a request for one.
 const KEEPALIVE_HEADER: u16 = 0xC000;
 const PING_HEADER: u16 = 0xC001;
+/// Marks the next chunk as passive: its sender waits for no keepalive. Release 0.3.0 refuses it.
+const PASSIVE_HEADER: u16 = 0xC002;
+/// This many passive bytes need a keepalive too, because on a slow link they delay other chunks.
+const MAX_PASSIVE_BYTES: usize = 8 << 10;
 /// One byte and two varints.
 const MAX_HEADER_BYTES: usize = 21;
 /// A shorter payload is copied behind the previous one.
@@ -116,6 +120,15 @@ impl Encoder {
     /// Appends chunks until they total at least `byte_limit` bytes or the queues are empty. Every
     /// priority that has data gets at least one chunk.
     pub fn drain_chunks(&mut self, output: &mut Vec<u8>, byte_limit: usize) {
+        self.drain_prefixed_chunks(output, byte_limit, &[]);
+    }
+
+    /// Like [`Self::drain_chunks`], but the receiver need not answer the chunks with a keepalive.
+    pub fn drain_passive_chunks(&mut self, output: &mut Vec<u8>, byte_limit: usize) {
+        self.drain_prefixed_chunks(output, byte_limit, &PASSIVE_HEADER.to_be_bytes());
+    }
+
+    fn drain_prefixed_chunks(&mut self, output: &mut Vec<u8>, byte_limit: usize, prefix: &[u8]) {
         match self.signal.take() {
             Some(Signal::Keepalive) => output.put_u16(KEEPALIVE_HEADER),
             Some(Signal::Ping) => output.put_u16(PING_HEADER),
@@ -126,6 +139,7 @@ impl Encoder {
         for (priority_index, queue) in queues.filter(|(_, queue)| queue.length > 0) {
             let mut drained_length = 0;
             for chunk in queue.list_chunks() {
+                output.extend_from_slice(prefix);
                 output.put_u16((priority_index << 14 | chunk.len()) as u16);
                 output.extend_from_slice(chunk);
                 drained_length += chunk.len();
@@ -153,9 +167,13 @@ pub struct Decoder {
     first_header_byte: Option<u8>,
     chunk_priority_index: usize,
     chunk_remaining_bytes: usize,
+    is_next_chunk_passive: bool,
+    /// The length of the consecutive passive chunks that no keepalive has been due for.
+    passive_bytes: usize,
+    is_chunk_passive: bool,
 }
 
-/// What some received bytes held, beyond keepalives.
+/// What some received bytes held, beyond keepalives and passive chunks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Received {
     pub has_data: bool,
@@ -172,7 +190,7 @@ impl Decoder {
                 self.streams[index].push_bytes(&input[..length], PRIORITIES[index])?;
                 self.chunk_remaining_bytes -= length;
                 input.advance(length);
-                received.has_data = true;
+                received.has_data |= !self.is_chunk_passive;
                 continue;
             }
             let byte = input.get_u8();
@@ -183,9 +201,14 @@ impl Decoder {
             match u16::from_be_bytes([first_byte, byte]) {
                 KEEPALIVE_HEADER => {}
                 PING_HEADER => received.has_ping = true,
+                PASSIVE_HEADER => self.is_next_chunk_passive = true,
                 header @ ..KEEPALIVE_HEADER => {
                     self.chunk_priority_index = usize::from(header >> 14);
                     self.chunk_remaining_bytes = usize::from(header) & MAX_CHUNK_BYTES;
+                    let passive_bytes = self.passive_bytes + self.chunk_remaining_bytes;
+                    self.is_chunk_passive = std::mem::take(&mut self.is_next_chunk_passive)
+                        && passive_bytes < MAX_PASSIVE_BYTES;
+                    self.passive_bytes = if self.is_chunk_passive { passive_bytes } else { 0 };
                 }
                 header => {
                     return Err(io::Error::other(format!("unknown chunk header {header:#x}")));
@@ -382,6 +405,24 @@ mod tests {
         let frames = decode_frames(&mut Decoder::default(), &wire).unwrap();
         assert_eq!(frames.len(), 1);
         assert_eq!(frames[0].payload, &b"revocation"[..]);
+    }
+
+    #[test]
+    fn passive_chunks_need_one_keepalive_per_max_passive_bytes() {
+        let (mut encoder, mut decoder) = (Encoder::default(), Decoder::default());
+        let mut needs_keepalive = |drain: fn(&mut Encoder, &mut Vec<u8>, usize)| {
+            let (payload, mut wire) = (vec![7; MAX_PASSIVE_BYTES / 3], Vec::new());
+            let channel = Channel::new(1, Priority::Normal);
+            encoder.push_frame(channel, FrameKind::OneWay, payload[..].into());
+            drain(&mut encoder, &mut wire, usize::MAX);
+            let mut received = Received::default();
+            wire.chunks(1).for_each(|byte| decoder.push_bytes(byte, &mut received).unwrap());
+            assert_eq!(decoder.pop_frame().unwrap().payload, payload);
+            received.has_data
+        };
+        let actual = [(); 7].map(|()| needs_keepalive(Encoder::drain_passive_chunks));
+        assert_eq!(actual, [false, false, true, false, false, true, false]);
+        assert!(needs_keepalive(Encoder::drain_chunks));
     }
 
     #[test]

@@ -33,6 +33,8 @@ const MIN_PEER_TRAFFIC_BYTES: u64 = 256;
 /// A survey repeats the leader's traffic at its siblings. A leader that carries more bytes per second
 /// than this counts as busy, not as slow.
 const MAX_REPEATED_LOAD: u64 = 4 << 20;
+/// The samples over which the usual load is averaged: about 15 s.
+const USUAL_LOAD_SAMPLE_COUNT: u64 = 64;
 const MIN_SURVEY_PAUSE: Duration = Duration::from_millis(250);
 const MAX_SURVEY_PAUSE: Duration = Duration::from_secs(64);
 /// Replaces [`MAX_SURVEY_PAUSE`] while a verdict stands or other organizations do not answer.
@@ -138,6 +140,8 @@ pub struct LeaderHealth {
     peer_bytes: Option<(Instant, [u64; 2])>,
     /// A moving average of the bytes per second in the busier direction.
     peer_load: u64,
+    /// A slow average of `peer_load`.
+    usual_peer_load: u64,
     phase: Phase,
     survey_pause: Duration,
     /// The latest delay of each symptom that a recent survey has examined.
@@ -156,6 +160,7 @@ impl LeaderHealth {
             last_traffic_at: None,
             peer_bytes: None,
             peer_load: 0,
+            usual_peer_load: 0,
             phase: Phase::Watching { due_at: now },
             surveyed_symptoms: Symptoms::new(),
             survey_pause: MIN_SURVEY_PAUSE,
@@ -219,7 +224,16 @@ impl LeaderHealth {
         let byte_count = (totals[0] - previous[0]).max(totals[1] - previous[1]);
         let load = byte_count as f64 / (now - time).max(SAMPLE_INTERVAL).as_secs_f64();
         self.peer_load = (self.peer_load + load as u64) / 2;
+        self.usual_peer_load = ((USUAL_LOAD_SAMPLE_COUNT - 1) * self.usual_peer_load
+            + self.peer_load)
+            / USUAL_LOAD_SAMPLE_COUNT;
         byte_count >= MIN_PEER_TRAFFIC_BYTES
+    }
+
+    /// Returns whether a heavy load has recently risen by half, as with a burst or a backlog. It fills
+    /// the leader's cores and links, and would fill those of a successor. A fault lowers the load.
+    fn has_load_surge(&self) -> bool {
+        self.peer_load > MAX_REPEATED_LOAD.max(self.usual_peer_load * 3 / 2)
     }
 
     fn has_traffic(&self, now: Instant) -> bool {
@@ -265,11 +279,15 @@ impl LeaderHealth {
         let symptoms = self.list_symptoms();
         let survey = Survey { reports, log_lags: &self.measurements.log_lags };
         // A leader that cannot dial out works as long as its peers dial it.
-        let verdict = survey.judge_leader(self.own_index).filter(|verdict| {
-            verdict.impairment != Impairment::PeerLinks
-                || (symptoms.contains_key(&Impairment::PeerLinks)
-                    && self.peer_load <= MAX_REPEATED_LOAD)
-        });
+        let verdict =
+            survey.judge_leader(self.own_index).filter(|verdict| match verdict.impairment {
+                Impairment::PeerLinks => {
+                    symptoms.contains_key(&Impairment::PeerLinks)
+                        && self.peer_load <= MAX_REPEATED_LOAD
+                }
+                Impairment::Cpu | Impairment::SiblingLinks => !self.has_load_surge(),
+                Impairment::Disk => true,
+            });
         match (&self.phase, verdict) {
             (Phase::Watching { .. }, _) => return,
             (Phase::Surveying, Some(verdict)) => {

@@ -412,3 +412,18 @@ fn repeated_handovers_become_rarer() {
     assert!(condition.get_recent_handover(last_time + MAX_EXCLUSION - SECOND).is_some());
     assert_eq!(condition.get_recent_handover(last_time + MAX_EXCLUSION), None);
 }
+
+#[test]
+fn leader_hands_over_under_a_heavy_load_only_if_that_load_is_not_new() {
+    let faults: [Fault; 2] = [throttle_leader, |it| it.link_delays[0] = 100];
+    for (fault, load_factor) in faults.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
+        let mut driver = Driver::start(3);
+        let healthy_station = Station { peer_load: 30 << 20, ..Station::new(3, |_| {}) };
+        driver.run_station(&healthy_station, 60 * SECOND);
+
+        let station = Station { peer_load: load_factor * (30 << 20), ..Station::new(3, fault) };
+        driver.run_station(&station, 10 * SECOND);
+
+        assert_eq!(driver.handovers.is_empty(), load_factor == 3, "load_factor is {load_factor}");
+    }
+}

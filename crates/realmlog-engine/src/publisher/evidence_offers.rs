@@ -2,7 +2,9 @@
 //!
 //! This is apart from the [`super::Publisher`], so that an admission never waits for a publication.
 
+use std::collections::VecDeque;
 use std::ops::{Deref, Range};
+use std::time::{Duration, Instant};
 
 use realmlog_protocol::{EvidenceId, EvidenceObject};
 
@@ -14,6 +16,9 @@ const OFFER_CAPACITY: usize = 1 << 16;
 /// A peer that lacks more of a revocation log than this fetches the rest.
 const MAX_PUSHED_REVOCATIONS: usize = 64;
 const MAX_OBJECTS_PER_MESSAGE: usize = 512;
+/// The offers of this long are logged, up to [`MAX_LOGGED_OFFERS`]. A peer fetches earlier lost ones.
+const LOG_DURATION: Duration = Duration::from_secs(120);
+const MAX_LOGGED_OFFERS: usize = 1 << 15;
 
 /// When the receiver verifies pushed evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,11 +38,35 @@ pub struct EvidenceUse<'a> {
 /// The peers to which each object has been offered. An offer stands even if its message is lost: it
 /// entitles the peer to fetch the object.
 #[derive(Default)]
-pub struct EvidenceOffers(GenerationalCache<EvidenceId, IndexSet, OFFER_CAPACITY>);
+pub struct EvidenceOffers {
+    peers: GenerationalCache<EvidenceId, IndexSet, OFFER_CAPACITY>,
+    /// The recent offers, in order of time.
+    log: VecDeque<(Instant, EvidenceId, IndexSet)>,
+}
 
 impl EvidenceOffers {
     pub fn is_offered(&mut self, id: &EvidenceId, peer_index: usize) -> bool {
-        self.0.get(id).is_some_and(|peers| peers.contains(peer_index))
+        self.peers.get(id).is_some_and(|peers| peers.contains(peer_index))
+    }
+
+    /// Withdraws the offers that an outage since `start_time` has lost, so that the next use of each
+    /// object pushes it again. A fetch would delay every later commit of that use's realm.
+    pub fn withdraw_offers(&mut self, peer_index: usize, start_time: Instant) {
+        let peer = IndexSet::from_iter([peer_index]);
+        for (_, id, peers) in self.log.iter().rev().take_while(|(time, ..)| *time >= start_time) {
+            if peers.contains(peer_index) {
+                self.peers.get(id).into_iter().for_each(|peers| peers.remove_all(&peer));
+            }
+        }
+    }
+
+    fn log_offer(&mut self, id: EvidenceId, peers: IndexSet, now: Instant) {
+        while self.log.len() >= MAX_LOGGED_OFFERS
+            || self.log.front().is_some_and(|(time, ..)| now > *time + LOG_DURATION)
+        {
+            self.log.pop_front();
+        }
+        self.log.push_back((now, id, peers));
     }
 
     /// Offers the closure of each use to its audience. While the realm's station is unreachable
@@ -47,11 +76,12 @@ impl EvidenceOffers {
         uses: impl Iterator<Item = EvidenceUse<'a>>,
         is_station_reachable: impl Fn(&Audience) -> bool,
         read_object: impl Fn(&EvidenceId) -> Option<Object>,
+        now: Instant,
     ) -> EvidencePushes {
         let mut new_uses = Vec::new();
         for EvidenceUse { audience, ids } in uses {
             for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
-                if !self.0.get(id).is_some_and(|peers| peers.is_superset(&audience.indexes))
+                if !self.peers.get(id).is_some_and(|peers| peers.is_superset(&audience.indexes))
                     && is_station_reachable(audience)
                 {
                     new_uses.push((*id, audience));
@@ -62,11 +92,11 @@ impl EvidenceOffers {
         // Stations come first, so that their messages hold the dependencies that they need.
         for (id, audience) in &new_uses {
             let station = IndexSet::from_iter(audience.station_index);
-            self.offer_closure(*id, station, Urgency::Immediate, &read_object, &mut pushes);
+            self.offer_closure(*id, station, Urgency::Immediate, &read_object, now, &mut pushes);
         }
         for (id, audience) in new_uses {
             let members = audience.indexes.clone();
-            self.offer_closure(id, members, Urgency::Pooled, &read_object, &mut pushes);
+            self.offer_closure(id, members, Urgency::Pooled, &read_object, now, &mut pushes);
         }
         pushes
     }
@@ -77,11 +107,12 @@ impl EvidenceOffers {
         ids: &[EvidenceId],
         peer_index: usize,
         read_object: impl Fn(&EvidenceId) -> Option<Object>,
+        now: Instant,
     ) -> EvidencePushes {
         let mut pushes = EvidencePushes::default();
         for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
             let peer = IndexSet::from_iter([peer_index]);
-            self.offer_closure(*id, peer, Urgency::Immediate, &read_object, &mut pushes);
+            self.offer_closure(*id, peer, Urgency::Immediate, &read_object, now, &mut pushes);
         }
         pushes
     }
@@ -94,6 +125,7 @@ impl EvidenceOffers {
         peers: IndexSet,
         urgency: Urgency,
         read_object: impl Fn(&EvidenceId) -> Option<Object>,
+        now: Instant,
         pushes: &mut EvidencePushes,
     ) {
         enum Step<Object> {
@@ -110,14 +142,15 @@ impl EvidenceOffers {
                     continue;
                 }
             };
-            let offered_peers = self.0.get(&id);
+            let offered_peers = self.peers.get(&id);
             offered_peers.iter().for_each(|offered_peers| peers.remove_all(offered_peers));
             let object: Option<Object> = if peers.is_empty() { None } else { read_object(&id) };
             let Some(object) = object else { continue };
             match offered_peers {
                 Some(offered_peers) => offered_peers.insert_all(&peers),
-                None => self.0.insert(id, peers.clone()),
+                None => self.peers.insert(id, peers.clone()),
             }
+            self.log_offer(id, peers.clone(), now);
             if matches!(*object, EvidenceObject::Revocation(_)) {
                 revocation_count += 1;
                 if revocation_count > MAX_PUSHED_REVOCATIONS {
@@ -221,13 +254,14 @@ mod tests {
     fn each_peer_gets_only_what_it_lacks_with_dependencies_first() {
         let (mut offers, log) = (EvidenceOffers::default(), Log::new(3));
         let read_object = |id: &EvidenceId| log.objects.get(id);
-        let pushes = offers.offer_to_peer(&log.ids[2..3], 1, read_object);
+        let now = Instant::now();
+        let pushes = offers.offer_to_peer(&log.ids[2..3], 1, read_object, now);
         assert_eq!(list_counts(pushes), [(1, Urgency::Immediate, vec![1, 2])]);
 
         let audience = &build_audience(2, &[0, 1, 2]);
         let mut offer_head = |is_reachable| {
             let uses = [EvidenceUse { audience, ids: &log.ids[3..] }].into_iter();
-            list_counts(offers.offer_uses(uses, |_| is_reachable, read_object))
+            list_counts(offers.offer_uses(uses, |_| is_reachable, read_object, now))
         };
         assert_eq!(offer_head(false), []);
         let expected = [
@@ -241,10 +275,32 @@ mod tests {
     }
 
     #[test]
+    fn the_next_use_pushes_again_only_what_an_outage_has_lost() {
+        let (mut offers, log, start_time) =
+            (EvidenceOffers::default(), Log::new(3), Instant::now());
+        let (audience, outage_time) = (&build_audience(0, &[0, 1]), start_time + LOG_DURATION / 2);
+        let offer_entry = |offers: &mut EvidenceOffers, index: usize, now| {
+            let uses = [EvidenceUse { audience, ids: &log.ids[index..=index] }].into_iter();
+            list_counts(offers.offer_uses(uses, |_| true, |id| log.objects.get(id), now))
+        };
+        offer_entry(&mut offers, 1, start_time);
+        offer_entry(&mut offers, 3, outage_time);
+
+        offers.withdraw_offers(1, outage_time);
+
+        assert_eq!(offer_entry(&mut offers, 3, outage_time), [(1, Urgency::Pooled, vec![2, 3])]);
+    }
+
+    #[test]
     fn only_the_end_of_a_long_revocation_log_is_pushed() {
         let log = Log::new(100);
-        let pushes =
-            EvidenceOffers::default().offer_to_peer(&log.ids[100..], 0, |id| log.objects.get(id));
+        let read_object = |id: &EvidenceId| log.objects.get(id);
+        let pushes = EvidenceOffers::default().offer_to_peer(
+            &log.ids[100..],
+            0,
+            read_object,
+            Instant::now(),
+        );
         assert_eq!(list_counts(pushes), [(0, Urgency::Immediate, Vec::from_iter(37..=100))]);
     }
 }

@@ -14,8 +14,9 @@ use realmlog_protocol::RealmId;
 use super::runs::{count_events, estimate_bytes};
 use super::{Audience, CommitRun};
 
-/// A commit is held for two more ticks. The half absorbs their jitter.
-const MAX_HELD_INTERVALS: f64 = 2.5;
+/// Publications are three ticks apart, and the half absorbs their jitter. A commit after a longer
+/// pause is not held.
+const PUBLICATION_INTERVALS: f64 = 2.5;
 /// No commit is held beyond this time after the admission of one of its events. With a tick before
 /// the admission, the link and the member's ticks, a delivery then takes about 200 ms at most.
 const MAX_EVENT_AGE: Duration = Duration::from_millis(90);
@@ -40,7 +41,6 @@ impl PendingRun {
 
 /// Describes the runs that were not urgent since all were last published.
 struct HeldRuns {
-    first_applied_at: Instant,
     deadline: Instant,
     byte_count: usize,
     delivery_count: usize,
@@ -50,6 +50,8 @@ struct HeldRuns {
 pub(super) struct PendingRuns {
     by_realm: HashMap<RealmId, PendingRun>,
     held: Option<HeldRuns>,
+    /// When the held runs were last taken.
+    published_at: Option<Instant>,
     has_urgent_run: bool,
     /// The governed ledger's cursor after the last run.
     pub cursor: ChangeCursor,
@@ -71,8 +73,7 @@ impl PendingRuns {
         self.has_urgent_run |= is_urgent;
         if !is_urgent {
             let deadline = now + MAX_EVENT_AGE.saturating_sub(compute_max_age(commits));
-            let first =
-                HeldRuns { first_applied_at: now, deadline, byte_count: 0, delivery_count: 0 };
+            let first = HeldRuns { deadline, byte_count: 0, delivery_count: 0 };
             let held = self.held.get_or_insert(first);
             held.deadline = held.deadline.min(deadline);
             held.byte_count += estimate_bytes(commits);
@@ -115,7 +116,7 @@ impl PendingRuns {
     ) -> Vec<PendingRun> {
         let has_urgent_run = std::mem::take(&mut self.has_urgent_run);
         if self.are_all_due(tick_interval, now) {
-            self.held = None;
+            (self.held, self.published_at) = (None, Some(now));
             let runs = Vec::from_iter(self.by_realm.drain().map(|(_, run)| run));
             // Draining takes time in proportion to the capacity.
             self.by_realm.shrink_to(4 * runs.len().max(16));
@@ -131,15 +132,15 @@ impl PendingRuns {
         let Some((held, interval)) = self.held.as_ref().zip(tick_interval) else {
             return self.held.is_some();
         };
-        let last_time = held.first_applied_at + interval.mul_f64(MAX_HELD_INTERVALS);
-        now + interval > last_time.min(held.deadline)
+        self.published_at.is_none_or(|time| now >= time + interval.mul_f64(PUBLICATION_INTERVALS))
+            || now + interval > held.deadline
             || held.byte_count >= FULL_PUBLICATION_BYTES
             || held.delivery_count >= FULL_PUBLICATION_DELIVERIES
     }
 }
 
 /// Returns the longest time from an admission to its commit. An admission's time is its signer's
-/// claim, which can shorten the hold but not extend it beyond [`MAX_HELD_INTERVALS`].
+/// claim, which can shorten the hold but not extend it beyond [`PUBLICATION_INTERVALS`].
 fn compute_max_age(commits: &[Arc<AppliedCommit>]) -> Duration {
     let ages_ms = commits.iter().flat_map(|applied| {
         let (timestamp, entries) =

@@ -157,7 +157,8 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// Both realms are at commit 4, and every member has subscribed.
+    /// Both realms are at commit 4, and every member has subscribed. The last publication was one
+    /// tick ago, before any member had a stream.
     fn start(has_relays: bool) -> Self {
         let cache = Arc::default();
         let mut organization = TestOrganization::new(0, &cache);
@@ -192,7 +193,6 @@ impl Fixture {
                     protocol::Action::MemberAdd { member, role: Role::Writer },
                 );
             }
-            station.apply_commits(index);
         }
         let publisher = Publisher::new(RelayThresholds {
             min_organization_count: if has_relays { MEMBER_COUNT } else { usize::MAX },
@@ -201,8 +201,10 @@ impl Fixture {
         });
         let mut fixture =
             Self { station, publisher, now: Instant::now(), other_actions: Vec::new() };
-        fixture.send_input(Input::CursorAdvanced(fixture.station.get_cursor()));
-        fixture.send_input(Input::Publish { tick_interval: None });
+        fixture.station.apply_commits(0);
+        fixture.apply_commits(1, false);
+        fixture.end_tick();
+        fixture.station.signature_count.set(0);
         for index in 0..MEMBER_COUNT {
             let expected = [Sent::Heads(HeadsKind::Complete, vec![4, 4]), Sent::Cursor(2)];
             assert_eq!(fixture.subscribe(index, ChangeCursor::default()), expected);
@@ -279,6 +281,15 @@ impl Fixture {
         sent
     }
 
+    fn run_timeouts(&mut self) -> Vec<Sent> {
+        let mut sent = Vec::new();
+        while let Some(timeout) = self.publisher.poll_timeout() {
+            self.now = self.now.max(timeout);
+            sent.extend(self.send_input(Input::Timeout).concat());
+        }
+        sent
+    }
+
     fn publish_unpaced(&mut self) -> [Vec<Sent>; MEMBER_COUNT] {
         self.send_input(Input::Publish { tick_interval: None })
     }
@@ -306,6 +317,14 @@ fn an_idle_node_publishes_at_once() {
     let mut fixture = Fixture::start(false);
     fixture.commit_post(0);
     assert_eq!(fixture.publish_unpaced()[0], [Sent::Runs(vec![(0, 5, 5, 1)])]);
+}
+
+#[test]
+fn a_commit_after_a_pause_is_not_held() {
+    let mut fixture = Fixture::start(false);
+    fixture.now += 2 * TICK_INTERVAL;
+    fixture.commit_post(0);
+    assert_eq!(fixture.end_tick()[0], [Sent::Runs(vec![(0, 5, 5, 1)])]);
 }
 
 #[test]
@@ -402,18 +421,15 @@ fn a_station_that_cannot_sign_announces_its_heads() {
 fn a_relayed_realm_is_not_held_and_its_plan_ends_when_it_is_idle() {
     let mut fixture = Fixture::start(true);
     let realm = fixture.station.realms[0].id;
+    // The plan of the other realm ends.
+    fixture.run_timeouts();
     fixture.commit_post(0);
     assert_eq!(fixture.publish_unpaced().concat().len(), 2);
     fixture.commit_post(0);
     assert_eq!(fixture.end_tick().concat(), vec![Sent::Runs(vec![(0, 6, 6, 1)]); 2]);
     assert!(fixture.publisher.has_relay_tree(&realm));
 
-    let mut sent = Vec::new();
-    while let Some(timeout) = fixture.publisher.poll_timeout() {
-        fixture.now = fixture.now.max(timeout);
-        sent.extend(fixture.send_input(Input::Timeout).concat());
-    }
-    assert_eq!(sent, vec![Sent::Heads(HeadsKind::Relayed, vec![6]); 2]);
+    assert_eq!(fixture.run_timeouts(), vec![Sent::Heads(HeadsKind::Relayed, vec![6]); 2]);
     let is_relay_probe =
         |action: &&Action| matches!(action, Action::Probe { commit_number: Some(6), .. });
     assert_eq!(fixture.other_actions.iter().filter(is_relay_probe).count(), 2);

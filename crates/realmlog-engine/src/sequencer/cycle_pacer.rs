@@ -8,6 +8,8 @@ use super::{Batch, TickState};
 /// Bounds on the size of a full cycle.
 pub(super) const MIN_CYCLE_BYTES: usize = 640 << 10;
 const MAX_CYCLE_BYTES: usize = 2560 << 10;
+/// The lower bound on a saturated node, where the running cycles are always full.
+const MIN_SATURATED_CYCLE_BYTES: usize = 256 << 10;
 /// A full cycle takes about this long to apply. A revocation can wait behind every running cycle.
 const TARGET_APPLY_DURATION: Duration = Duration::from_millis(7);
 /// Cycles that hold only urgent requests may exceed the limit on content by this many.
@@ -66,10 +68,12 @@ impl CyclePacer {
     }
 
     /// Adapts the size of a full cycle after a cycle of `byte_count` bytes took `duration` to apply.
-    pub fn record_apply(&mut self, byte_count: usize, duration: Duration) {
-        if byte_count >= MIN_CYCLE_BYTES / 2 {
+    pub fn record_apply(&mut self, byte_count: usize, duration: Duration, is_saturated: bool) {
+        let min_bytes = if is_saturated { MIN_SATURATED_CYCLE_BYTES } else { MIN_CYCLE_BYTES };
+        self.cycle_bytes = self.cycle_bytes.max(min_bytes);
+        if byte_count >= min_bytes / 2 {
             let ideal_bytes = byte_count as f64 * TARGET_APPLY_DURATION.div_duration_f64(duration);
-            let ideal_bytes = (ideal_bytes as usize).clamp(MIN_CYCLE_BYTES, MAX_CYCLE_BYTES);
+            let ideal_bytes = (ideal_bytes as usize).clamp(min_bytes, MAX_CYCLE_BYTES);
             self.cycle_bytes = (3 * self.cycle_bytes + ideal_bytes) / 4;
         }
     }
@@ -116,7 +120,7 @@ impl CyclePacer {
             }
         }
         self.last_start_time = now;
-        let batch = lanes.take_batch(self.cycle_bytes, has_content);
+        let batch = lanes.take_batch(self.cycle_bytes, has_content, now);
         Decision::Start { batch, is_isolated: false }
     }
 

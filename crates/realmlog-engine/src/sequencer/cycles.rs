@@ -1,10 +1,11 @@
 //! Takes each cycle through its stages: verification during its barrier, admission, and a proposal.
 //!
-//! Promise P5 rests on the read barrier, which begins after every event of its cycle has arrived. It
-//! needs no fsync, so a slow disk delays no event that another station orders.
+//! Promise P5 rests on the read barrier, which begins after every event of its cycle has arrived. A
+//! proposal that was made after that, and that this node has applied, proves the same: the node led
+//! then, and has applied every earlier commit.
 
 use std::mem::take;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use realmlog_core::VerifiedEvent;
 use realmlog_protocol::{Rejection, SignedEvent, Timestamp};
@@ -15,6 +16,9 @@ use super::repeats::RepeatTracker;
 use super::round_pacer::RoundPacer;
 use super::send_windows::SendWindows;
 use super::{Action, Batch, Draft, Effects, Job, ProposalReceipts, ProposalToken, ReadyJobs};
+
+/// After this long a read barrier starts too, so that a slow fsync delays no forwarded event further.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(15);
 
 /// Never reused, so that the end of an old barrier cannot admit the events of a later cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +42,10 @@ pub struct UnadmittedJobs {
 }
 
 enum Barrier {
+    /// The cycle's proposal is to serve as the barrier.
+    Deferred {
+        deadline: Instant,
+    },
     Running {
         start_time: Instant,
     },
@@ -63,6 +71,19 @@ struct Cycle {
     /// Whether it has proposed before its admissions, which then join the next proposal.
     is_overlapped: bool,
     is_proposing: bool,
+}
+
+impl Cycle {
+    fn start_barrier(&mut self, now: Instant, effects: &mut Effects) {
+        if let Barrier::Deferred { .. } = self.barrier {
+            self.barrier = Barrier::Running { start_time: now };
+            effects.actions.push_back(Action::StartBarrier(self.info.id));
+        }
+    }
+
+    fn awaits_barrier(&self) -> bool {
+        matches!(self.barrier, Barrier::Deferred { .. } | Barrier::Running { .. })
+    }
 }
 
 #[derive(Default)]
@@ -99,17 +120,12 @@ impl Cycles {
             batch_bytes: batch.byte_count,
             is_isolated,
         };
-        let needs_barrier = batch.needs_admission();
-        if needs_barrier {
-            effects.actions.push_back(Action::StartBarrier(info.id));
-        }
-        let cycle = Cycle {
+        let mut cycle = Cycle {
             info,
             byte_count: batch.byte_count,
-            barrier: if needs_barrier {
-                Barrier::Running { start_time: now }
-            } else {
-                Barrier::Unneeded
+            barrier: match batch.needs_admission() {
+                true => Barrier::Deferred { deadline: now + PROPOSAL_TIMEOUT },
+                false => Barrier::Unneeded,
             },
             stage: Stage::Verifying,
             ready_jobs: if is_isolated {
@@ -120,6 +136,9 @@ impl Cycles {
             is_overlapped: false,
             is_proposing: false,
         };
+        if is_isolated || !self.round_pacer.may_replace_barrier(batch.byte_count, now) {
+            cycle.start_barrier(now, effects);
+        }
         effects.counters.cycles += 1;
         if is_isolated {
             effects.counters.events_isolated +=
@@ -148,9 +167,17 @@ impl Cycles {
             cycle.barrier = Barrier::Unneeded;
             return self.end_admission(id, ReadyJobs::default(), now, effects);
         }
+        // A removal of authority must not wait for the next round.
+        if unadmitted_jobs.verified_events.iter().any(|job| job.slot.is_urgent()) {
+            cycle.start_barrier(now, effects);
+        }
         cycle.stage = Stage::Verified(unadmitted_jobs);
-        if matches!(cycle.barrier, Barrier::Running { .. })
-            && self.round_pacer.overlaps_barrier()
+        let proposes_early = match cycle.barrier {
+            Barrier::Deferred { .. } => true,
+            Barrier::Running { .. } => self.round_pacer.overlaps_barrier(),
+            Barrier::Ended(_) | Barrier::Unneeded => false,
+        };
+        if proposes_early
             && !cycle.info.is_isolated
             && !cycle.ready_jobs.is_empty()
             && self.round_pacer.may_propose(&cycle.ready_jobs, now)
@@ -158,6 +185,9 @@ impl Cycles {
             cycle.is_overlapped = true;
             effects.counters.overlapped_cycles += 1;
             self.propose_cycle(index, now, effects);
+        }
+        if !self.running[index].is_proposing {
+            self.running[index].start_barrier(now, effects);
         }
     }
 
@@ -170,11 +200,14 @@ impl Cycles {
         }
     }
 
-    /// Starts the admissions whose barrier has ended.
+    /// Starts the overdue read barriers, and the admissions whose barrier has ended.
     pub fn advance_cycles(&mut self, windows: &SendWindows, now: Instant, effects: &mut Effects) {
         let mut failed_ids = Vec::new();
         for cycle in &mut self.running {
             match (&cycle.barrier, &mut cycle.stage) {
+                (Barrier::Deferred { deadline }, _) if *deadline <= now => {
+                    cycle.start_barrier(now, effects)
+                }
                 (Barrier::Ended(Ok(time)), Stage::Verified(jobs)) => {
                     effects.actions.push_back(Action::Admit {
                         cycle: cycle.info,
@@ -222,6 +255,7 @@ impl Cycles {
         if let Some(mut draft) = drafts.next() {
             let cycle = &mut self.running[index];
             (draft.token.cycle, cycle.is_proposing) = (Some(cycle.info.id), true);
+            draft.token.is_barrier = matches!(cycle.barrier, Barrier::Deferred { .. });
             if !cycle.is_overlapped {
                 cycle.byte_count = cycle.byte_count.min(draft.token.work_bytes);
                 draft.token.work_bytes = draft.token.work_bytes.max(cycle.info.batch_bytes);
@@ -240,7 +274,7 @@ impl Cycles {
     ) -> Vec<Draft> {
         effects.is_round_due = true;
         if !jobs.is_empty() {
-            self.round_pacer.record_round(now);
+            self.round_pacer.record_proposal(&jobs, now);
         }
         let excess_parts = jobs.split_off_excess();
         let create_draft = |mut jobs| {
@@ -261,11 +295,30 @@ impl Cycles {
         }
     }
 
-    pub fn end_proposal(&mut self, token: ProposalToken) {
-        if let Some(index) = token.cycle.and_then(|id| self.find_index(id)) {
-            self.running[index].is_proposing = false;
-            self.remove_if_finished(index);
+    /// `admission_time` is present if the proposal was applied and can replace a barrier.
+    pub fn end_proposal(
+        &mut self,
+        token: ProposalToken,
+        admission_time: Option<Timestamp>,
+        now: Instant,
+        effects: &mut Effects,
+    ) {
+        let Some(index) = token.cycle.and_then(|id| self.find_index(id)) else { return };
+        let cycle = &mut self.running[index];
+        cycle.is_proposing = false;
+        match admission_time.filter(|_| token.is_barrier && cycle.awaits_barrier()) {
+            Some(time) => cycle.barrier = Barrier::Ended(Ok(time)),
+            None => cycle.start_barrier(now, effects),
         }
+        self.remove_if_finished(index);
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let get_deadline = |cycle: &Cycle| match cycle.barrier {
+            Barrier::Deferred { deadline } => Some(deadline),
+            _ => None,
+        };
+        self.running.iter().filter_map(get_deadline).min()
     }
 
     fn remove_if_finished(&mut self, index: usize) {

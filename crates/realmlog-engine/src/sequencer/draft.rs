@@ -81,6 +81,8 @@ pub struct ProposalToken {
     pub(super) serial: Option<Serial>,
     /// The size of the proposal, or of its cycle if that is larger.
     pub work_bytes: usize,
+    /// Whether it serves as the barrier of its cycle's admissions.
+    pub is_barrier: bool,
 }
 
 impl ProposalToken {
@@ -102,7 +104,7 @@ impl Draft {
     /// Returns a draft outside any cycle. Its `jobs` come from an earlier one, which has checked their order.
     pub fn new(jobs: ReadyJobs) -> Self {
         let work_bytes = estimate_job_bytes(&jobs.entries);
-        let token = ProposalToken { cycle: None, serial: None, work_bytes };
+        let token = ProposalToken { cycle: None, serial: None, is_barrier: false, work_bytes };
         Self { jobs, ordered_batches: Vec::new(), token }
     }
 }

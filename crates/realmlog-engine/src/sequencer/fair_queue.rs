@@ -2,6 +2,7 @@
 //! sender within a group.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 
@@ -13,7 +14,7 @@ pub(super) struct FairQueue<Sender, Item> {
     turns: Schedule<Sender, ()>,
     /// By outer group. A group spends a turn on whichever of its items is first.
     group_turns: HashMap<Sender, Schedule<Sender, ()>>,
-    groups: HashMap<Sender, Schedule<Sender, (Item, usize)>>,
+    groups: HashMap<Sender, Schedule<Sender, Item>>,
     total_bytes: usize,
 }
 
@@ -30,28 +31,54 @@ impl<Sender: Party, Item> FairQueue<Sender, Item> {
         let outer_group = group.get_group().unwrap_or(group);
         self.turns.push(outer_group, byte_count, ());
         self.group_turns.entry(outer_group).or_default().push(group, byte_count, ());
-        self.groups.entry(group).or_default().push(sender, byte_count, (item, byte_count));
+        self.groups.entry(group).or_default().push(sender, byte_count, item);
         self.total_bytes += byte_count;
     }
 
     /// Moves items to `batch` while `batch_bytes` stays within `max_bytes`. A batch of zero bytes
     /// takes any item.
     pub fn pop_batch(&mut self, max_bytes: usize, batch_bytes: &mut usize, batch: &mut Vec<Item>) {
+        self.filter_batch(max_bytes, batch_bytes, batch, Some);
+    }
+
+    /// Like [`Self::pop_batch`], but an item that `filter` consumes takes no space in the batch.
+    pub fn filter_batch(
+        &mut self,
+        max_bytes: usize,
+        batch_bytes: &mut usize,
+        batch: &mut Vec<Item>,
+        mut filter: impl FnMut(Item) -> Option<Item>,
+    ) {
         while let Some((item, byte_count)) = self.pop_within(match *batch_bytes {
             0 => usize::MAX,
             _ => max_bytes.saturating_sub(*batch_bytes),
         }) {
-            *batch_bytes += byte_count;
-            batch.push(item);
+            if let Some(item) = filter(item) {
+                *batch_bytes += byte_count;
+                batch.push(item);
+            }
         }
     }
 
-    fn pop_within(&mut self, max_bytes: usize) -> Option<(Item, usize)> {
+    /// Returns whether, with `byte_count` more bytes, `sender` and each of its groups would have at
+    /// least half the average backlog of their kind.
+    pub fn is_heavy_sender(&self, sender: Sender, byte_count: usize) -> bool {
+        let group = sender.get_group().unwrap_or(sender);
+        let outer_group = group.get_group().unwrap_or(group);
+        self.turns.is_heavy_sender(outer_group, byte_count)
+            && self
+                .group_turns
+                .get(&outer_group)
+                .is_some_and(|it| it.is_heavy_sender(group, byte_count))
+            && self.groups.get(&group).is_some_and(|it| it.is_heavy_sender(sender, byte_count))
+    }
+
+    pub fn pop_within(&mut self, max_bytes: usize) -> Option<(Item, usize)> {
         let outer_group = self.turns.peek()?.0;
         let group_turns = self.group_turns.get_mut(&outer_group)?;
         let group = group_turns.peek()?.0;
         let schedule = self.groups.get_mut(&group)?;
-        schedule.peek().filter(|(_, (_, byte_count))| *byte_count <= max_bytes)?;
+        schedule.peek().filter(|(_, byte_count, _)| *byte_count <= max_bytes)?;
         let (item, byte_count) = schedule.pop()?;
         if schedule.items.is_empty() {
             self.groups.remove(&group);
@@ -79,9 +106,10 @@ impl<Sender: Party, Item> FairQueue<Sender, Item> {
 /// ends, or now.
 struct Schedule<Sender, Item> {
     /// Keyed by virtual end time, then by arrival.
-    items: BTreeMap<(u64, u64), (Sender, Item)>,
-    /// The virtual end time of each sender's last queued item.
-    end_times: HashMap<Sender, u64>,
+    items: BTreeMap<(u64, u64), (Sender, usize, Item)>,
+    /// The virtual end time of each sender's last queued item, and the size of all its items.
+    end_times: HashMap<Sender, (u64, usize)>,
+    total_bytes: usize,
     virtual_time: u64,
     arrival_count: u64,
 }
@@ -89,29 +117,41 @@ struct Schedule<Sender, Item> {
 impl<Sender, Item> Default for Schedule<Sender, Item> {
     fn default() -> Self {
         let (items, end_times) = Default::default();
-        Self { items, end_times, virtual_time: 0, arrival_count: 0 }
+        Self { items, end_times, total_bytes: 0, virtual_time: 0, arrival_count: 0 }
     }
 }
 
 impl<Sender: Party, Item> Schedule<Sender, Item> {
     fn push(&mut self, sender: Sender, byte_count: usize, item: Item) {
-        let end_time = self.end_times.entry(sender).or_insert(self.virtual_time);
+        let (end_time, sender_bytes) =
+            self.end_times.entry(sender).or_insert((self.virtual_time, 0));
         *end_time += byte_count as u64;
-        self.items.insert((*end_time, self.arrival_count), (sender, item));
+        *sender_bytes += byte_count;
+        self.items.insert((*end_time, self.arrival_count), (sender, byte_count, item));
+        self.total_bytes += byte_count;
         self.arrival_count += 1;
     }
 
-    fn peek(&self) -> Option<&(Sender, Item)> {
+    fn is_heavy_sender(&self, sender: Sender, byte_count: usize) -> bool {
+        let sender_bytes = self.end_times.get(&sender).map_or(0, |(_, bytes)| *bytes);
+        2 * (sender_bytes + byte_count) * self.end_times.len() >= self.total_bytes
+    }
+
+    fn peek(&self) -> Option<&(Sender, usize, Item)> {
         self.items.values().next()
     }
 
-    fn pop(&mut self) -> Option<Item> {
-        let ((end_time, _), (sender, item)) = self.items.pop_first()?;
+    fn pop(&mut self) -> Option<(Item, usize)> {
+        let ((end_time, _), (sender, byte_count, item)) = self.items.pop_first()?;
         self.virtual_time = end_time;
-        if self.end_times.get(&sender) == Some(&end_time) {
-            self.end_times.remove(&sender);
+        self.total_bytes -= byte_count;
+        if let Entry::Occupied(mut entry) = self.end_times.entry(sender) {
+            entry.get_mut().1 -= byte_count;
+            if entry.get().0 == end_time {
+                entry.remove();
+            }
         }
-        Some(item)
+        Some((item, byte_count))
     }
 }
 

@@ -17,6 +17,8 @@ pub struct SequencerConfig {
     pub worker_count: usize,
     /// The time after which an event that has reached no station is answered `unknown`.
     pub request_timeout: Duration,
+    /// The rate beyond which a person's content yields to that of others. Each KiB of a body counts as one event.
+    pub person_events_per_second: u32,
 }
 
 /// The state of the node's tick.
@@ -68,6 +70,8 @@ pub enum Input<Reply, Command> {
     ProposalEnded {
         token: ProposalToken,
         apply_duration: Option<Duration>,
+        /// The time that a barrier would return, if the proposal is one and has been applied.
+        admission_time: Option<Timestamp>,
     },
     /// Follows [`Self::ProposalEnded`], once the proposal's events are answered.
     ProposalAnswered {
@@ -117,6 +121,7 @@ pub struct SequencerCounters {
     pub events_shed: usize,
     pub signed_events_queued: usize,
     pub events_isolated: usize,
+    pub events_throttled: usize,
     pub events_retried: usize,
     pub cycles: usize,
     pub overlapped_cycles: usize,

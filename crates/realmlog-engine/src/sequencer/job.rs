@@ -10,7 +10,7 @@ use super::send_windows::WindowShare;
 use super::{Lookup, Sender};
 
 /// What one event counts for, beside its body, in memory bounds and in fair shares.
-const EVENT_OVERHEAD_BYTES: usize = 1024;
+pub(super) const EVENT_OVERHEAD_BYTES: usize = 1024;
 /// The largest request. With its admissions and evidence it fits in one Raft proposal.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// A request that is one transaction cannot be divided, so it may be this large. It fits in a proposal too.

@@ -1,10 +1,12 @@
 //! The requests that wait for a cycle, in lanes of different priority.
 
 use std::mem::take;
+use std::time::Instant;
 
 use realmlog_protocol::SignedEvent;
 
 use super::fair_queue::FairQueue;
+use super::shedding::{QueueLimit, is_stale_event};
 use super::{Job, Request, Sender, Work, estimate_job_bytes};
 
 type Lane = FairQueue<Sender, Request>;
@@ -13,6 +15,12 @@ const CLIENT_LANE: usize = 0;
 const PEER_LANE: usize = 1;
 /// Events that have had their turn among the clients, and then waited for another station.
 const RESUMED_LANE: usize = 2;
+/// Each lane is first in turn. Clients are otherwise last: the other events hold a send window.
+const LANE_ORDERS: [[usize; 3]; 3] = [
+    [CLIENT_LANE, PEER_LANE, RESUMED_LANE],
+    [PEER_LANE, RESUMED_LANE, CLIENT_LANE],
+    [RESUMED_LANE, PEER_LANE, CLIENT_LANE],
+];
 
 /// The input of one cycle.
 #[derive(Default)]
@@ -43,12 +51,14 @@ pub(super) struct Lanes {
     previous_direct_count: usize,
     /// The head of the peers' lane, likewise.
     direct_requests: Vec<Request>,
-    /// They take turns to fill a cycle first, so that other organizations together get as much as
-    /// all the signers of this one.
+    /// They take turns to fill a cycle first, so that neither the other organizations together nor
+    /// the signers of this one get less than a third.
     content: [Lane; 3],
-    first_lane_index: usize,
+    order_index: usize,
     /// Requests of senders of bad signatures, which get cycles of their own.
     isolated: Lane,
+    client_limit: QueueLimit,
+    stale_jobs: Vec<Job<Work>>,
 }
 
 impl Lanes {
@@ -57,6 +67,22 @@ impl Lanes {
         self.content[CLIENT_LANE].is_empty()
             && self.content[PEER_LANE].is_empty()
             && self.direct_bytes + byte_count <= cycle_bytes
+    }
+
+    /// Returns whether a client's content of `byte_count` bytes would only time out in the queue.
+    pub fn is_full_for(&mut self, sender: Sender, byte_count: usize, now: Instant) -> bool {
+        let lane = &self.content[CLIENT_LANE];
+        let is_full = self.client_limit.is_exceeded(lane.get_total_bytes(), now)
+            && lane.is_heavy_sender(sender, byte_count);
+        if is_full {
+            self.client_limit.record_overload(now);
+        }
+        is_full
+    }
+
+    /// Returns the clients' events that [`Self::take_batch`] has left out for their age.
+    pub fn take_stale_jobs(&mut self) -> Vec<Job<Work>> {
+        take(&mut self.stale_jobs)
     }
 
     pub fn push_direct(
@@ -93,6 +119,10 @@ impl Lanes {
         !self.urgent.is_empty()
     }
 
+    pub fn has_long_queue(&self) -> bool {
+        self.client_limit.is_long_queue(self.get_content_bytes())
+    }
+
     pub fn get_content_bytes(&self) -> usize {
         self.direct_bytes + self.content.iter().map(Lane::get_total_bytes).sum::<usize>()
     }
@@ -105,22 +135,44 @@ impl Lanes {
 
     /// Takes up to `max_bytes` of requests, or a single larger one. The direct events can add as
     /// much again.
-    pub fn take_batch(&mut self, max_bytes: usize, includes_content: bool) -> Batch {
+    pub fn take_batch(&mut self, max_bytes: usize, includes_content: bool, now: Instant) -> Batch {
         let mut batch = Batch::default();
         self.urgent.pop_batch(max_bytes, &mut batch.byte_count, &mut batch.requests);
         if !includes_content {
             return batch;
         }
-        self.first_lane_index = (self.first_lane_index + 1) % self.content.len();
-        for index in (self.first_lane_index..self.content.len()).chain(0..self.first_lane_index) {
+        self.order_index = (self.order_index + 1) % LANE_ORDERS.len();
+        for index in LANE_ORDERS[self.order_index] {
             if index == CLIENT_LANE && batch.byte_count <= max_bytes {
                 batch.events = take(&mut self.direct_events);
                 batch.requests.append(&mut self.direct_requests);
                 batch.byte_count += take(&mut self.direct_bytes);
                 self.previous_direct_count = batch.events.len();
             }
-            self.content[index].pop_batch(max_bytes, &mut batch.byte_count, &mut batch.requests);
+            if index == CLIENT_LANE {
+                self.take_client_requests(max_bytes, &mut batch, now);
+            } else {
+                self.content[index].pop_batch(
+                    max_bytes,
+                    &mut batch.byte_count,
+                    &mut batch.requests,
+                );
+            }
         }
         batch
+    }
+
+    fn take_client_requests(&mut self, max_bytes: usize, batch: &mut Batch, now: Instant) {
+        let keep_if_fresh = |request: Request| {
+            if !is_stale_event(&request.jobs[0].slot, now) {
+                return Some(request);
+            }
+            self.client_limit.record_overload(now);
+            self.stale_jobs.extend(request.jobs);
+            None
+        };
+        let (lane, initial_bytes) = (&mut self.content[CLIENT_LANE], batch.byte_count);
+        lane.filter_batch(max_bytes, &mut batch.byte_count, &mut batch.requests, keep_if_fresh);
+        self.client_limit.record_service(batch.byte_count - initial_bytes, now);
     }
 }

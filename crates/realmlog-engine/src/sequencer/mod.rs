@@ -17,6 +17,7 @@ mod job;
 mod lanes;
 mod lookup;
 mod message;
+mod person_limits;
 mod repeats;
 mod requests;
 mod retries;
@@ -48,7 +49,7 @@ pub use lanes::Batch;
 pub use lookup::{EventKey, Lookup, has_precondition};
 pub use message::{Class, Message, Outbound, Response, Route};
 use realmlog_core::VerifiedEvent;
-use realmlog_protocol::OrganizationId;
+use realmlog_protocol::{OrganizationId, Outcome};
 pub use repeats::ProposalReceipts;
 pub use requests::{NewRequest, Outcomes};
 pub use retries::Retry;
@@ -57,9 +58,11 @@ pub use sender::{ClientId, Party, Sender};
 use self::cycle_pacer::{CyclePacer, Decision, Wait};
 use self::cycles::Cycles;
 use self::lanes::Lanes;
+use self::person_limits::PersonLimits;
 use self::requests::RequestTable;
 use self::retries::RetryQueue;
 use self::send_windows::SendWindows;
+use self::shedding::Saturation;
 use self::suspects::Suspects;
 
 /// How long a command waits for a cycle's proposal in a tick that may have a round.
@@ -79,7 +82,9 @@ struct Effects {
 
 pub struct Sequencer<Reply, Command> {
     requests: RequestTable<Reply>,
+    person_limits: PersonLimits,
     lanes: Lanes,
+    saturation: Saturation,
     suspects: Suspects<Sender>,
     pacer: CyclePacer,
     next_cycle: Wait,
@@ -98,7 +103,9 @@ impl<Reply, Command> Sequencer<Reply, Command> {
     pub fn new(config: &SequencerConfig, now: Instant) -> Self {
         Self {
             requests: RequestTable::new(config.max_queued_bytes),
+            person_limits: PersonLimits::new(config.person_events_per_second, now),
             lanes: Lanes::default(),
+            saturation: Saturation::default(),
             suspects: Suspects::default(),
             pacer: CyclePacer::new(config.worker_count, now),
             next_cycle: Wait::Input,
@@ -119,15 +126,18 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         match input {
             Input::Status { tick, is_leader } => self.start_due_work(tick, is_leader, now),
             Input::Request(request, reply) => self.accept_request(request, reply, now),
-            Input::Command(command) => self.waiting_commands.push(command),
-            Input::Answers(answers) => self.complete_requests(answers),
+            Input::Command(command) => {
+                self.waiting_commands.push(command);
+                self.cycles.round_pacer.has_commands = true;
+            }
+            Input::Answers(answers) => self.complete_requests(answers, now),
             Input::BadSignature(sender) => self.suspects.record_bad_signature(sender, now),
             Input::Requeue(request) => self.queue_request(request, now),
             Input::Resume(station, jobs) => effects.resumed_jobs.push((station, jobs)),
-            Input::WindowFull(station, jobs) => self.windows.hold_jobs(station, jobs, effects),
+            Input::WindowFull(station, jobs) => self.windows.hold_jobs(station, jobs, now, effects),
             Input::Retry(mut retry) => {
                 retry.jobs.iter_mut().for_each(|job| self.windows.release_share(&mut job.slot));
-                self.retries.add_retry(retry, now, effects);
+                self.retries.add_retry(retry, &mut self.windows, now, effects);
             }
             Input::BarrierEnded { cycle, result } => self.cycles.end_barrier(cycle, result, now),
             Input::Verified { cycle, unadmitted_jobs, ready_jobs } => {
@@ -142,11 +152,15 @@ impl<Reply, Command> Sequencer<Reply, Command> {
             Input::Admitted { cycle, ready_jobs } => {
                 self.cycles.end_admission(cycle, ready_jobs, now, effects)
             }
-            Input::ProposalEnded { token, apply_duration } => {
+            Input::ProposalEnded { token, apply_duration, admission_time } => {
                 if let Some(duration) = apply_duration {
-                    self.pacer.record_apply(token.work_bytes, duration);
+                    self.pacer.record_apply(
+                        token.work_bytes,
+                        duration,
+                        self.saturation.is_active(now),
+                    );
                 }
-                self.cycles.end_proposal(token);
+                self.cycles.end_proposal(token, admission_time, now, effects);
             }
             Input::ProposalAnswered { token, receipts } => {
                 self.cycles.keep_receipts(token, receipts)
@@ -160,10 +174,14 @@ impl<Reply, Command> Sequencer<Reply, Command> {
                 if response.result.is_ok() && route.class == Class::Content {
                     let byte_count = estimate_job_bytes(jobs);
                     self.windows.record_answer(route.organization, byte_count, response.latency);
+                    self.windows.record_contact(route.organization, now);
                 }
                 self.responses.push(response);
             }
             Input::ConnectEnded { organization, is_connected } => {
+                if is_connected {
+                    self.windows.record_contact(organization, now);
+                }
                 self.retries.end_connect(organization, is_connected, now)
             }
         }
@@ -178,8 +196,11 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         let start_time = if let Wait::Until(time) = self.next_cycle { Some(time) } else { None };
         [
             start_time,
+            self.cycles.get_deadline(),
+            self.person_limits.get_deadline(),
             self.cycles.repeats.get_deadline(),
             self.retries.get_deadline(),
+            self.windows.get_deadline(),
             self.command_deadline,
         ]
         .into_iter()
@@ -215,14 +236,25 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         self.requests.get_unanswered_bytes()
     }
 
+    /// Returns whether content arrives faster than cycles take it. The stages should then yield the
+    /// CPU to Raft and revocations.
+    pub fn is_saturated(&self, now: Instant) -> bool {
+        self.saturation.is_active(now)
+    }
+
     /// Ends every request, with `unknown` for the events that have no outcome. No input may follow.
     pub fn abandon_requests(&mut self) -> impl Iterator<Item = (Reply, Outcomes)> {
         take(&mut self.replies).into_iter().chain(self.requests.drain_requests())
     }
 
     fn accept_request(&mut self, request: NewRequest, reply: Reply, now: Instant) {
-        let NewRequest { sender, byte_count, is_plain_content, .. } = request;
-        let key = match self.requests.insert_request(&request, reply) {
+        let NewRequest { sender, person, byte_count, is_plain_content, .. } = request;
+        let is_client_content = matches!(sender, Sender::Client(..)) && !request.is_urgent();
+        let result = match is_client_content && self.lanes.is_full_for(sender, byte_count, now) {
+            true => Err(reply),
+            false => self.requests.insert_request(&request, reply),
+        };
+        let key = match result {
             Ok(key) => key,
             Err(reply) => {
                 self.effects.counters.events_shed += request.get_event_count();
@@ -230,10 +262,19 @@ impl<Reply, Command> Sequencer<Reply, Command> {
             }
         };
         self.effects.counters.events_queued += request.get_event_count();
+        let is_isolated = self.suspects.is_isolated(&sender, now);
+        let is_limited = !request.is_urgent() && !is_isolated;
         let jobs = request.into_jobs(key, now);
+        if is_limited
+            && let Some(person) = self.person_limits.charge_request(person, byte_count, now)
+        {
+            let request = Request { sender, jobs: jobs.collect() };
+            self.effects.counters.events_throttled += request.jobs.len();
+            return self.person_limits.hold_request(person, byte_count, request);
+        }
         if is_plain_content
+            && !is_isolated
             && self.lanes.has_direct_space(byte_count, self.pacer.get_cycle_bytes())
-            && !self.suspects.is_isolated(&sender, now)
         {
             let unwrap_event = |work| match work {
                 Work::Bare(event) => event,
@@ -251,24 +292,47 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         }
     }
 
-    fn complete_requests(&mut self, Answers(answers): Answers) {
+    fn complete_requests(&mut self, Answers(answers): Answers, now: Instant) {
         for (mut slot, outcome) in answers {
+            let is_local = !slot.has_window_share() && !matches!(outcome, Outcome::Unknown(_));
+            let arrival_time = slot.arrival_time;
             self.windows.release_share(&mut slot);
             self.cycles.undecided_events.record_answer(&slot);
-            self.replies.extend(self.requests.record_outcome(slot, outcome));
+            if let Some((reply, outcomes, share)) = self.requests.record_outcome(slot, outcome) {
+                if is_local {
+                    let start_time = share.as_ref().map_or(arrival_time, |share| share.start_time);
+                    self.person_limits.record_latency(now - start_time);
+                }
+                share.into_iter().for_each(|share| self.person_limits.release_share(share));
+                self.replies.push((reply, outcomes));
+            }
+        }
+    }
+
+    /// Queues the requests beyond their persons' limits for which the window has space.
+    fn start_excess_requests(&mut self, now: Instant) {
+        while let Some((request, share)) = self.person_limits.start_request(now) {
+            if shedding::is_stale_event(&request.jobs[0].slot, now) {
+                self.person_limits.release_share(share);
+                shedding::shed_jobs(request.jobs, now, &mut self.effects);
+            } else {
+                self.requests.attach_share(&request.jobs[0].slot, share);
+                self.queue_request(request, now);
+            }
         }
     }
 
     fn start_due_work(&mut self, tick: TickState, is_leader: bool, now: Instant) {
         self.cycles.round_pacer.record_tick(tick);
         self.cycles.repeats.evict_proposals(is_leader, now);
-        self.retries.resume_jobs(is_leader, now, &mut self.effects);
+        self.retries.resume_jobs(is_leader, &mut self.windows, now, &mut self.effects);
         self.cycles.advance_cycles(&self.windows, now, &mut self.effects);
         // Shedding frees send windows, whose waiting events can start another cycle.
         loop {
+            self.start_excess_requests(now);
             let answers = take(&mut self.effects.answers);
-            self.complete_requests(answers);
-            self.windows.resume_jobs(&mut self.effects);
+            self.complete_requests(answers, now);
+            self.windows.resume_jobs(now, &mut self.effects);
             for (station, jobs) in take(&mut self.effects.resumed_jobs) {
                 let jobs = jobs.into_iter().map(|job| job.map_item(Work::Verified)).collect();
                 self.queue_request(Request { sender: Sender::Peer(station), jobs }, now);
@@ -279,12 +343,17 @@ impl<Reply, Command> Sequencer<Reply, Command> {
                     if self.lanes.get_content_bytes() >= self.pacer.get_cycle_bytes() {
                         self.cycles.repeats.record_backlog(now);
                     }
+                    shedding::shed_jobs(self.lanes.take_stale_jobs(), now, &mut self.effects);
                     shedding::shed_stale_jobs(&mut batch, now, &mut self.effects);
                     self.cycles.start_cycle(batch, is_isolated, now, &mut self.effects);
                 }
                 Decision::Wait(wait) => break self.next_cycle = wait,
             }
         }
+        let has_backlog = self.lanes.get_content_bytes() >= self.pacer.get_cycle_bytes();
+        let backlog_duration =
+            self.saturation.record_backlog(has_backlog, self.lanes.has_long_queue(), now);
+        self.person_limits.record_load(backlog_duration, tick, now);
         if matches!(tick, TickState::Started | TickState::Unpaced) {
             self.cycles.propose_carried_jobs(now, &mut self.effects);
         }
@@ -306,6 +375,7 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         {
             self.due_commands.append(&mut self.waiting_commands);
             self.command_deadline = None;
+            self.cycles.round_pacer.has_commands = false;
             self.cycles.round_pacer.record_round(now);
         } else if tick != TickState::Closed && self.cycles.round_pacer.is_round_due() {
             self.command_deadline.get_or_insert(now + COMMAND_TIMEOUT);

@@ -4,10 +4,11 @@ use std::iter::repeat_n;
 use std::time::Instant;
 
 use realmlog_protocol::limits::MAX_TRANSACTION_OPERATIONS;
-use realmlog_protocol::{Action, Body, Outcome, Submission, reject};
+use realmlog_protocol::{Action, Body, Outcome, PersonId, Submission, reject};
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 
+use super::person_limits::ExcessShare;
 use super::{
     BatchId, Budget, Job, MAX_REQUEST_BYTES, MAX_TRANSACTION_REQUEST_BYTES, Reservation, Sender,
     Slot, Work, estimate_event_bytes, weaken_refusal,
@@ -24,6 +25,8 @@ pub type Outcomes = SmallVec<[Outcome; 1]>;
 /// A request that has not entered the queue. Build it on the thread that has decoded its events.
 pub struct NewRequest {
     pub(super) sender: Sender,
+    /// The person of the signer that `sender` names, if the node knows that signer.
+    pub(super) person: Option<PersonId>,
     items: SmallVec<[(Work, Option<Body>); 1]>,
     batch_lengths: Vec<usize>,
     pub(super) byte_count: usize,
@@ -33,13 +36,17 @@ pub struct NewRequest {
 }
 
 impl NewRequest {
-    pub fn from_submissions(sender: Sender, submissions: Vec<Submission>) -> Self {
+    pub fn from_submissions(
+        sender: Sender,
+        person: Option<PersonId>,
+        submissions: Vec<Submission>,
+    ) -> Self {
         let is_plain_content = submissions.iter().all(|Submission { event, .. }| {
             event.action.is_content() && !matches!(event.action, Action::MessageRedact(_))
         });
         let convert = |Submission { event, body }| (Work::Bare(Box::new(event)), body);
         let items = submissions.into_iter().map(convert);
-        Self { is_plain_content, ..Self::new(sender, items, Vec::new()) }
+        Self { person, is_plain_content, ..Self::new(sender, items, Vec::new()) }
     }
 
     /// `batch_lengths` may divide a peer's request into its clients' requests.
@@ -55,7 +62,15 @@ impl NewRequest {
             Work::Verified(_) | Work::Lookup(_) => false,
         });
         let byte_count = items.iter().map(|(_, body)| estimate_event_bytes(body)).sum();
-        Self { sender, items, batch_lengths, byte_count, is_urgent, is_plain_content: false }
+        Self {
+            sender,
+            person: None,
+            items,
+            batch_lengths,
+            byte_count,
+            is_urgent,
+            is_plain_content: false,
+        }
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -127,6 +142,7 @@ fn build_shutdown_outcome() -> Outcome {
 struct OpenRequest<Reply> {
     reply: Reply,
     reservation: Reservation<Sender>,
+    excess_share: Option<ExcessShare>,
     event_count: usize,
     unanswered_count: usize,
     /// Empty until the first outcome. A request of one event never uses it.
@@ -156,6 +172,7 @@ impl<Reply> RequestTable<Reply> {
         let request = OpenRequest {
             reply,
             reservation,
+            excess_share: None,
             event_count,
             unanswered_count: event_count,
             outcomes,
@@ -163,8 +180,17 @@ impl<Reply> RequestTable<Reply> {
         Ok(self.requests.insert(request) as u32)
     }
 
-    /// Returns the request's reply and outcomes if `slot` was its last.
-    pub fn record_outcome(&mut self, slot: Slot, outcome: Outcome) -> Option<(Reply, Outcomes)> {
+    /// Keeps `share` until the request of `slot` is answered.
+    pub fn attach_share(&mut self, slot: &Slot, share: ExcessShare) {
+        self.requests[slot.batch_id.request_key as usize].excess_share = Some(share);
+    }
+
+    /// Returns the request's reply, outcomes and share if `slot` was its last.
+    pub fn record_outcome(
+        &mut self,
+        slot: Slot,
+        outcome: Outcome,
+    ) -> Option<(Reply, Outcomes, Option<ExcessShare>)> {
         let outcome = if slot.is_in_doubt { weaken_refusal(outcome) } else { outcome };
         let key = slot.batch_id.request_key as usize;
         let request = &mut self.requests[key];
@@ -179,12 +205,12 @@ impl<Reply> RequestTable<Reply> {
             }
             request.take_outcomes()
         };
-        let OpenRequest { reply, reservation, .. } = self.requests.remove(key);
+        let OpenRequest { reply, reservation, excess_share, .. } = self.requests.remove(key);
         self.budgets[usize::from(slot.is_urgent)].release(reservation);
         if self.requests.is_empty() && self.requests.capacity() > MAX_IDLE_CAPACITY {
             self.requests = Slab::new();
         }
-        Some((reply, outcomes))
+        Some((reply, outcomes, excess_share))
     }
 
     pub fn get_unanswered_bytes(&self) -> usize {

@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use realmlog_core::VerifiedEvent;
 use realmlog_protocol::{OrganizationId, Rejection};
 
+use super::send_windows::SendWindows;
 use super::{Action, Budget, Effects, Job, Reservation, estimate_job_bytes};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -52,9 +53,16 @@ impl RetryQueue {
         Self { retries, connecting_keys, budget, request_timeout, retry_count: 0 }
     }
 
-    pub fn add_retry(&mut self, retry: Retry, now: Instant, effects: &mut Effects) {
+    pub fn add_retry(
+        &mut self,
+        retry: Retry,
+        windows: &mut SendWindows,
+        now: Instant,
+        effects: &mut Effects,
+    ) {
         let (organization, byte_count) = (retry.organization, estimate_job_bytes(&retry.jobs));
         let Some(reservation) = self.budget.try_reserve(organization, byte_count) else {
+            windows.record_failures(organization, &retry.jobs);
             return effects.answers.reject_jobs(retry.jobs, &retry.failure);
         };
         let delay = match retry.needs_connection {
@@ -85,13 +93,23 @@ impl RetryQueue {
     }
 
     /// Moves the due events to `effects`. Only a leader sends them again.
-    pub fn resume_jobs(&mut self, is_leader: bool, now: Instant, effects: &mut Effects) {
+    pub fn resume_jobs(
+        &mut self,
+        is_leader: bool,
+        windows: &mut SendWindows,
+        now: Instant,
+        effects: &mut Effects,
+    ) {
         while let Some(first) = self.retries.first_entry().filter(|first| first.key().0 <= now) {
             let (Retry { organization, mut jobs, failure, .. }, reservation) = first.remove();
             self.budget.release(reservation);
             let has_failed =
                 |job: &mut Job<_>| !is_leader || job.slot.get_age(now) >= self.request_timeout;
-            effects.answers.reject_jobs(jobs.extract_if(.., has_failed), &failure);
+            let failed_jobs = Vec::from_iter(jobs.extract_if(.., has_failed));
+            if is_leader {
+                windows.record_failures(organization, &failed_jobs);
+            }
+            effects.answers.reject_jobs(failed_jobs, &failure);
             effects.counters.events_retried += jobs.len();
             effects.resumed_jobs.push((organization, jobs));
         }

@@ -1,11 +1,12 @@
 //! Decides when a paced station starts a Raft round. See `journal/sequencer.md`.
 //!
 //! A round costs fsyncs on a majority whatever it holds, so on a slow disk a small one skips the
-//! tick after the previous round, unless an entry has no time to spare.
+//! tick after the previous round, unless an entry has no time to spare. On any disk, a few entries of
+//! the own clients wait for a round that other organizations' entries need.
 
 use std::time::{Duration, Instant};
 
-use super::{ReadyJobs, TickState, estimate_job_bytes};
+use super::{ReadyJobs, Sender, Slot, TickState, estimate_job_bytes};
 
 const TICKS_PER_ROUND: usize = 2;
 /// A disk is slow while the mean latency of its fsyncs exceeds this.
@@ -18,6 +19,11 @@ const FULL_ROUND_BYTES: usize = 48 << 10;
 const MAX_ADMISSION_AGE: Duration = Duration::from_millis(45);
 /// Such entries start rounds no more often than this.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(20);
+/// An own client's entry waits for no further tick at this age. It then commits no later than one
+/// that crosses a wide-area link and waits for the tick of another station.
+const MAX_OWN_ENTRY_AGE: Duration = Duration::from_millis(35);
+/// Another round for peers' entries is expected for this long after the last one.
+const PEER_ROUND_TIMEOUT: Duration = Duration::from_millis(200);
 /// Waiting for a faster barrier delays peers' entries less than the tick's timer does.
 const MAX_FAST_BARRIER_DURATION: Duration = Duration::from_millis(2);
 /// One stalled barrier or fsync counts for no more than this.
@@ -27,12 +33,23 @@ fn add_sample(mean: &mut Duration, sample: Duration) {
     *mean = (*mean * 15 + sample.min(MAX_SAMPLE)) / 16;
 }
 
+fn list_slots(jobs: &ReadyJobs) -> impl Iterator<Item = &Slot> {
+    jobs.entries.iter().map(|job| &job.slot).chain(jobs.lookups.iter().map(|job| &job.slot))
+}
+
+fn is_from_peer(slot: &Slot) -> bool {
+    matches!(slot.get_sender(), Sender::Peer(_))
+}
+
 #[derive(Default)]
 pub(super) struct RoundPacer {
+    /// Whether commands wait for a round, which then delays no entry.
+    pub has_commands: bool,
     is_paced: bool,
     /// The ticks that must start before the next small round.
     remaining_tick_count: usize,
     last_round_time: Option<Instant>,
+    last_peer_round_time: Option<Instant>,
     mean_barrier_duration: Duration,
     mean_sync_latency: Duration,
     slow_disk_end_time: Option<Instant>,
@@ -49,9 +66,36 @@ impl RoundPacer {
     }
 
     pub fn record_round(&mut self, now: Instant) {
-        let skips_tick = self.is_paced && self.slow_disk_end_time.is_some_and(|time| now < time);
+        let skips_tick = self.is_paced && self.is_disk_slow(now);
         self.remaining_tick_count = if skips_tick { TICKS_PER_ROUND } else { 0 };
         self.last_round_time = Some(now);
+    }
+
+    /// Like [`Self::record_round`], for a round that orders `jobs`.
+    pub fn record_proposal(&mut self, jobs: &ReadyJobs, now: Instant) {
+        self.record_round(now);
+        if list_slots(jobs).any(is_from_peer) {
+            self.last_peer_round_time = Some(now);
+        }
+    }
+
+    /// Returns whether `jobs` can wait to share a round with the next entries of a peer.
+    fn awaits_peer_round(&self, jobs: &ReadyJobs, now: Instant) -> bool {
+        self.is_paced
+            && !self.has_commands
+            && self.last_peer_round_time.is_some_and(|time| now - time < PEER_ROUND_TIMEOUT)
+            && list_slots(jobs)
+                .all(|slot| !is_from_peer(slot) && slot.get_age(now) < MAX_OWN_ENTRY_AGE)
+    }
+
+    fn is_disk_slow(&self, now: Instant) -> bool {
+        self.slow_disk_end_time.is_some_and(|time| now < time)
+    }
+
+    /// Returns whether the round of a cycle of `byte_count` bytes may replace its read barrier. That
+    /// saves two messages and a socket write to each peer, and delays the admissions by the round.
+    pub fn may_replace_barrier(&self, byte_count: usize, now: Instant) -> bool {
+        self.is_paced && byte_count < FULL_ROUND_BYTES && !self.is_disk_slow(now)
     }
 
     /// Returns whether a round may start however little it holds.
@@ -60,7 +104,7 @@ impl RoundPacer {
     }
 
     pub fn may_propose(&self, jobs: &ReadyJobs, now: Instant) -> bool {
-        self.is_round_due()
+        (self.is_round_due() && !self.awaits_peer_round(jobs, now))
             || (jobs.max_admission_age >= MAX_ADMISSION_AGE
                 && self.last_round_time.is_none_or(|time| now - time >= MIN_ROUND_INTERVAL))
             || jobs.entries.iter().any(|job| job.slot.is_urgent())

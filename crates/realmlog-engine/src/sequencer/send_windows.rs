@@ -2,9 +2,10 @@
 //!
 //! A station sees a whole organization as one sender. If the backlog of busy signers waited there,
 //! every other signer of their organization would wait behind it. It waits here instead, in a
-//! queue that is fair per signer, and is admitted only when it leaves.
+//! queue that is fair per signer, and is admitted only when it leaves. After an outage of the
+//! station, a [`SendBacklog`] also limits the rate.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use realmlog_core::VerifiedEvent;
@@ -15,6 +16,7 @@ use super::fair_queue::FairQueue;
 use super::{
     Budget, Effects, Job, Reservation, Sender, Slot, estimate_event_bytes, estimate_job_bytes,
 };
+use crate::backlog::SendBacklog;
 
 /// About 3,300 events of 256 bytes: 50,000 events/s over a round trip of 60 ms.
 const MAX_WINDOW_BYTES: usize = 4 << 20;
@@ -41,11 +43,17 @@ struct Window {
     base_latency: Duration,
     in_flight_bytes: usize,
     waiting: FairQueue<Sender, WaitingJobs>,
+    backlog: SendBacklog,
 }
 
 impl Window {
     fn is_full(&self) -> bool {
         self.in_flight_bytes >= self.limit_bytes
+    }
+
+    /// Returns whether new events must pass through `waiting`.
+    fn is_congested(&self) -> bool {
+        self.is_full() || !self.waiting.is_empty() || self.backlog.is_draining()
     }
 
     fn assign_shares<Stage>(&mut self, window_index: usize, jobs: &mut [Job<Stage>]) {
@@ -63,7 +71,7 @@ impl Window {
 pub(super) struct SendWindows {
     windows: Vec<Window>,
     window_indexes: HashMap<OrganizationId, usize>,
-    /// Includes every window that is full or has waiting events.
+    /// Includes every congested window.
     congested_indexes: Vec<usize>,
     budget: Budget<(OrganizationId, Sender)>,
 }
@@ -74,7 +82,11 @@ impl SendWindows {
         Self { windows, window_indexes, congested_indexes, budget: Budget::new(max_waiting_bytes) }
     }
 
-    fn update_window(&mut self, station: OrganizationId, update: impl FnOnce(&mut Window, usize)) {
+    fn update_window<T>(
+        &mut self,
+        station: OrganizationId,
+        update: impl FnOnce(&mut Window, usize) -> T,
+    ) -> T {
         let index = *self.window_indexes.entry(station).or_insert_with(|| {
             self.windows.push(Window {
                 station,
@@ -82,15 +94,16 @@ impl SendWindows {
                 base_latency: Duration::MAX,
                 in_flight_bytes: 0,
                 waiting: FairQueue::default(),
+                backlog: SendBacklog::default(),
             });
             self.windows.len() - 1
         });
         let window = &mut self.windows[index];
-        update(window, index);
-        let is_congested = window.is_full() || !window.waiting.is_empty();
-        if is_congested && !self.congested_indexes.contains(&index) {
+        let result = update(window, index);
+        if window.is_congested() && !self.congested_indexes.contains(&index) {
             self.congested_indexes.push(index);
         }
+        result
     }
 
     pub fn list_full_stations(&self) -> Vec<OrganizationId> {
@@ -120,11 +133,39 @@ impl SendWindows {
         });
     }
 
+    /// Counts `jobs`, which have not reached `station` in time, as its backlog.
+    pub fn record_failures<Stage>(&mut self, station: OrganizationId, jobs: &[Job<Stage>]) {
+        let Some(first) = jobs.first() else { return };
+        self.update_window(station, |window, _| {
+            let byte_count = estimate_job_bytes(jobs);
+            window.backlog.record_failure(first.slot.arrival_time, jobs.len(), byte_count)
+        });
+    }
+
+    /// Starts to release the backlog of `station`, which has connected or answered.
+    pub fn record_contact(&mut self, station: OrganizationId, now: Instant) {
+        let window = self.window_indexes.get(&station).map(|index| &self.windows[*index]);
+        if window.is_some_and(|window| window.backlog.is_growing()) {
+            let total_count = self.windows.iter().map(|it| it.backlog.get_event_count()).sum();
+            self.update_window(station, |window, _| {
+                window.backlog.start_draining(total_count, rand::random(), now)
+            });
+        }
+    }
+
+    /// Returns when the rate of a backlog next allows a waiting event to leave.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let windows = self.congested_indexes.iter().map(|index| &self.windows[*index]);
+        let windows = windows.filter(|window| !window.is_full() && !window.waiting.is_empty());
+        windows.filter_map(|window| window.backlog.get_send_time()).min()
+    }
+
     /// Keeps `jobs` until the window of `station` has space, or answers them `overloaded`.
     pub fn hold_jobs(
         &mut self,
         station: OrganizationId,
         jobs: Vec<Job<VerifiedEvent>>,
+        now: Instant,
         effects: &mut Effects,
     ) {
         let mut remaining_jobs = jobs.into_iter().peekable();
@@ -132,29 +173,45 @@ impl SendWindows {
             let take_job = || remaining_jobs.next_if(|job| job.slot.sender == sender);
             let jobs = Vec::from_iter(std::iter::from_fn(take_job));
             let byte_count = estimate_job_bytes(&jobs);
-            if let Some(reservation) = self.budget.try_reserve((station, sender), byte_count) {
+            let can_send_soon = self.update_window(station, |window, _| {
+                window.backlog.can_send_soon(window.waiting.get_total_bytes(), now)
+            });
+            if can_send_soon
+                && let Some(reservation) = self.budget.try_reserve((station, sender), byte_count)
+            {
                 self.update_window(station, |window, _| {
                     window.waiting.push(sender, byte_count, WaitingJobs { jobs, reservation })
                 });
                 continue;
             }
             effects.counters.events_shed += jobs.len();
-            let rejection = reject!(
-                Overloaded,
-                "too many events of this signer wait for organization {station}"
-            );
+            let rejection = match can_send_soon {
+                true => reject!(
+                    Overloaded,
+                    "too many events of this signer wait for organization {station}"
+                ),
+                false => reject!(
+                    Overloaded,
+                    "organization {station} was unreachable, and its backlog leaves at a limited rate"
+                ),
+            };
             effects.answers.reject_jobs(jobs, &rejection);
         }
     }
 
     /// Moves the waiting events for which their window has space to `effects`, each with a share.
-    pub fn resume_jobs(&mut self, effects: &mut Effects) {
+    pub fn resume_jobs(&mut self, now: Instant, effects: &mut Effects) {
         self.congested_indexes.retain(|&index| {
             let window = &mut self.windows[index];
-            while !window.is_full() && !window.waiting.is_empty() {
-                let (mut batch, mut jobs) = (Vec::new(), Vec::new());
+            window.backlog.expire(now);
+            while !window.is_full()
+                && !window.waiting.is_empty()
+                && let allowance @ 1.. = window.backlog.compute_allowance(now)
+            {
+                let (mut batch, mut jobs, mut byte_count) = (Vec::new(), Vec::new(), 0);
                 let max_bytes = MIN_CYCLE_BYTES.min(window.limit_bytes - window.in_flight_bytes);
-                window.waiting.pop_batch(max_bytes, &mut 0, &mut batch);
+                window.waiting.pop_batch(max_bytes.min(allowance), &mut byte_count, &mut batch);
+                window.backlog.charge_bytes(byte_count, now);
                 for waiting in batch {
                     self.budget.release(waiting.reservation);
                     jobs.extend(waiting.jobs);
@@ -162,7 +219,7 @@ impl SendWindows {
                 window.assign_shares(index, &mut jobs);
                 effects.resumed_jobs.push((window.station, jobs));
             }
-            window.is_full()
+            window.is_congested()
         });
     }
 }

@@ -1,6 +1,6 @@
 //! Sends each peer the evidence that it has not been offered.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use realmlog_engine::publisher::{Audience, EvidencePushes, EvidenceUse, Urgency};
 use realmlog_protocol::{EvidenceId, OrganizationId, RealmId};
@@ -9,7 +9,17 @@ use realmlog_transport::{Link, Priority, UNTIL_NEXT_TICK};
 use crate::context::Context;
 use crate::wire::{STREAM_CHANNEL, write_evidence_message};
 
+/// A session closes up to 7.5 s after its link has failed.
+const FAILURE_DETECTION_DELAY: Duration = Duration::from_secs(8);
+
 impl Context {
+    /// Notes that `organization` has missed the pushes since its session closed at `close_time`.
+    pub fn withdraw_evidence_offers(&self, organization: &OrganizationId, close_time: Instant) {
+        let Some(peer_index) = self.topology.find_peer_index(organization) else { return };
+        let start_time = close_time.checked_sub(FAILURE_DETECTION_DELAY).unwrap_or(close_time);
+        self.evidence_source.offers.lock().withdraw_offers(peer_index, start_time);
+    }
+
     /// Pushes the evidence of each use to every organization of its realm that lacks it.
     pub fn push_evidence_for_realms(&self, uses: &[(RealmId, [EvidenceId; 3])]) {
         let audiences = self.topology.find_shared_audiences(uses.iter().map(|(realm, _)| realm));
@@ -22,16 +32,21 @@ impl Context {
         };
         // Held until the messages are queued, so that a concurrent caller's events cannot pass them.
         let mut offers = self.evidence_source.offers.lock();
-        self.send_pushes(
-            offers.offer_uses(uses, is_station_reachable, |id| self.read_evidence(id)),
-        );
+        let read_object = |id: &_| self.read_evidence(id);
+        self.send_pushes(offers.offer_uses(
+            uses,
+            is_station_reachable,
+            read_object,
+            Instant::now(),
+        ));
     }
 
     /// Pushes what `organization` has not been offered of the closures of `ids`.
     pub fn push_evidence(&self, organization: OrganizationId, ids: &[EvidenceId]) {
         let Some(peer_index) = self.register_peer(organization) else { return };
         let mut offers = self.evidence_source.offers.lock();
-        self.send_pushes(offers.offer_to_peer(ids, peer_index, |id| self.read_evidence(id)));
+        let read_object = |id: &_| self.read_evidence(id);
+        self.send_pushes(offers.offer_to_peer(ids, peer_index, read_object, Instant::now()));
     }
 
     fn send_pushes(&self, mut pushes: EvidencePushes) {

@@ -347,3 +347,34 @@ fn message_that_is_stored_late_expires_by_its_commit_and_the_start_of_retention(
     mirror.reopen().unwrap();
     assert!(old_posts.iter().all(|post| mirror.read_body(post) == BodyStatus::Gone));
 }
+
+#[test]
+fn expired_body_that_awaits_its_erasure_is_no_damage_before_readers_know_the_cutoff() {
+    const PERIOD_MS: u64 = 60_000;
+    static CLOCK_READ_COUNT: AtomicU64 = AtomicU64::new(0);
+    let mut fixture = Fixture::new();
+    let post = fixture.commit_action(Action::MessagePost, "expired post");
+    // Reads consult the erasure queue only in a realm with a redaction.
+    let other_post = fixture.commit_action(Action::MessagePost, "redacted post");
+    let message =
+        MessageReference { author: fixture.owner.get_identity(), post: other_post.event_id };
+    fixture.commit_action(Action::MessageRedact(message), "");
+    let mut mirror = fixture.create_mirror(|options| options.maintenance_interval = SHORT_INTERVAL);
+    let suspension = mirror.suspend_erasure();
+    fixture.synchronize(&mirror, true);
+    let time_ms = fixture.realm.time + 2 * PERIOD_MS;
+    mirror.set_retention_policy(RetentionPolicy::from_period(Duration::from_millis(PERIOD_MS)));
+    mirror.set_retention_clock(Box::new(move || {
+        CLOCK_READ_COUNT.fetch_add(1, Ordering::SeqCst);
+        Some(time_ms..=time_ms)
+    }));
+    wait_until("a pass has queued the body", || CLOCK_READ_COUNT.load(Ordering::SeqCst) >= 10);
+    mirror.write_checkpoint("");
+
+    mirror.options.maintenance_interval = Duration::from_secs(3_600);
+    mirror.reopen().unwrap();
+    drop(suspension);
+
+    assert_eq!(mirror.read_body(&post).get_present(), None);
+    assert_eq!(mirror.get_mirror_damage().first_error, None);
+}

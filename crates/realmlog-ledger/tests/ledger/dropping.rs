@@ -306,7 +306,7 @@ fn redaction_erases_a_late_body_that_is_stored_after_dropped_history() {
     mirror.reopen().unwrap();
     // Meanwhile the first span is sealed. The recent commit keeps the second one from being released.
     std::thread::sleep(Duration::from_secs(1));
-    fixture.realm.time += 3 * BASIS_WINDOW_MILLISECONDS;
+    fixture.realm.time = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     fixture.commit_posts(1, 1);
     fixture.synchronize(&mirror, true);
     let body = post.body.get_present().unwrap().clone();

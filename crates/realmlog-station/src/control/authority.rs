@@ -32,6 +32,13 @@ impl Node {
         Ok(self.wait_until_operational(barrier).await?.time_ms)
     }
 
+    /// Returns what [`Self::wait_for_control_realm`] would, for a caller that has made a proposal and
+    /// has seen it applied at `station_time`. Returns `None` if the caller needs that barrier.
+    pub fn compute_admission_time(&self, station_time: Timestamp) -> Option<Timestamp> {
+        self.read_state().check_operational().ok()?;
+        Some(self.consensus.compute_agreed_time()?.max(station_time))
+    }
+
     async fn wait_until_operational(
         &self,
         barrier: impl Future<Output = Result<ReadBarrier, ConsensusError>>,

@@ -375,6 +375,19 @@ impl Node {
         })
     }
 
+    /// Lists the withdrawn organizations of this one's open realms that `report` does not name.
+    pub fn list_omitted_partners(&self, report: &RevocationReport) -> Vec<OrganizationId> {
+        let partners = self.peers.get().map(|peers| peers.list_partner_organizations());
+        let mut partners = partners.unwrap_or_default();
+        partners.retain(|partner| {
+            self.transport.directory().is_peer_withdrawn(partner)
+                && !report.stored.contains(partner)
+                && !report.unreachable.contains(partner)
+                && self.shares_realm_with(partner)
+        });
+        partners
+    }
+
     /// Returns the partners and the contacted stations, or every other organization while this node
     /// may have lost a realm.
     fn list_possible_partners(&self) -> Result<BTreeSet<OrganizationId>, Rejection> {
@@ -385,10 +398,12 @@ impl Node {
         for record in &records {
             partners.extend(self.is_station_contacted(record.id)?.then_some(record.id));
         }
-        // The list keeps former partners, and one that is withdrawn can never answer.
+        // The list keeps former partners, and one that is withdrawn can never answer. While it is
+        // in an open realm, only the operator can give it up.
+        let is_denied = |id| self.peers.get().is_some_and(|peers| peers.is_station_denied(&id));
         partners.retain(|partner| {
             !self.transport.directory().is_peer_withdrawn(partner)
-                || self.shares_realm_with(partner)
+                || (self.shares_realm_with(partner) && !is_denied(*partner))
         });
         if !has_all_realms {
             partners.extend(records.iter().map(|record| record.id));

@@ -223,18 +223,11 @@ impl Machine {
         {
             self.check_recovery_allows_release(realm)?;
             if self.ledger.has_current_organization(&realm, &self.organization) {
-                self.await_mirror(&head);
+                self.read_gate.record_release(&head);
             }
             self.drop_governed_copy(batch, head)?;
         }
         Ok(())
-    }
-
-    /// Keeps lists of realms incomplete until the mirror has `head`, which is about to be deleted.
-    pub(super) fn await_mirror(&self, head: &RealmHead) {
-        let releases = &mut *self.shared.releases.lock();
-        releases.count += 1;
-        releases.awaited_commit_counts.insert(head.realm, head.number + 1);
     }
 
     /// Does nothing once the import has passed the tenure that the station had released.

@@ -58,12 +58,13 @@ pub(crate) use revoked_persons::{AddressKey, build_restoration, is_person_revoke
 pub(crate) use signed_checkpoint::SignedCheckpoint;
 pub(crate) use state::{Recovery, RecoveryProgress, SharedState, StationState, compute_rank};
 pub(crate) use successions::{
-    ScheduledSuccession, SuccessionUpdate, list_late_transfers, read_late_transfers,
-    read_scheduled_generation, read_succession_headers,
+    ScheduledSuccession, SuccessionUpdate, has_succession_after, list_late_transfers,
+    read_late_transfers, read_scheduled_generation, read_succession_headers,
 };
 
 use crate::counters::Counters;
 use crate::generations::HeadLog;
+use crate::read_gate::ReadGate;
 use crate::workers::Workers;
 
 /// Larger proposals take over 1 ms to apply, and leave the async threads.
@@ -118,6 +119,7 @@ pub(crate) struct Machine {
     organization: OrganizationId,
     ledger: Arc<Ledger>,
     head_log: Arc<HeadLog>,
+    read_gate: Arc<ReadGate>,
     shared: Arc<SharedState>,
     counters: Arc<Counters>,
     worker: Workers,
@@ -132,6 +134,7 @@ impl Machine {
     pub fn open(
         ledger: Arc<Ledger>,
         head_log: Arc<HeadLog>,
+        read_gate: Arc<ReadGate>,
         shared: Arc<SharedState>,
         counters: Arc<Counters>,
         helpers: Option<Workers>,
@@ -142,6 +145,7 @@ impl Machine {
             organization,
             ledger,
             head_log,
+            read_gate,
             shared,
             counters,
             worker: Workers::new("station-apply", 1),
@@ -204,6 +208,7 @@ impl Machine {
     fn load_required_evidence(&self, ids: &[EvidenceId]) -> Result<(), Failure> {
         self.require_evidence(ids)?;
         let uncached_ids = self.ledger.get_evidence_cache().list_missing(ids);
+        self.ledger.preload_evidence(&uncached_ids);
         let mut uncached_ids = uncached_ids.iter().filter(|id| **id != EvidenceId::ZERO);
         Ok(uncached_ids.try_for_each(|id| self.load_evidence(id))?)
     }
@@ -402,11 +407,17 @@ impl StateMachine for Machine {
         proposals: Vec<CommittedProposal<Self::Context>>,
     ) -> Result<Vec<Self::Output>, StateMachineError> {
         let byte_count: usize = proposals.iter().map(|proposal| proposal.payload.len()).sum();
-        let (machine, is_long) = (self.clone(), byte_count > MAX_INLINE_BYTES);
+        // Only a leader measures its load.
+        let max_inline_bytes = match proposals.iter().any(|proposal| proposal.context.is_some()) {
+            true => self.shared.scale_inline_limit(MAX_INLINE_BYTES),
+            false => MAX_INLINE_BYTES,
+        };
+        let (machine, is_long) = (self.clone(), byte_count > max_inline_bytes);
         self.worker.run_job(is_long, move || machine.apply_proposals(proposals, is_long)).await
     }
 
     fn begin_checkpoint(&mut self, metadata: Bytes) -> Result<CheckpointJob, StateMachineError> {
+        self.read_gate.save_releases()?;
         let blob = encode(&(metadata, &*self.shared.state.read()));
         let checkpoint = self.ledger.begin_checkpoint(blob.into());
         Ok(Box::new(|| checkpoint.write().map_err(convert_storage_error)))
@@ -442,18 +453,13 @@ impl StateMachine for Machine {
     }
 
     fn install_snapshot(&mut self, directory: &Path) -> Result<(), StateMachineError> {
-        self.check_snapshot(directory)?;
-        let mut heads = self.ledger.list_heads();
+        for head in self.check_snapshot(directory)? {
+            self.read_gate.record_release(&head);
+        }
+        self.read_gate.save_releases()?;
         self.ledger.install_checkpoint(directory).map_err(convert_storage_error)?;
         self.corruption = None;
-        self.load_state()?;
-        // The snapshot covers their release.
-        heads.retain(|head| {
-            self.ledger.get_head(&head.realm).is_none()
-                && self.shared.state.read().incomplete_realms.contains_key(&head.realm)
-        });
-        heads.iter().for_each(|head| self.await_mirror(head));
-        Ok(())
+        self.load_state()
     }
 
     fn move_state(&mut self, output_directory: &Path) -> Result<(), StateMachineError> {

@@ -12,8 +12,12 @@ use super::{Machine, RecordKey, StationState, convert_storage_error};
 
 impl Machine {
     /// Fails unless the snapshot in `directory` opens and holds the head of each realm of this ledger.
-    /// It can lack one only if an undetected rollback has forked the station.
-    pub(super) fn check_snapshot(&self, directory: &Path) -> Result<(), StateMachineError> {
+    /// It can lack one only if an undetected rollback has forked the station. Returns the heads of the
+    /// realms with a member here whose release it covers.
+    pub(super) fn check_snapshot(
+        &self,
+        directory: &Path,
+    ) -> Result<Vec<RealmHead>, StateMachineError> {
         let snapshot = Ledger::open_export(directory).map_err(convert_storage_error)?;
         let blob = snapshot.get_checkpoint_blob().map_err(convert_storage_error)?;
         let (_, state) = decode::<(Bytes, StationState)>(&blob.unwrap_or_default())
@@ -25,15 +29,21 @@ impl Machine {
         {
             return report_loss(format!("commit {} of the control realm", header.number));
         }
-        for head in self.ledger.list_heads() {
+        let mut heads = self.ledger.list_heads();
+        for head in &heads {
             // Such a realm has been released after a transfer, and may be partly imported again.
             if !state.incomplete_realms.contains_key(&head.realm)
-                && lacks_commit(has_realm_commit(&snapshot, &head))?
+                && lacks_commit(has_realm_commit(&snapshot, head))?
             {
                 return report_loss(format!("commit {} of realm {}", head.number, head.realm));
             }
         }
-        Ok(())
+        heads.retain(|RealmHead { realm, .. }| {
+            snapshot.get_head(realm).is_none()
+                && self.ledger.has_current_organization(realm, &self.organization)
+                && !self.ledger.has_incoming_copy(realm)
+        });
+        Ok(heads)
     }
 }
 

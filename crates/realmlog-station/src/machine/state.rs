@@ -1,11 +1,11 @@
 //! The replicated state that lives outside the ledger's realms. A checkpoint holds it whole.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use realmlog_core::{ControlState, RealmState, VerifiedCheckpoint};
 use realmlog_ledger::{Ledger, LedgerError};
 use realmlog_protocol::{
@@ -298,16 +298,8 @@ pub(crate) struct SharedState {
     pub state: RwLock<StationState>,
     pub revocation_count: watch::Sender<u64>,
     pub mode: watch::Sender<Mode>,
-    pub releases: Mutex<Releases>,
-}
-
-/// The realms that this process has deleted from its governed ledger after a transfer. The leader's
-/// mirror has them by then, but a follower's may not.
-#[derive(Default)]
-pub(crate) struct Releases {
-    pub count: u64,
-    /// The commit count of each that has a member here, until the mirror reaches it.
-    pub awaited_commit_counts: BTreeMap<RealmId, u64>,
+    /// The sequencer's driver sets it. It selects threads, and no state depends on it.
+    pub is_event_loop_busy: AtomicBool,
 }
 
 /// The rarely changing part of [`StationState`] to which background tasks react.
@@ -333,8 +325,13 @@ impl SharedState {
             state: RwLock::new(StationState::new(organization)),
             revocation_count: watch::Sender::default(),
             mode: watch::Sender::default(),
-            releases: Mutex::default(),
+            is_event_loop_busy: AtomicBool::new(false),
         }
+    }
+
+    /// Returns the size of the largest job for the event loop, which is `limit` unless that is busy.
+    pub fn scale_inline_limit(&self, limit: usize) -> usize {
+        if self.is_event_loop_busy.load(Ordering::Relaxed) { limit / 8 } else { limit }
     }
 
     pub(super) fn publish_changes(&self) {

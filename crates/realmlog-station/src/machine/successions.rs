@@ -9,6 +9,7 @@ use super::{Machine, RealmMark, RecordKey, StationState, read_last_recovery};
 use crate::generations::HeadLog;
 
 const SCHEDULE_METADATA_NAME: &str = "scheduled_succession";
+const LAST_NUMBER_METADATA_NAME: &str = "last_succession";
 const LATE_TRANSFERS_METADATA_NAME: &str = "late_transfers";
 const MAX_LATE_TRANSFERS_PER_REALM: usize = 8;
 
@@ -50,6 +51,13 @@ pub(crate) fn read_scheduled_generation(governed: &Ledger, realm: &RealmId) -> O
         decode(&governed.get_realm_metadata(realm, SCHEDULE_METADATA_NAME)?).ok()?;
     let commit_count = governed.get_head(realm)?.number + 1;
     scheduled.select_generation(commit_count, governed.get_generation(realm))
+}
+
+/// Returns whether the `governed` log of `realm` has a succession after commit `number`.
+pub(crate) fn has_succession_after(governed: &Ledger, realm: &RealmId, number: u64) -> bool {
+    governed.get_generation(realm).is_some()
+        && (governed.get_realm_metadata(realm, LAST_NUMBER_METADATA_NAME))
+            .is_some_and(|value| decode::<u64>(&value).is_ok_and(|last| last > number))
 }
 
 /// Reads the headers of the successions that this station has made in `realm`, oldest first.
@@ -190,6 +198,11 @@ impl Machine {
     ) -> Result<(), LedgerError> {
         let CommitHeader { realm, number, .. } = *header;
         self.put_generations(batch, vec![(realm, generation)])?;
+        batch.set_realm_metadata(
+            &realm,
+            LAST_NUMBER_METADATA_NAME,
+            Some(encode(&number).into()),
+        )?;
         let station = self.ledger.find_station_at(&realm, number);
         let mut headers = read_succession_headers(&self.ledger, realm)?;
         if station != Some(self.organization) || headers.contains(header) {

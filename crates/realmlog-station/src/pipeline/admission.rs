@@ -15,6 +15,7 @@ use super::Input;
 use super::forwarding::encode_message;
 use super::stage_output::{StageOutput, Step};
 use super::verification::verify_remaining_events;
+use crate::control::SuccessorCheck;
 use crate::errors::convert_check_error;
 use crate::keys::MAX_SIGNATURE_LEAVES;
 use crate::node::Node;
@@ -36,7 +37,9 @@ pub(super) fn admit_jobs(
         output.answers.reject_jobs(jobs.verified_events, &failure);
         return ready_jobs;
     }
-    let routed_jobs = route_events(node, jobs.verified_events, full_stations, output);
+    let mut successor_check = SuccessorCheck::new(node);
+    let routed_jobs =
+        route_events(node, jobs.verified_events, full_stations, &mut successor_check, output);
     if routed_jobs.is_empty() {
         return ready_jobs;
     }
@@ -52,6 +55,7 @@ pub(super) fn admit_jobs(
     let check_grants = |(route, job): &Routed<VerifiedEvent>| {
         (route.class != Class::Relay).then(|| {
             state.control.check_bundle(job.item.get_bundle(), time)?;
+            successor_check.check_event(&job.item)?;
             if job.body.is_none() {
                 job.item.get_event().check_body(None)?;
             }
@@ -158,6 +162,7 @@ fn route_events(
     node: &Node,
     jobs: Vec<Job<VerifiedEvent>>,
     full_stations: &[OrganizationId],
+    successor_check: &mut SuccessorCheck<'_>,
     output: &mut StageOutput,
 ) -> Vec<Routed<VerifiedEvent>> {
     let mut jobs_by_route = BTreeMap::<Route, Vec<_>>::new();
@@ -180,6 +185,10 @@ fn route_events(
                     ),
                 ),
             }
+            continue;
+        }
+        if let Err(rejection) = successor_check.check_new_event(&job.item) {
+            output.answers.refuse_copy(job.slot, rejection);
             continue;
         }
         let realm = event.get_target_realm(job.item.get_event_id());

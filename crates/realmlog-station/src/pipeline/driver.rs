@@ -18,6 +18,7 @@ use realmlog_protocol::Outcome;
 use realmlog_transport::TickHold;
 use tokio::time::{Sleep, sleep_until};
 
+use super::event_loop_load::{EventLoopLoad, read_thread_cpu_time};
 use super::ordering::{self, Ordering};
 use super::redaction_rules::MessageRegistry;
 use super::stage_output::{StageOutput, Step};
@@ -44,21 +45,6 @@ enum Executor {
     Auxiliary,
 }
 
-impl Executor {
-    /// The later stages of a cycle go first, because their events have waited longest.
-    fn select_by_size(byte_count: usize) -> Self {
-        if byte_count > MAX_INLINE_BYTES { Self::Worker(JobOrder::Ahead) } else { Self::Inline }
-    }
-
-    fn select_for_cycle(cycle: CycleInfo, order: JobOrder) -> Self {
-        match cycle.batch_bytes {
-            _ if cycle.is_isolated => Self::Auxiliary,
-            0..=MAX_INLINE_BYTES => Self::Inline,
-            _ => Self::Worker(order),
-        }
-    }
-}
-
 struct Driver {
     node: Arc<Node>,
     sequencer: Sequencer<Reply, DeferredCommand>,
@@ -73,6 +59,7 @@ struct Driver {
     next_tick: Option<BoxFuture<'static, TickHold>>,
     has_unpolled_future: bool,
     has_forwarded: bool,
+    event_loop_load: EventLoopLoad,
 }
 
 /// Runs until the task is aborted, which answers every request `unknown`.
@@ -89,6 +76,7 @@ pub(crate) fn run_sequencer(node: Arc<Node>) -> impl Future<Output = ()> {
         next_tick: None,
         has_unpolled_future: false,
         has_forwarded: false,
+        event_loop_load: EventLoopLoad::new(read_clock(), read_thread_cpu_time()),
     };
     async move {
         let mut timer = pin!(None);
@@ -106,6 +94,7 @@ fn create_sequencer(Node { config, .. }: &Node) -> Sequencer<Reply, DeferredComm
         max_queued_bytes: config.max_queued_bytes,
         worker_count: config.get_worker_count(),
         request_timeout: config.request_timeout,
+        person_events_per_second: config.person_events_per_second,
     };
     Sequencer::new(&config, read_clock())
 }
@@ -122,6 +111,7 @@ impl Driver {
         self.next_tick.take_if(|_| is_new_tick);
         self.node.inbox.swap_inputs(&mut self.inputs, context.waker());
         let now = read_clock();
+        self.review_load(now);
         self.inputs.drain(..).for_each(|input| self.sequencer.handle_input(input, now));
         self.inputs.shrink_to(MAX_RETAINED_INPUTS);
         self.has_unpolled_future = true;
@@ -151,6 +141,14 @@ impl Driver {
         } else if has_forwarded || has_queued_frames {
             ticker.flush_late_output();
         }
+    }
+
+    /// Without pacing, a cycle grows with the load and so reaches the workers by its size.
+    fn review_load(&mut self, now: Instant) {
+        let is_busy = self.event_loop_load.review_load(now, read_thread_cpu_time)
+            && self.node.config.core_count > 1
+            && self.node.transport.ticker().is_paced();
+        self.node.shared_state.is_event_loop_busy.store(is_busy, Relaxed);
     }
 
     fn schedule_wakeup(&mut self, mut timer: Pin<&mut Option<Sleep>>, context: &mut Context<'_>) {
@@ -197,8 +195,8 @@ impl Driver {
                 self.run_step(Step::Input(Input::SyncLatency(
                     self.node.disk.get_recent_sync_latency(),
                 )));
-                self.run_step(Step::Input(decision.describe_end()));
-                let executor = Executor::select_by_size(decision.token.work_bytes);
+                self.run_step(Step::Input(decision.describe_end(&self.node)));
+                let executor = self.select_by_size(decision.token.work_bytes);
                 self.run_stage(executor, |node, output| decision.answer_events(node, output));
             }
             Step::Output(StageOutput { answers, steps }) => {
@@ -238,13 +236,13 @@ impl Driver {
                 });
             }
             Action::Verify { cycle, batch } => {
-                let executor = Executor::select_for_cycle(cycle, JobOrder::Arrival);
+                let executor = self.select_for_cycle(cycle, JobOrder::Arrival);
                 self.run_stage(executor, move |node, output| {
                     verification::verify_batch(node, cycle.id, batch, output)
                 });
             }
             Action::Admit { cycle, jobs, time, full_stations } => {
-                let executor = Executor::select_for_cycle(cycle, JobOrder::Ahead);
+                let executor = self.select_for_cycle(cycle, JobOrder::Ahead);
                 self.run_stage(executor, move |node, output| {
                     let ready_jobs =
                         admission::admit_jobs(node, jobs, time, &full_stations, output);
@@ -258,10 +256,8 @@ impl Driver {
             }
             Action::VerifyResponses(responses) => {
                 let event_count: usize = responses.iter().map(|it| it.message.jobs.len()).sum();
-                let executor = match event_count {
-                    0..=MAX_INLINE_RECEIPTS => Executor::Inline,
-                    _ => Executor::Worker(JobOrder::Ahead),
-                };
+                let executor =
+                    self.select_executor(event_count, MAX_INLINE_RECEIPTS, JobOrder::Ahead);
                 self.run_stage(executor, |node, output| {
                     responses::answer_responses(node, responses, output)
                 });
@@ -275,10 +271,30 @@ impl Driver {
     fn assemble_proposal(&mut self, ordering: Ordering) {
         let entries = ordering.draft.jobs.entries.iter().map(|job| &job.item);
         let rules = self.proposed_messages.register_entries(entries);
-        let executor = Executor::select_by_size(ordering.draft.token.work_bytes);
+        let executor = self.select_by_size(ordering.draft.token.work_bytes);
         self.run_stage(executor, |node, output| {
             sequencing::assemble_sequence(node, ordering, rules, output)
         });
+    }
+
+    /// `max_inline_size` has the unit of `size`.
+    fn select_executor(&self, size: usize, max_inline_size: usize, order: JobOrder) -> Executor {
+        match size > self.node.shared_state.scale_inline_limit(max_inline_size) {
+            true => Executor::Worker(order),
+            false => Executor::Inline,
+        }
+    }
+
+    /// The later stages of a cycle go first, because their events have waited longest.
+    fn select_by_size(&self, byte_count: usize) -> Executor {
+        self.select_executor(byte_count, MAX_INLINE_BYTES, JobOrder::Ahead)
+    }
+
+    fn select_for_cycle(&self, cycle: CycleInfo, order: JobOrder) -> Executor {
+        match cycle.is_isolated {
+            true => Executor::Auxiliary,
+            false => self.select_executor(cycle.batch_bytes, MAX_INLINE_BYTES, order),
+        }
     }
 
     fn run_stage(
@@ -288,6 +304,9 @@ impl Driver {
     ) {
         let (workers, order) = match executor {
             Executor::Inline => return stage(&self.node, &mut self.output),
+            Executor::Worker(order) if self.sequencer.is_saturated(read_clock()) => {
+                (&self.node.backlog_workers, order)
+            }
             Executor::Worker(order) => (&self.node.workers, order),
             Executor::Auxiliary => (&self.node.auxiliary_workers, JobOrder::Arrival),
         };

@@ -3,11 +3,13 @@
 use foldhash::HashMap;
 use realmlog_core::VerifiedEntry;
 use realmlog_engine::sequencer::{Job, Lookup, ReadyJobs, Sender};
+use realmlog_ledger::Ledger;
 use realmlog_protocol::{
-    Action, Cursor, ErrorCode, EvidenceId, KeyStanding, OrganizationId, Rejection, reject, require,
+    Action, Cursor, ErrorCode, EvidenceId, KeyStanding, OrganizationId, RealmId, Rejection, reject,
+    require,
 };
 
-use crate::machine::read_scheduled_generation;
+use crate::machine::{has_succession_after, read_scheduled_generation};
 use crate::node::Node;
 
 /// Refuses the entries that a retired key or a conflicting lineage has admitted.
@@ -73,6 +75,31 @@ pub(super) fn check_succession_support(
         !is_outdated || !governed.has_member(realm, &entry.get_bundle().get_identity()),
         UpgradeRequired,
         "realm {realm} has been recovered, and organization {organization} has not announced that all its nodes can follow it"
+    );
+    Ok(())
+}
+
+/// Returns whether a succession and two new tenures of `realm` follow commit `basis_number`.
+/// That then holds at every later station too.
+///
+/// A client learns of a generation from a new station certificate. It gets none if the realm has been
+/// recovered at another station and has returned, so it must read the head again.
+pub(super) fn is_basis_superseded(ledger: &Ledger, realm: &RealmId, basis_number: u64) -> bool {
+    has_succession_after(ledger, realm, basis_number)
+        && (ledger.list_tenures(realm).and_then(|tenures| tenures.into_iter().nth_back(1)))
+            .is_some_and(|(first_commit, _)| basis_number < first_commit)
+}
+
+/// Refuses an entry with a [superseded basis](is_basis_superseded).
+pub(super) fn check_basis_tenure(node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {
+    let (event, governed) = (entry.get_event(), &node.ledgers.governed);
+    let (realm, basis_number) = (&event.realm, event.basis.commit_number);
+    // An outsider must learn nothing of the realm from the refusal.
+    require!(
+        !is_basis_superseded(governed, realm, basis_number)
+            || !governed.has_member(realm, &entry.get_bundle().get_identity()),
+        StaleBasis,
+        "realm {realm} has been recovered and transferred twice since basis {basis_number}"
     );
     Ok(())
 }

@@ -3,6 +3,7 @@
 mod admission;
 mod archived_targets;
 mod driver;
+mod event_loop_load;
 mod foreign_receipts;
 mod former_members;
 mod forwarding;
@@ -26,6 +27,7 @@ mod verification;
 pub(crate) mod wire;
 
 pub(crate) use driver::run_sequencer;
+pub(crate) use event_loop_load::read_thread_cpu_time;
 pub(crate) use inbox::Inbox;
 pub(crate) use intake::register_intake;
 pub(crate) use removals::RemovalPacer;

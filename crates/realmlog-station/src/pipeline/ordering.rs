@@ -44,9 +44,15 @@ pub(super) async fn replicate_sequence(node: Arc<Node>, sequence: Box<Sequence>)
 }
 
 impl Decision {
-    pub fn describe_end(&self) -> Input {
-        let apply_duration = self.result.as_ref().ok().map(|applied| applied.duration);
-        Input::ProposalEnded { token: self.token, apply_duration }
+    pub fn describe_end(&self, node: &Node) -> Input {
+        let applied = self.result.as_ref().ok();
+        Input::ProposalEnded {
+            token: self.token,
+            apply_duration: applied.map(|applied| applied.duration),
+            admission_time: applied
+                .filter(|_| self.token.is_barrier)
+                .and_then(|applied| node.compute_admission_time(applied.time)),
+        }
     }
 
     pub fn answer_events(self, node: &Node, output: &mut StageOutput) {

@@ -17,6 +17,7 @@ use realmlog_protocol::{
 
 use super::Input;
 use super::former_members::{is_own_commit, refuse_former_member};
+use super::local_rules::is_basis_superseded;
 use super::sequencing::record_committed_growth;
 use super::stage_output::StageOutput;
 use crate::errors::{convert_ledger_error, make_retryable};
@@ -178,6 +179,11 @@ fn judge_absent_event(
             build_retry(&format!("realm {realm} has moved to organization {station}"))
         }
         (Ok((_, Some(expiry))), _) => Outcome::Expired(expiry),
+        (Ok(_), ErrorCode::StaleBasis)
+            if is_basis_superseded(ledger, &realm, key.basis.commit_number) =>
+        {
+            Outcome::Expired(rejection)
+        }
         // A transfer that waits for its copy. This submission has ended, so a later refusal is final.
         (Ok(_), ErrorCode::ReplicaBehind) => Outcome::Refused(rejection),
         (Ok(_), code) if may_be_repeated(code) => build_retry(&rejection.message),

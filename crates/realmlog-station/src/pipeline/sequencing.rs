@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::Input;
 use super::full_disk::select_entries;
-use super::local_rules::{check_hold, check_succession_support};
+use super::local_rules::{check_basis_tenure, check_hold, check_succession_support};
 use super::ordering::Ordering;
 use super::overtaking::refuse_overtaken_events;
 use super::receipts::{WaitingEvents, answer_without_proposal, discard_outdated_receipts};
@@ -64,7 +64,11 @@ pub(super) fn assemble_sequence(
         enforce_disk_shares(node, &mut jobs, &mut lookups, answers);
     }
     if jobs.is_empty() && lookups.is_empty() {
-        output.push_input(Input::ProposalEnded { token, apply_duration: None });
+        output.push_input(Input::ProposalEnded {
+            token,
+            apply_duration: None,
+            admission_time: None,
+        });
         return output.push_input(Input::ProposalAnswered { token, receipts: None });
     }
     let mut evidence = EvidenceCollector::for_new_events();
@@ -132,6 +136,7 @@ pub(super) fn assemble_sequence(
             .and_then(|()| redaction_rules.check_entry(node, &entry))
             .and_then(|()| check_hold(node, &entry.get_event().action))
             .and_then(|()| check_succession_support(node, &entry))
+            .and_then(|()| check_basis_tenure(node, &entry))
             .and_then(|()| check_rules_support(node, &entry))
             .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {

@@ -8,6 +8,10 @@ use super::ordering::{Decision, Ordering};
 use super::sequencing::Sequence;
 
 /// The next thing that the driver does for some events.
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most steps are inputs, and a box would allocate for each"
+)]
 pub(super) enum Step {
     Input(Input),
     /// Waits for another organization, the archive or a timer, while the tick goes on.

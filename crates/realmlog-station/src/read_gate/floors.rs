@@ -10,6 +10,7 @@ use realmlog_ledger::RedactionChainHash;
 use realmlog_protocol::{RealmId, Rejection, reject};
 use realmlog_transport::NodeIndex;
 
+use super::ReadGate;
 use super::floor_file::{FloorFile, FloorRecord, Header};
 use crate::node::Node;
 
@@ -201,8 +202,44 @@ impl Node {
     }
 }
 
+impl ReadGate {
+    /// Calls `prepare_sync` and then writes the changed floors. Returns false if there are none. Blocks.
+    pub(super) fn sync_floors(
+        &self,
+        prepare_sync: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let mut file = self.file.lock();
+        let (sync, durable_number) = {
+            let floors = &mut self.state.write().floors;
+            (floors.start_sync(&file), floors.started_sync_count)
+        };
+        let Some((header, records)) = sync else { return Ok(false) };
+        let started_at = Instant::now();
+        let result = prepare_sync().and_then(|()| match header {
+            Some(header) => file.replace_floors(header, &records),
+            None => file.append_floors(&records),
+        });
+        let Err(error) = result else {
+            let duration = started_at.elapsed();
+            self.sync_progress.send_replace(SyncProgress {
+                durable_number,
+                duration,
+                failure: None,
+            });
+            return Ok(true);
+        };
+        self.sync_progress.send_modify(|progress| {
+            if progress.failure.replace(error.to_string()).is_none() {
+                tracing::warn!(%error, "cannot record served positions; reads of newer commits fail");
+            }
+        });
+        self.state.write().floors.needs_replacement = true;
+        Err(error)
+    }
+}
+
 /// Syncs only on request, so a node without readers writes nothing.
-pub(super) async fn run_floor_syncs(node: Arc<Node>, mut file: FloorFile) {
+pub(super) async fn run_floor_syncs(node: Arc<Node>) {
     let (gate, mut pacer) = (&node.read_gate, Pacer::new(SYNC_INTERVAL, SYNC_INTERVAL));
     loop {
         gate.sync_requested.notified().await;
@@ -210,42 +247,22 @@ pub(super) async fn run_floor_syncs(node: Arc<Node>, mut file: FloorFile) {
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
-        let (sync, sync_number) = {
-            let floors = &mut gate.state.write().floors;
-            (floors.start_sync(&file), floors.started_sync_count)
-        };
-        let Some((header, records)) = sync else { continue };
-        let started_at = Instant::now();
-        pacer.charge_batch(started_at, 0);
+        let (started_at, shared_gate) = (Instant::now(), gate.clone());
         let mirror = node.ledgers.mirror.clone();
-        let write = move || {
-            // The page cache outlives a killed process, which then still reaches its floors.
-            let result = mirror.flush().map_err(io::Error::other).and_then(|()| match header {
-                Some(header) => file.replace_floors(header, &records),
-                None => file.append_floors(&records),
-            });
-            (file, result)
-        };
-        let Ok((returned_file, result)) = tokio::task::spawn_blocking(write).await else { return };
-        file = returned_file;
-        let Err(error) = result else {
-            node.counters.read_gate_syncs.add(1);
-            let progress = SyncProgress {
-                durable_number: sync_number,
-                duration: started_at.elapsed(),
-                failure: None,
-            };
-            gate.sync_progress.send_replace(progress);
-            continue;
-        };
-        gate.sync_progress.send_modify(|progress| {
-            if progress.failure.replace(error.to_string()).is_none() {
-                tracing::warn!(%error, "cannot record served positions; reads of newer commits fail");
+        // The page cache outlives a killed process, which then still reaches its floors.
+        let sync = move || shared_gate.sync_floors(|| mirror.flush().map_err(io::Error::other));
+        match tokio::task::spawn_blocking(sync).await {
+            Ok(Ok(false)) => {}
+            Ok(Ok(true)) => {
+                pacer.charge_batch(started_at, 0);
+                node.counters.read_gate_syncs.add(1);
             }
-        });
-        gate.state.write().floors.needs_replacement = true;
-        tokio::time::sleep(RETRY_DELAY).await;
-        gate.sync_requested.notify_one();
+            Ok(Err(_)) => {
+                tokio::time::sleep(RETRY_DELAY).await;
+                gate.sync_requested.notify_one();
+            }
+            Err(_) => return,
+        }
     }
 }
 

@@ -110,8 +110,9 @@ impl StationReports {
 }
 
 /// Opens the gate for each Raft id that the replica takes, and closes it when the id ends or the
-/// station halts. `is_first_start` says that there was no file of floors, and no unclean stop.
-pub(super) async fn supervise_floors(node: Arc<Node>, mut is_first_start: bool) {
+/// station halts.
+pub(super) async fn supervise_floors(node: Arc<Node>) {
+    let mut is_first_start = node.read_gate.is_first_start;
     let started_at = Instant::now();
     let mut health = node.consensus.watch_health();
     let mut mode = node.shared_state.mode.subscribe();
@@ -231,6 +232,9 @@ impl Node {
     fn reset_floors(&self, header: Header) {
         let state = &mut *self.read_gate.state.write();
         state.floors.reset(header);
+        if header.is_complete {
+            state.complete_floors();
+        }
         state.reports = StationReports::default();
         self.read_gate.sync_requested.notify_one();
     }
@@ -358,7 +362,7 @@ impl Node {
             && state.reports.reports.values().all(|report| report.is_complete);
         if is_complete {
             tracing::info!("every station has confirmed that this node's realms are current");
-            state.floors.set_header(Header { is_complete, ..state.floors.get_header() });
+            state.complete_floors();
             state.reports = StationReports::default();
         }
         if has_new_floor || is_complete {

@@ -11,6 +11,7 @@ mod floor_file;
 mod floors;
 mod head_requests;
 mod lost_floors;
+mod releases;
 mod station_heads;
 mod station_time;
 mod tenures;
@@ -32,6 +33,7 @@ use self::floor_file::{FloorFile, FloorRecord, Header};
 use self::floors::{Floors, SyncProgress};
 use self::head_requests::HeadRequests;
 use self::lost_floors::StationReports;
+use self::releases::Releases;
 use self::tenures::PendingTenures;
 use crate::Station;
 use crate::machine::RealmPhase;
@@ -53,6 +55,7 @@ struct GateState {
     floors: Floors,
     /// Empty while `floors` is complete.
     reports: StationReports,
+    releases: Releases,
 }
 
 impl GateState {
@@ -62,9 +65,12 @@ impl GateState {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct ReadGate {
     state: RwLock<GateState>,
+    /// Locked for a whole sync, and before `state`.
+    file: Mutex<FloorFile>,
+    /// Whether there was no file of floors, and no unclean stop.
+    is_first_start: bool,
     sync_requested: Notify,
     sync_progress: watch::Sender<SyncProgress>,
     /// The organizations whose calls for this station's heads are in progress.
@@ -73,15 +79,9 @@ pub(crate) struct ReadGate {
     pending_tenures: PendingTenures,
 }
 
-/// What the tasks of a [`ReadGate`] start from.
-pub(crate) struct GateFiles {
-    file: FloorFile,
-    is_first_start: bool,
-}
-
 impl ReadGate {
     /// Loads the floors. Call it before the replica starts, which may make its disk look intact.
-    pub fn load(config: &ConsensusConfig) -> io::Result<(Self, GateFiles)> {
+    pub fn load(config: &ConsensusConfig) -> io::Result<Self> {
         config.disk.create_directory(&config.directory)?;
         let mut file = FloorFile::new(&config.directory, config.disk.clone());
         let content = file.load_floors()?;
@@ -92,10 +92,16 @@ impl ReadGate {
         }
         let (header, records) = content.unwrap_or_default();
         let state = GateState { floors: Floors::new(header, records), ..GateState::default() };
-        Ok((
-            Self { state: RwLock::new(state), ..Self::default() },
-            GateFiles { file, is_first_start },
-        ))
+        Ok(Self {
+            state: RwLock::new(state),
+            file: Mutex::new(file),
+            is_first_start,
+            sync_requested: Default::default(),
+            sync_progress: Default::default(),
+            callers: Default::default(),
+            head_requests: Default::default(),
+            pending_tenures: Default::default(),
+        })
     }
 
     fn open(&self) {
@@ -104,14 +110,14 @@ impl ReadGate {
     }
 }
 
-pub(crate) fn start_read_gate(node: &Arc<Node>, files: GateFiles, tasks: &mut JoinSet<()>) {
+pub(crate) fn start_read_gate(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     station_heads::register_heads_handler(node);
     station_time::register_time_handler(node);
     delegation::register_delegation_handler(node);
     tasks.spawn(delegation::supervise_delegation(node.clone()));
     tasks.spawn(tenures::replicate_tenures(node.clone()));
-    tasks.spawn(floors::run_floor_syncs(node.clone(), files.file));
-    tasks.spawn(lost_floors::supervise_floors(node.clone(), files.is_first_start));
+    tasks.spawn(floors::run_floor_syncs(node.clone()));
+    tasks.spawn(lost_floors::supervise_floors(node.clone()));
 }
 
 /// A state that has passed the gate.
@@ -290,23 +296,6 @@ impl Node {
         self.ledgers.get_head(&realm).is_some_and(|head| self.compute_floor(&head) >= commit_count)
     }
 
-    /// Lists the realms that the station has released, and that the mirror has yet to replace.
-    fn list_unmirrored_releases(&self) -> Vec<RealmId> {
-        let counts = self.shared_state.releases.lock().awaited_commit_counts.clone();
-        let (mirrored, unmirrored): (Vec<_>, Vec<_>) = counts
-            .into_iter()
-            .partition(|(realm, count)| self.ledgers.mirror.get_commit_count(realm) >= *count);
-        for release in mirrored {
-            let counts = &mut self.shared_state.releases.lock().awaited_commit_counts;
-            counts.retain(|realm, count| (*realm, *count) != release);
-        }
-        // The governed ledger has a realm before its deletion, and after its return.
-        let is_lacking = |(realm, count): (RealmId, u64)| {
-            (self.ledgers.governed.get_commit_count(&realm) < count).then_some(realm)
-        };
-        unmirrored.into_iter().filter_map(is_lacking).collect()
-    }
-
     /// Fails while a list of realms could lack one that is being fetched again.
     fn check_list_readable(&self) -> Result<(), Rejection> {
         let state = self.read_gate.state.read();
@@ -380,12 +369,14 @@ impl Station {
         let floors =
             state.floors.list_floors().filter(|floor| !self.node.has_reached_floor(*floor));
         realms.extend(floors.map(|(realm, ..)| realm));
+        realms.sort_unstable();
+        realms.dedup();
         realms
     }
 
     /// Returns a count that rises before a realm with a member here leaves the governed ledger.
     pub fn count_releases(&self) -> u64 {
-        self.node.shared_state.releases.lock().count
+        self.node.read_gate.state.read().releases.count
     }
 
     /// Returns whether this node serves every realm that it stores, has a floor for, or that a station

@@ -158,6 +158,28 @@ async fn released_realm_is_lacking_while_the_mirror_has_no_copy() {
     assert_eq!(station.count_releases(), 1);
 }
 
+/// The checkpoint of the shutdown covers the release, so the next process does not apply it.
+#[tokio::test]
+async fn released_realm_is_lacking_after_a_restart() {
+    let mut cluster = Cluster::start(1).await;
+    let (node, (owner, head)) = (&cluster.nodes[0], cluster.create_realm().await);
+    let peers = Arc::<UnreachablePeers>::default();
+    node.station.set_peer_services(peers.clone());
+    let (keys, _target) = add_rotated_target(&cluster, &TestOrganization::new(1, &Arc::default()));
+    expect_receipt(node.submit_event(&build_transfer(&owner, &head, &keys)).await);
+    wait_for("complete floors", async || (!node.station.may_lack_realms()).then_some(())).await;
+    *peers.allows_release.lock().unwrap() = true;
+    let is_released = || node.ledgers.get_head(&head.realm).is_none();
+    wait_for("the release", async || is_released().then_some(())).await;
+
+    cluster.restart_node(0, Default::default(), false).await;
+
+    let station = &cluster.nodes[0].station;
+    wait_for("a read barrier", async || station.read_authority().await.ok()).await;
+    assert!(station.may_lack_realms() && !station.has_all_known_realms());
+    assert_eq!(station.list_realms_below_floor(), [head.realm]);
+}
+
 #[tokio::test]
 async fn retired_key_makes_its_station_take_over_only_what_the_operator_has_accepted() {
     let cluster = Cluster::start(1).await;

@@ -68,6 +68,8 @@ pub struct DiskBudget {
     reserved_bytes: AtomicU64,
     /// The room of accepted writes that have not begun.
     deferred_bytes: AtomicU64,
+    /// The room of the logs' bytes and the index entries that stores hold only in memory.
+    buffered_bytes: AtomicU64,
     /// See [`DiskBudget::set_standby_bytes`].
     standby_bytes: AtomicU64,
     /// The part of the standby room that checkpoints in progress have filled.
@@ -90,6 +92,7 @@ impl Default for DiskBudget {
             used_bytes: 0.into(),
             reserved_bytes: 0.into(),
             deferred_bytes: 0.into(),
+            buffered_bytes: 0.into(),
             standby_bytes: 0.into(),
             checkpoint_bytes: 0.into(),
             grown_bytes: 0.into(),
@@ -103,13 +106,20 @@ impl Default for DiskBudget {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+enum RoomKind {
+    InProgress,
+    Deferred,
+    Buffered,
+}
+
 /// Room that counts as used until it is dropped, which its owner does after the write.
 #[derive(Debug)]
 #[must_use = "dropping it frees the room"]
 pub struct RoomReservation {
     budget: Arc<DiskBudget>,
     byte_count: u64,
-    is_deferred: bool,
+    kind: RoomKind,
 }
 
 impl RoomReservation {
@@ -117,7 +127,7 @@ impl RoomReservation {
     pub(crate) fn resize(&mut self, byte_count: u64) {
         if byte_count != self.byte_count {
             let difference = byte_count.wrapping_sub(self.byte_count);
-            self.budget.select_counter(self.is_deferred).fetch_add(difference, Relaxed);
+            self.budget.select_counter(self.kind).fetch_add(difference, Relaxed);
             self.byte_count = byte_count;
         }
     }
@@ -125,7 +135,7 @@ impl RoomReservation {
 
 impl Drop for RoomReservation {
     fn drop(&mut self) {
-        self.budget.select_counter(self.is_deferred).fetch_sub(self.byte_count, Relaxed);
+        self.budget.select_counter(self.kind).fetch_sub(self.byte_count, Relaxed);
     }
 }
 
@@ -228,12 +238,21 @@ impl DiskBudget {
     }
 
     fn count_committed_bytes(&self) -> u64 {
-        self.count_lasting_bytes()
-            .saturating_add(self.weigh_bytes(self.reserved_bytes.load(Relaxed)))
+        let byte_count = self.reserved_bytes.load(Relaxed) + self.buffered_bytes.load(Relaxed);
+        self.count_lasting_bytes().saturating_add(self.weigh_bytes(byte_count))
     }
 
-    fn select_counter(&self, is_deferred: bool) -> &AtomicU64 {
-        if is_deferred { &self.deferred_bytes } else { &self.reserved_bytes }
+    /// Returns the use once the stores have written what they hold in memory.
+    pub(super) fn count_stored_bytes(&self) -> u64 {
+        self.get_used_bytes().saturating_add(self.weigh_bytes(self.buffered_bytes.load(Relaxed)))
+    }
+
+    fn select_counter(&self, kind: RoomKind) -> &AtomicU64 {
+        match kind {
+            RoomKind::InProgress => &self.reserved_bytes,
+            RoomKind::Deferred => &self.deferred_bytes,
+            RoomKind::Buffered => &self.buffered_bytes,
+        }
     }
 
     fn compute_limit(&self, headroom_percent: u64) -> u64 {
@@ -302,17 +321,22 @@ impl DiskBudget {
 
     /// Reserves `byte_count` bytes for a write that has already been admitted.
     pub fn reserve_room(self: &Arc<Self>, byte_count: u64) -> RoomReservation {
-        self.create_reservation(byte_count, false)
+        self.create_reservation(byte_count, RoomKind::InProgress)
     }
 
     /// Reserves `byte_count` bytes for a write that is certain to happen later.
     pub fn reserve_deferred_room(self: &Arc<Self>, byte_count: u64) -> RoomReservation {
-        self.create_reservation(byte_count, true)
+        self.create_reservation(byte_count, RoomKind::Deferred)
     }
 
-    fn create_reservation(self: &Arc<Self>, byte_count: u64, is_deferred: bool) -> RoomReservation {
-        self.select_counter(is_deferred).fetch_add(byte_count, Relaxed);
-        RoomReservation { budget: Arc::clone(self), byte_count, is_deferred }
+    /// Returns an empty reservation, which a store resizes to what it holds only in memory.
+    pub(crate) fn create_buffer_room(self: &Arc<Self>) -> RoomReservation {
+        self.create_reservation(0, RoomKind::Buffered)
+    }
+
+    fn create_reservation(self: &Arc<Self>, byte_count: u64, kind: RoomKind) -> RoomReservation {
+        self.select_counter(kind).fetch_add(byte_count, Relaxed);
+        RoomReservation { budget: Arc::clone(self), byte_count, kind }
     }
 
     /// Returns whether a writer has just been refused. The node then releases all that it can.

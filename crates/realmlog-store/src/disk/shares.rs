@@ -45,7 +45,7 @@ impl DiskBudget {
     /// Returns the bytes that one party may add, or `None` if the use is too low for shares to apply.
     pub fn get_share_bytes(&self) -> Option<u64> {
         let (used_bytes, bulk_limit) =
-            (self.get_used_bytes(), self.get_class_limit(WriteClass::Bulk));
+            (self.count_stored_bytes(), self.get_class_limit(WriteClass::Bulk));
         (used_bytes > bulk_limit).then(|| {
             let content_limit = self.get_class_limit(WriteClass::Content);
             let min_share_bytes = content_limit.saturating_sub(bulk_limit) / MIN_SHARE_DIVISOR;

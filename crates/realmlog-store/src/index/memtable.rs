@@ -75,6 +75,7 @@ pub(crate) struct Memtable {
     initial_slot_count: usize,
     /// Exceeds every location in the table.
     pub location_end: u64,
+    entry_count: u64,
 }
 
 impl Memtable {
@@ -87,7 +88,13 @@ impl Memtable {
         self.shards.iter().map(|shard| shard.key_count).sum()
     }
 
+    /// Returns about the length of the run that a checkpoint writes for this table.
+    pub fn estimate_run_bytes(&self) -> u64 {
+        self.entry_count * super::run::ENTRY_BYTES as u64
+    }
+
     pub fn insert(&mut self, key: u64, location: u64) {
+        self.entry_count += 1;
         self.location_end = self.location_end.max(location + 1);
         self.queued_keys.push(key);
         self.queued_locations.push(location);

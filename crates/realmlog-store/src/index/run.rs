@@ -18,7 +18,7 @@ use crate::files::{
 };
 
 const KEY_BYTES: usize = 8;
-const ENTRY_BYTES: usize = 14;
+pub(super) const ENTRY_BYTES: usize = 14;
 const BUCKET_HEADER_BYTES: u64 = 8;
 const MEAN_BUCKET_ENTRIES: u64 = 32;
 /// The largest new run that gets a filter, which then takes 6.4 MB.

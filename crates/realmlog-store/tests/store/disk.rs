@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 
 use realmlog_store::disk::{BudgetLevel, Disk, DiskFaults, WriteClass};
-use realmlog_store::{BodyLog, SnapshotWriter, Store};
+use realmlog_store::{BodyLog, IndexKey, SnapshotWriter, Store};
 
 #[test]
 fn power_loss_undoes_only_unsynced_changes() {
@@ -143,6 +143,33 @@ fn buffered_bytes_count_once_against_the_budget() {
     assert_eq!(list_admissions(), [true, false]);
     store.flush().unwrap();
     assert_eq!(list_admissions(), [true, false]);
+}
+
+#[test]
+fn index_entries_reduce_the_share_before_and_after_their_checkpoint() {
+    const KEY_COUNT: u64 = 100_000;
+    let (directory, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+    let store = Store::open(directory.path(), disk.clone(), 1 << 20).unwrap();
+    let budget = disk.get_budget();
+    budget.update_usage(Some(100_000_000), || Ok((85_000_000, 1 << 30))).unwrap();
+    assert_eq!(budget.get_share_bytes(), Some(5_000_000));
+    // An entry has 14 bytes.
+    let assert_share = || {
+        let share_bytes = budget.get_share_bytes().unwrap();
+        assert!((3_500_000..3_700_000).contains(&share_bytes), "the share is {share_bytes} bytes");
+    };
+
+    let mut writer = store.lock_writer();
+    let location = writer.append_record(|_, output| output.push(1));
+    (0..KEY_COUNT).for_each(|index| writer.insert_key(IndexKey(index.reverse_bits()), location));
+    drop(writer);
+
+    assert_share();
+    let position = store.begin_checkpoint();
+    store.flush().unwrap();
+    assert_share();
+    store.write_checkpoint(&position, |_| Ok(())).unwrap();
+    assert_share();
 }
 
 #[test]

@@ -83,7 +83,7 @@ impl AgentTools {
         mut query: RecordListQuery,
         mut limit: usize,
     ) -> Result<Value> {
-        let access = self.open_records(path).await?;
+        let (access, is_first_page) = (self.open_records(path).await?, query.after.is_none());
         let (mut list, mut cursor, mut views) = (self.budget.start_list(), None, Vec::new());
         loop {
             let record_count = RECORDS_PER_REQUEST.min(limit - list.items.len());
@@ -105,6 +105,9 @@ impl AgentTools {
             }
             if (!is_full && query.after.is_none()) || list.items.len() == limit {
                 access.observe_records(&views, query.prefix.as_deref(), cursor)?;
+                if is_first_page && !is_full && query.after.is_none() {
+                    access.observe_complete_listing(query.prefix.as_deref(), cursor)?;
+                }
                 return Ok(
                     json!({ "records": list.items, "next": query.after, "cursor": cursor.to_string() }),
                 );

@@ -38,6 +38,7 @@ pub(super) struct IntervalPolicy {
     max_interval: Duration,
     /// In bytes per second.
     load: f64,
+    io_thread_count: usize,
     updated_at: Instant,
     is_loaded: bool,
     interval: Duration,
@@ -51,6 +52,7 @@ impl IntervalPolicy {
         Self {
             max_interval,
             load: 0.0,
+            io_thread_count: 0,
             updated_at: now,
             is_loaded: false,
             interval: Duration::ZERO,
@@ -60,6 +62,11 @@ impl IntervalPolicy {
         }
     }
 
+    /// Sets the number of I/O threads that share the load now.
+    pub fn set_io_thread_count(&mut self, thread_count: usize) {
+        self.io_thread_count = thread_count;
+    }
+
     /// Adds the traffic since the last call. Returns `None` if the node should react at once.
     pub fn update_interval(&mut self, traffic_bytes: usize, now: Instant) -> Option<Duration> {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
@@ -67,8 +74,12 @@ impl IntervalPolicy {
             + traffic_bytes as f64 / LOAD_WINDOW.as_secs_f64();
         self.is_loaded = self.load >= MIN_PACED_LOAD / if self.is_loaded { 2.0 } else { 1.0 };
         let shortest = self.round_trips.iter().copied().min().unwrap_or_default();
+        // The interval that prevents saturation depends on each thread's share of the load.
+        let full_tick_load = LOAD_PER_INTERVAL_SECOND * MIN_FULL_TICK_INTERVAL.as_secs_f64();
+        let load_per_thread = self.load / self.io_thread_count.max(1) as f64;
+        let load = load_per_thread.max(self.load.min(full_tick_load));
         self.interval =
-            compute_interval(shortest, self.median_round_trip, self.load).min(self.max_interval);
+            compute_interval(shortest, self.median_round_trip, load).min(self.max_interval);
         (self.is_loaded && self.interval >= MIN_INTERVAL).then_some(self.interval)
     }
 
@@ -146,6 +157,16 @@ mod tests {
         policy.record_round_trip(MILLISECOND);
         assert_eq!(apply_load(&mut policy, 1_000_000), None);
         assert_eq!(apply_load(&mut policy, 20_000_000).unwrap().as_millis(), 9);
+    }
+
+    #[test]
+    fn io_threads_keep_the_interval_of_a_busy_node_short() {
+        for (thread_count, expected_ms) in [(0, 30), (1, 30), (2, 19), (4, 15)] {
+            let mut policy = IntervalPolicy::new(30 * MILLISECOND, Instant::now());
+            policy.record_round_trip(40 * MILLISECOND);
+            policy.set_io_thread_count(thread_count);
+            assert_eq!(apply_load(&mut policy, 80_000_000).unwrap().as_millis(), expected_ms);
+        }
     }
 
     #[test]

@@ -14,14 +14,15 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use self::interval::IntervalPolicy;
 pub(crate) use self::round_trip::{PROBE_CHANNEL, answer_probes};
 use self::socket::DeferredSockets;
 pub use self::socket::TickSocket;
+use crate::io_threads::IoThreads;
 use crate::session::Session;
 
 /// The longest interval between two ticks, unless configured otherwise.
@@ -30,6 +31,8 @@ pub const DEFAULT_MAX_TICK_INTERVAL: Duration = Duration::from_millis(30);
 pub const UNTIL_NEXT_TICK: Duration = Duration::from_nanos(1);
 /// The longest that a tick stays open, so that a slow fsync does not delay all output.
 const MAX_OPEN_DURATION: Duration = Duration::from_millis(8);
+/// The longest that a tick waits for the I/O threads to read its sockets. A reader may be paused.
+const MAX_READ_DURATION: Duration = Duration::from_millis(4);
 
 /// A node's tick. Clones share it.
 #[derive(Clone)]
@@ -210,17 +213,26 @@ impl Ticker {
         }
     }
 
-    pub(crate) async fn run_ticks(self) {
+    pub(crate) async fn run_ticks(self, io_threads: IoThreads) {
         let (shared, mut started_at) = (&self.0, Instant::now());
         loop {
             let traffic_bytes = shared.traffic_bytes.swap(0, Ordering::Relaxed);
-            let interval = shared.policy.lock().update_interval(traffic_bytes, Instant::now());
+            let interval = {
+                let mut policy = shared.policy.lock();
+                policy.set_io_thread_count(io_threads.count_active_threads());
+                policy.update_interval(traffic_bytes, Instant::now())
+            };
             self.set_paced(interval.is_some());
             match interval {
                 Some(interval) => {
                     started_at = (started_at + interval).max(Instant::now());
                     sleep_until(started_at).await;
-                    shared.sockets.wake_readable();
+                    if io_threads.is_active() {
+                        let max_duration = MAX_READ_DURATION.min(interval / 2);
+                        let _ = timeout(max_duration, self.read_sockets()).await;
+                    } else {
+                        shared.sockets.wake_readable(None);
+                    }
                     yield_now().await;
                 }
                 None => {
@@ -231,7 +243,16 @@ impl Ticker {
             *shared.tick_time.lock() = started_at;
             self.run_tick(interval.unwrap_or(Duration::MAX).min(MAX_OPEN_DURATION)).await;
             self.flush_lazy_sessions(started_at);
+            io_threads.record_tick();
         }
+    }
+
+    /// Wakes the readers, and waits until they have handled their input. On another thread, they
+    /// would otherwise miss the tick that has woken them.
+    async fn read_sockets(&self) {
+        let (read_guard, all_read) = oneshot::channel();
+        self.0.sockets.wake_readable(Some(Arc::new(read_guard)));
+        let _ = all_read.await;
     }
 
     async fn run_tick(&self, max_duration: Duration) {
@@ -252,5 +273,78 @@ impl Ticker {
         shared.end_hook.get().into_iter().for_each(|hook| hook());
         round_trip::probe_if_due(self, &shared.scheduled_sessions.lock());
         self.flush_sessions();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use realmlog_engine::connection::framing::{Decoder, Received};
+
+    use super::*;
+    use crate::handshake::SessionInfo;
+    use crate::link::Link;
+    use crate::testing::TestNetwork;
+    use crate::tls::ProtocolVersion;
+
+    /// Returns a session of a paced node. It has no connection.
+    fn create_paced_session(protocol_version: ProtocolVersion) -> Session {
+        let transport = TestNetwork::new().add_generated_organization("alpha", 1).remove(0);
+        let (node, ticker) = (transport.local_node(), Ticker::new(Duration::ZERO));
+        ticker.set_paced(true);
+        let info = SessionInfo {
+            local_node: node,
+            peer: node,
+            link: Link::Organization(node.organization),
+            is_outbound: true,
+            record: transport.directory().get_own_organization(),
+            tls_key: Vec::new(),
+            protocol_version,
+            gateway_term: 0,
+            directory_digest: realmlog_protocol::Hash([0; 32]),
+            opened_at: Instant::now(),
+        };
+        Session::new(info, ticker)
+    }
+
+    /// Passes the queued bytes of `sender` to `receiver`, and returns their number.
+    fn transfer_bytes(sender: &Session, receiver: &Session) -> usize {
+        let (mut wire, mut received) = (Vec::new(), Received::default());
+        sender.start_flush();
+        sender.drain_chunks(&mut wire, usize::MAX);
+        Decoder::default().push_bytes(&wire, &mut received).unwrap();
+        if !wire.is_empty() {
+            receiver.record_receipt(received, wire.len());
+        }
+        wire.len()
+    }
+
+    #[tokio::test]
+    async fn keepalive_follows_only_an_unanswered_frame_whose_sender_may_await_it() {
+        let (prompt, lazy) = (Duration::ZERO, UNTIL_NEXT_TICK);
+        for (version, delays, reply_delay, expects_keepalive) in [
+            (ProtocolVersion::V3, &[prompt][..], None, true),
+            (ProtocolVersion::V3, &[lazy], None, false),
+            (ProtocolVersion::V3, &[lazy, prompt], None, true),
+            (ProtocolVersion::V3, &[prompt, lazy], None, true),
+            (ProtocolVersion::V3, &[prompt], Some(lazy), false),
+            (ProtocolVersion::V2, &[lazy], None, true),
+        ] {
+            let [sender, receiver] = [version; 2].map(create_paced_session);
+            for delay in delays {
+                sender.send_lazily(PROBE_CHANNEL, b"frame", *delay).unwrap();
+            }
+            transfer_bytes(&sender, &receiver);
+            if let Some(delay) = reply_delay {
+                receiver.send_lazily(PROBE_CHANNEL, b"reply", delay).unwrap();
+                transfer_bytes(&receiver, &sender);
+            }
+            let mut keepalive_bytes = 0;
+            for _ in 0..20 {
+                [&sender, &receiver].into_iter().for_each(Session::advance_liveness_tick);
+                keepalive_bytes += transfer_bytes(&receiver, &sender);
+            }
+            assert_eq!(keepalive_bytes > 0, expects_keepalive, "{version:?}, delays {delays:?}");
+            assert!(!sender.is_closed(), "{version:?}, delays {delays:?}");
+        }
     }
 }

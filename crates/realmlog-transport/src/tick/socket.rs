@@ -15,16 +15,22 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 
 use super::Ticker;
 
 const MAX_EVENTS_PER_POLL: usize = 256;
+
+/// Shared by the sockets that one tick has found readable. Its receiver ends once all are read.
+pub(super) type ReadGuard = Arc<oneshot::Sender<()>>;
 
 #[derive(Default)]
 struct Readiness {
     event_count: AtomicU64,
     is_closed: AtomicBool,
     reader: AtomicWaker,
+    /// Dropped when the reader has handled the input and asks for more.
+    read_guard: Mutex<Option<ReadGuard>>,
 }
 
 struct Poller {
@@ -61,7 +67,7 @@ impl DeferredSockets {
     }
 
     /// Wakes the reader of each socket that has received something since the last call.
-    pub fn wake_readable(&self) {
+    pub fn wake_readable(&self, read_guard: Option<ReadGuard>) {
         let Some(Poller { poll, events, sockets }) = &mut *self.0.lock() else { return };
         // After an interrupted call, the events remain for the next tick.
         while poll.poll(events, Some(Duration::ZERO)).is_ok() {
@@ -71,6 +77,7 @@ impl DeferredSockets {
                     readiness.is_closed.store(true, Ordering::SeqCst);
                 }
                 readiness.event_count.fetch_add(1, Ordering::SeqCst);
+                readiness.read_guard.lock().clone_from(&read_guard);
                 readiness.reader.wake();
             }
             if events.iter().count() < MAX_EVENTS_PER_POLL {
@@ -207,7 +214,11 @@ impl AsyncRead for TickSocket {
                     socket.readiness.reader.register(context.waker());
                     // If the pacing ended before that registration, no tick would wake this task.
                     if this.ticker.is_paced() {
-                        return socket.poll_read(buffer);
+                        let result = socket.poll_read(buffer);
+                        if result.is_pending() {
+                            socket.readiness.read_guard.lock().take();
+                        }
+                        return result;
                     }
                 }
             }
@@ -283,8 +294,33 @@ mod tests {
         tokio::time::sleep(Duration::from_millis(20)).await;
         assert!(socket.read_buf(&mut input).now_or_never().is_none());
 
-        ticker.0.sockets.wake_readable();
+        ticker.0.sockets.wake_readable(None);
         assert!(socket.read_to_end(&mut input).now_or_never().is_some());
         assert_eq!(input, b"last");
+    }
+
+    #[tokio::test]
+    async fn read_guard_ends_when_the_reader_has_taken_all_input() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut far_end = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let ticker = Ticker::new(Duration::ZERO);
+        let stream = listener.accept().await.unwrap().0;
+        let mut socket = TickSocket::new(stream, ticker.clone(), Arc::new(true.into()));
+        ticker.set_paced(true);
+        assert!(socket.read_u8().now_or_never().is_none());
+        assert!(ticker.read_sockets().now_or_never().is_some());
+
+        far_end.write_u8(7).await.unwrap();
+        let mut all_read = Box::pin(ticker.read_sockets());
+        let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
+        while all_read.as_mut().now_or_never().is_some() {
+            assert!(tokio::time::Instant::now() < deadline, "no tick has waited for the reader");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            all_read = Box::pin(ticker.read_sockets());
+        }
+        assert_eq!(socket.read_u8().await.unwrap(), 7);
+        assert!(all_read.as_mut().now_or_never().is_none());
+        assert!(socket.read_u8().now_or_never().is_none());
+        assert!(all_read.now_or_never().is_some());
     }
 }

@@ -37,7 +37,7 @@ async fn organization_without_membership_is_refused() {
         station_key,
         consortium_key: realmlog_protocol::VerifyingKey::parse(&consortium_key.public_key()).ok(),
         max_tick_interval: DEFAULT_MAX_TICK_INTERVAL,
-        io_thread_count: 0,
+        core_count: 1,
     })
     .unwrap();
     outsider.directory().insert_entry(get_own_entry(&alpha[0])).unwrap();
@@ -169,7 +169,7 @@ async fn second_rotation_from_one_root_key_is_neither_stored_nor_connected() {
         station_key,
         consortium_key: realmlog_protocol::VerifyingKey::parse(&consortium_key.public_key()).ok(),
         max_tick_interval: DEFAULT_MAX_TICK_INTERVAL,
-        io_thread_count: 0,
+        core_count: 1,
     })
     .unwrap();
     conflicting_node.directory().insert_entry(get_own_entry(&alpha[0])).unwrap();

@@ -250,7 +250,7 @@ pub fn describe_action(action: &Action, key_text: &Option<String>, content: Stri
     }
 }
 
-fn format_columns(event: &EventView) -> [String; 5] {
+pub fn format_columns(event: &EventView) -> [String; 5] {
     let content = format_content(&event.content, event.body_status);
     let detail = describe_action(&event.action, &event.key, content);
     let step = event

@@ -47,6 +47,8 @@ pub enum Command {
         #[arg(long)]
         repeat: bool,
     },
+    /// Extend your agents' grants from a realm to the successor that you have accepted
+    Move(super::continuation::MoveArguments),
     /// Permanently end an agent or a key, and the agents below it
     Revoke(RevokeArguments),
 }
@@ -137,6 +139,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         Command::Renew { file, lifetime, repeat } => {
             renew_file(&file, lifetime, repeat, session).await
         }
+        Command::Move(arguments) => super::continuation::move_grants(arguments, session).await,
         Command::Revoke(arguments) => {
             let (grant_ids, person) = resolve_grants(&arguments, session).await?;
             let create_action = match arguments.single_grant {
@@ -286,7 +289,7 @@ async fn renew_file(
 }
 
 /// Replaces `path`, unless it has meanwhile become the credential of another person or agent.
-fn save_renewal(credential: &Credential, path: &Path) -> Result<()> {
+pub fn save_renewal(credential: &Credential, path: &Path) -> Result<()> {
     let _lock = lock_file(path)?;
     let actor = credential.grant().get_actor();
     require!(
@@ -447,9 +450,11 @@ pub async fn revoke_grants(
             client.list_organizations()
         )
         .context("the revocation is in force, but its delivery is not confirmed")?;
-        for (label, stations) in
-            [("stored by", &delivery.stored), ("could not reach", &delivery.unreachable)]
-        {
+        for (label, stations) in [
+            ("stored by", &delivery.stored),
+            ("could not reach", &delivery.unreachable),
+            ("not sent to the withdrawn and denied", &delivery.omitted),
+        ] {
             lines.extend(
                 stations
                     .iter()

@@ -4,6 +4,7 @@ mod circle;
 pub mod completions;
 mod console;
 mod context;
+mod continuation;
 mod cursor_file;
 mod decoding;
 mod enrolment;

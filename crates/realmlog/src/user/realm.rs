@@ -13,6 +13,7 @@ use realmlog_protocol::{Action, OrganizationId, Predecessor, require};
 use serde_json::json;
 
 use super::Session;
+use super::continuation::{self, ContinueArguments, Review};
 use crate::output::{
     escape_text, format_fields, format_name, format_table, format_time, shorten_id,
 };
@@ -26,7 +27,14 @@ pub enum Command {
     Accept {
         /// The realm's id or id prefix, or the name of one pending realm
         realm: String,
+        /// Accept a successor that omits commits of the old realm, or otherwise differs from it
+        #[arg(long)]
+        allow_differences: bool,
     },
+    /// Create or accept the successor of a realm whose station is gone, and copy your circles to it
+    Continue(ContinueArguments),
+    /// Show how a successor differs from your latest state of the realm that it continues
+    Compare(RealmReference),
     /// List your realms and pending invitations
     List,
     /// Show a realm's head and settings
@@ -76,7 +84,15 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
     let client = session.create_client()?;
     let (reference, action) = match command {
         Command::Create(arguments) => return create_realm(arguments, &client, session).await,
-        Command::Accept { realm } => return accept_realm(&realm, &client, session).await,
+        Command::Accept { realm, allow_differences } => {
+            return accept_realm(&realm, allow_differences, &client, session).await;
+        }
+        Command::Continue(arguments) => {
+            return continuation::continue_realm(arguments, &client, session).await;
+        }
+        Command::Compare(reference) => {
+            return continuation::compare_realms(&reference.realm, &client, session).await;
+        }
         Command::List => return list_realms(&client, session).await,
         Command::Show(reference) => return show_realm(&reference.realm, &client, session).await,
         Command::Close(reference) => (reference, Action::RealmClose),
@@ -153,11 +169,24 @@ async fn create_realm(
     session.output.print(&json!({ "realm": realm }), format!("created realm {realm}"))
 }
 
-async fn accept_realm(reference: &str, client: &Client, session: &Session) -> Result<()> {
+async fn accept_realm(
+    reference: &str,
+    allow_differences: bool,
+    client: &Client,
+    session: &Session,
+) -> Result<()> {
     let (view, directory) =
-        tokio::try_join!(client.accept_realm(reference), client.list_organizations())?;
+        tokio::try_join!(client.find_invitation(reference), client.list_organizations())?;
+    let view = continuation::accept_realm(client, view.id, allow_differences, session).await?;
     let station = format_organization(&directory, view.head.station);
     let text = format!("accepted realm {}, whose station is {station}", view.id);
+    if view.settings.predecessor.is_some()
+        && let Ok(review) = Review::read(client, view.id).await
+    {
+        return session
+            .output
+            .print(&review.build_json(), format!("{}\n{text}", review.format_text()));
+    }
     session.output.print(&json!({ "realm": view.id }), text)
 }
 
@@ -165,9 +194,20 @@ async fn list_realms(client: &Client, session: &Session) -> Result<()> {
     let (RealmList { realms, is_incomplete, .. }, directory) =
         tokio::try_join!(client.get_realm_list(), client.list_organizations())?;
     let rows = realms.iter().map(
-        |RealmView { id, name, is_pending, role, head, settings, stop_reason, stall_reason }| {
+        |RealmView {
+             id,
+             name,
+             is_pending,
+             role,
+             head,
+             settings,
+             stop_reason,
+             stall_reason,
+             successor,
+         }| {
             let state = match stop_reason {
                 _ if *is_pending => "pending",
+                _ if successor.is_some() => "continued",
                 Some(_) => "stopped",
                 None if stall_reason.is_some() => "stalled",
                 None if settings.closed => "closed",
@@ -219,7 +259,13 @@ async fn show_realm(reference: &str, client: &Client, session: &Session) -> Resu
     });
     let stop_reason = view.stop_reason.as_ref().map(|reason| ("stopped", reason.message.clone()));
     let stall_reason = view.stall_reason.clone().map(|reason| ("stalled", reason));
-    let fields = fields.into_iter().chain(predecessor).chain(stop_reason).chain(stall_reason);
+    let successor = view.successor.map(|realm| ("continued in", realm.to_string()));
+    let fields = fields
+        .into_iter()
+        .chain(predecessor)
+        .chain(successor)
+        .chain(stop_reason)
+        .chain(stall_reason);
     session.output.print(&view, format_fields(fields))
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use realmlog_client::{ListingChanges, RecordListQuery, RecordPage, RecordView};
+use realmlog_client::{ListingChanges, OriginStatus, RecordListQuery, RecordPage, RecordView};
 use realmlog_protocol::{EventId, ExpectedVersion};
 use realmlog_tools::policies::format_policy;
 use realmlog_tools::record_access::{ClaimOptions, RecordAccess, WriteOptions, require_value};
@@ -234,6 +234,9 @@ async fn list_records(
         access.observe_records(&records, query.prefix.as_deref(), summary.head.get_cursor())?;
         printer.print_items(&records, format_row)?;
     }
+    if query.after.is_none() && summary.next.is_none() {
+        access.observe_complete_listing(query.prefix.as_deref(), summary.head.get_cursor())?;
+    }
     let hint = summary.next.map(|token| format!("For more records, pass --after {token}"));
     printer.finish_listing(&summary, hint)
 }
@@ -265,6 +268,18 @@ async fn spool_listing(
     Ok(SpooledListing { file, summary, changes, lacks_claim })
 }
 
+fn format_record_author(view: &RecordView) -> String {
+    let author = view.author.as_ref().map(format_author).unwrap_or_default();
+    let Some(origin) = &view.origin else { return author };
+    let original_author = origin.author.as_ref().map(format_author).unwrap_or_default();
+    match origin.status {
+        OriginStatus::Verified => format!("{original_author} (copied by {author})"),
+        OriginStatus::Superseded => format!("{original_author} (superseded, copied by {author})"),
+        OriginStatus::Unverified => format!("unverified (copied by {author})"),
+        OriginStatus::Invalid => format!("{author} (false citation)"),
+    }
+}
+
 pub(super) fn format_row(view: &RecordView) -> [String; 5] {
     let hold_end = view.hold.map(|hold| format_expiry(Some(hold.until))).unwrap_or_default();
     let value = format_content(&view.value, view.body_status);
@@ -272,7 +287,7 @@ pub(super) fn format_row(view: &RecordView) -> [String; 5] {
     [
         format_name(&view.key, view.hashed_key),
         view.version.to_string(),
-        view.author.as_ref().map(format_author).unwrap_or_default(),
+        format_record_author(view),
         hold_end,
         format!("{value:.PREVIEW_LENGTH$}{ellipsis}"),
     ]

@@ -25,7 +25,8 @@ from .types import Event, Record, parse_content, parse_event
 
 
 def parse_record_fields(view: Fields) -> Fields:
-    fields = {name: view.get(name) for name in ("author", "event_id", "protection", "reservation")}
+    names = ("author", "event_id", "origin", "protection", "reservation")
+    fields = {name: view.get(name) for name in names}
     return fields | {
         "value": parse_content(view["value"]),
         "version": view["version"],

@@ -10,7 +10,6 @@ from .clock import OrganizationClock
 from .connection import Connection, Request
 from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError, name_operation
 from .generation import Generation
-from .pages import fetch_events
 from .proofs import verify_commit_signature, verify_inclusion
 from .protocol import MAX_ENTRIES_PER_COMMIT, ZERO_HASH, Fields
 from .seen_versions import SeenVersions
@@ -194,7 +193,7 @@ class RealmSession:
             self._observed_at = time.monotonic()
 
     async def verify_commit(self, header: Fields, certificate: Fields, known_station: str) -> str:
-        """Return the certifying station: `known_station`, the current one or the commit's."""
+        """Return the certifying station: `known_station`, the commit's or a later one."""
         if header["realm"] != self.realm_id:
             raise InvalidResponseError(f"commit of realm {header['realm']}, not {self.realm_id}")
         station = await self.connection.get_station(certificate["station_certificate"])
@@ -206,17 +205,14 @@ class RealmSession:
         if signer not in (known_station, self.station):
             number = header["number"]
             head = await self._wait_for_commit_number(number)
-            if signer != head["station"] and signer != await self._find_transfer_target(number):
+            if signer != head["station"] and signer not in await self._list_stations(number):
                 raise InvalidResponseError(f"{signer} is not the station of realm {self.realm_id}")
         return signer
 
-    async def _find_transfer_target(self, number: int) -> str | None:
-        """Return the station named by the last transfer before the commit with plain `number`."""
-        before = f"{self.generation.encode_commit(number)}.0"
-        page = await fetch_events(
-            self, 1, newest_first=True, circle=self.realm_id, action="realm.transfer", before=before
-        )
-        return page.events[0].action["station"] if page.events else None
+    async def _list_stations(self, number: int) -> list[str]:
+        """Return the stations that may certify the commit with the plain `number`."""
+        stations: list[str] = (await self.fetch_json(f"/commits/{number}/stations"))["stations"]
+        return stations
 
     async def _wait_for_commit_number(self, number: int) -> Head:
         """Wait for a commit whose `number` is plain, and whose generation may be unknown."""

@@ -191,11 +191,22 @@ class StoredPolicy(TypedDict):
     is_immutable: bool
 
 
+class RecordOrigin(TypedDict):
+    """The put of a predecessor realm that a copied record cites, as the node has verified it."""
+
+    status: Literal["verified", "superseded", "unverified", "invalid"]
+    realm: str
+    event_id: str | None
+    author: Author | None
+    timestamp: int | None
+
+
 @dataclass(slots=True)
 class Record:
     """One version of a record. `value` is `None` if it is deleted, gone or malformed.
 
-    The changes that `watch_records` yields have no `protection`, `reservation` or `attempt_count`.
+    The changes that `watch_records` yields have no `protection`, `reservation`, `attempt_count` or
+    `origin`.
     """
 
     key: str
@@ -212,6 +223,8 @@ class Record:
     reservation: StoredPolicy | None = field(default=None, compare=False, repr=False)
     attempt_count: int = field(default=0, compare=False, repr=False)
     """How often this version has been claimed as a task."""
+    origin: RecordOrigin | None = field(default=None, compare=False, repr=False)
+    """Set if the put is a copy from a predecessor realm. `author` is then only the copier."""
 
     @property
     def text(self) -> str:

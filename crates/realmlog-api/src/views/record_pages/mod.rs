@@ -87,7 +87,10 @@ impl RealmSource<'_> {
                 Attempt::Selected(selection) => {
                     match self.build_record_page(circle, selection, &indexer)? {
                         None => {}
-                        page if self.ledger.get_log_id(&self.realm) == log_id => return Ok(page),
+                        Some(mut page) if self.ledger.get_log_id(&self.realm) == log_id => {
+                            self.verify_origins(&request.bundle, circle, &mut page.records);
+                            return Ok(Some(page));
+                        }
                         _ => return Err(ApiError::from_lost_realm(&self.realm)),
                     }
                 }

@@ -56,6 +56,7 @@ impl RealmSource<'_> {
                 records.push(view);
             }
         }
+        self.verify_origins(&request.bundle, request.circle, &mut records);
         Ok(Some(RecordPage { head, records, next, has_transactions: false }))
     }
 }

@@ -164,6 +164,7 @@ impl RealmSource<'_> {
             has_more |= view.value.is_none();
             records.extend(view.value.is_some().then_some(view));
         }
+        self.verify_origins(&request.bundle, request.circle, &mut records);
         // This head covers every version in the page, and the reader is a member there.
         let head = self.read_state(|state| check_worker(state, request))?;
         if self.ledger.get_log_id(&self.realm) != Some(log_id) {

@@ -232,6 +232,8 @@ impl Schedule<'_> {
             node.update_faults(|faults| faults.link.rules.clear()).await?;
         }
         set_archive_available(&target.organization, true)?;
+        // The loss is a fault, so the timeout of a concurrent transfer starts again.
+        self.operator.set_heal_time(self.operator.get_heal_time().map(|_| Instant::now()));
         Ok(interval.end)
     }
 

@@ -1,6 +1,7 @@
 //! Transfers of a realm between its permanent members.
 
 use std::mem;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
 use realmlog_protocol::{Action, Submission, Transfer};
@@ -48,9 +49,14 @@ impl Operator<'_> {
         let mut transfer = self.accept_transfer(realm, tenure).await?;
         loop {
             let certificate_id = transfer.acceptance.station_certificate;
-            let event = self.sign_transfer(realm, transfer);
+            let event = self.sign_transfer(realm, transfer.clone());
+            let has_expired = AtomicBool::new(false);
             let submit = || async {
                 match self.submit_transfer(realm, &event).await {
+                    Err(error) if PermanentRefusal::has_newer_basis(&error) => {
+                        has_expired.store(true, Ordering::Relaxed);
+                        Ok(None)
+                    }
                     Err(error)
                         if format!("{error:#}").contains("accept-transfer` again")
                             || (workload.get_loss_count() != loss_count
@@ -63,6 +69,9 @@ impl Operator<'_> {
             };
             if let Some(receipt) = self.retry_step(submit).await? {
                 return Ok(receipt);
+            }
+            if has_expired.into_inner() {
+                continue;
             }
             let previous_loss_count = mem::replace(&mut loss_count, workload.get_loss_count());
             let accept_with_new_key = || async {

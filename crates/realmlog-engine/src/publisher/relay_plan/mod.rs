@@ -30,6 +30,8 @@ const SLOW_RELAY_FACTOR: u32 = 3;
 const LATE_PROBE_DURATION: Duration = Duration::from_millis(500);
 /// How long a replaced relay does not become one again.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
+/// A member that was unavailable for this long has a backlog, and counts as a replaced relay.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Input<'a> {
@@ -83,6 +85,8 @@ struct Group {
 #[derive(Clone, Copy, Default)]
 struct Member {
     is_unavailable: bool,
+    /// Since when each revision has found it unavailable.
+    unavailable_since: Option<Instant>,
     reported_at: Option<Instant>,
     is_served_directly: bool,
     demoted_at: Option<Instant>,
@@ -194,6 +198,11 @@ impl RelayPlan {
         for (id, member) in &mut self.members {
             member.is_served_directly &= !is_congested;
             member.is_unavailable = unavailable.contains(id) || !expected.contains(id);
+            member.unavailable_since =
+                member.is_unavailable.then(|| member.unavailable_since.unwrap_or(now));
+            if member.unavailable_since.is_some_and(|time| now >= time + MIN_OUTAGE_DURATION) {
+                member.demoted_at = Some(now);
+            }
             if member.reported_at.take_if(|time| now >= *time + REPORT_DURATION).is_some() {
                 member.is_served_directly = false;
             }

@@ -301,3 +301,20 @@ fn large_organizations_but_not_the_largest_are_preferred_as_relays() {
     assert!(order[..80].iter().all(|id| members[10..90].contains(id)));
     assert_eq!(order[310..], members[..10]);
 }
+
+#[test]
+fn a_member_that_returns_from_an_outage_is_no_relay_of_the_next_tree() {
+    let mut simulation = Simulation::start(1, 299);
+    let returned_members = simulation.members[..100].to_vec();
+    simulation.unavailable = returned_members.clone();
+    for _ in 0..10 {
+        simulation.send_members();
+        simulation.run_for(500, |_| 50);
+    }
+
+    (simulation.unavailable, simulation.level_count) = (Vec::new(), 3);
+    simulation.send_members();
+
+    assert!(returned_members.iter().all(|id| !simulation.assignments.contains_key(id)));
+    simulation.assert_coverage();
+}

@@ -4,10 +4,16 @@ use super::*;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(25);
 
-/// Returns a paced sequencer on a slow disk, whose current tick has had a round.
-fn create_busy_harness() -> Harness {
+/// Returns a paced sequencer on a slow disk, where no proposal replaces a barrier.
+fn create_slow_disk_harness() -> Harness {
     let mut harness = Harness::new(TickState::Closed);
     (0..8).for_each(|_| harness.send_input(Input::SyncLatency(10 * MILLISECOND)));
+    harness
+}
+
+/// Returns a paced sequencer on a slow disk, whose current tick has had a round.
+fn create_busy_harness() -> Harness {
+    let mut harness = create_slow_disk_harness();
     harness.submit_peer_post(0);
     harness.run_tick(TICK_INTERVAL);
     assert_eq!(harness.finish_proposals(), [1]);
@@ -45,7 +51,7 @@ fn a_barrier_admits_no_event_that_arrived_after_its_start() {
 
 #[test]
 fn a_failed_barrier_stops_only_the_events_that_need_an_admission() {
-    let mut harness = Harness::new(TickState::Closed);
+    let mut harness = create_slow_disk_harness();
     harness.submit_post(1, 0);
     harness.submit_peer_post(2);
     harness.run_tick(TICK_INTERVAL);
@@ -141,7 +147,7 @@ fn carried_entries_are_proposed_when_pacing_ends() {
 
 #[test]
 fn peers_entries_pass_a_slow_barrier_and_the_own_join_the_next_round() {
-    let mut harness = Harness::new(TickState::Closed);
+    let mut harness = create_slow_disk_harness();
     for _ in 0..16 {
         harness.submit_post(1, 0);
         harness.run_tick(TICK_INTERVAL);

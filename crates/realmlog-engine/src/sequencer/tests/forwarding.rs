@@ -89,3 +89,37 @@ fn responses_wait_for_the_tick_unless_one_is_late() {
     harness.run_tick(MILLISECOND);
     assert_eq!(Vec::from_iter(harness.response_batches.iter().map(Vec::len)), [3, 1]);
 }
+
+#[test]
+fn the_backlog_of_an_outage_leaves_at_a_limited_rate_for_a_limited_time() {
+    let mut harness = create_forwarding_harness(TickState::Unpaced);
+    for _ in 0..6 {
+        (0..200).for_each(|reply| harness.submit_post(reply, 4 << 10));
+        while !harness.barriers.is_empty() || harness.sequencer.lanes.get_content_bytes() > 0 {
+            harness.end_barriers(0);
+            harness.advance_time(MILLISECOND);
+        }
+        retry_messages(&mut harness, true);
+        harness.advance_time(REQUEST_TIMEOUT);
+    }
+    assert_eq!(harness.take_reply_codes().len(), 1_200);
+    harness.send_input(Input::ConnectEnded { organization: STATION, is_connected: true });
+
+    // 6 MB in 10 s, with the live events, are about 1 MB/s.
+    (0..20).for_each(|reply| forward_post(&mut harness, reply, 110_000));
+    assert_eq!(harness.messages.len(), 1);
+    let refusals = harness.take_reply_codes();
+    assert_eq!(refusals, Vec::from_iter((14..20).map(|it| (it, vec![ErrorCode::Overloaded]))));
+    let start_time = harness.now;
+    while let Some(timeout) = harness.sequencer.poll_timeout() {
+        harness.advance_time(timeout - harness.now);
+        harness.end_barriers(0);
+    }
+    assert_eq!((harness.messages.len(), (harness.now - start_time).as_secs()), (14, 1));
+
+    let jobs = take(&mut harness.messages).into_iter().flat_map(|message| message.jobs);
+    harness.refuse_jobs(jobs);
+    harness.advance_time(Duration::from_secs(10));
+    (0..15).for_each(|reply| forward_post(&mut harness, reply, 110_000));
+    assert_eq!(harness.messages.len(), 15);
+}

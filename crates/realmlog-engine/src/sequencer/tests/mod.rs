@@ -1,7 +1,10 @@
 //! Drives a sequencer whose stages succeed at once, and whose barriers and proposals the test ends.
 
+mod barriers;
 mod cycles;
 mod forwarding;
+mod overload;
+mod own_entries;
 mod repeats;
 mod requests;
 
@@ -10,12 +13,13 @@ use std::sync::Arc;
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{EvidenceCache, SignaturePolicy, VerifiedEntry, Verifier};
 use realmlog_protocol::{
-    Action as EventAction, ErrorCode, Outcome, Signable, SignedEvent, Submission, reject,
+    Action as EventAction, ErrorCode, Outcome, PersonId, Signable, SignedEvent, Submission, reject,
 };
 
 use super::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
+const PROPOSAL_TIME: u64 = 99;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Replies and commands are numbers.
@@ -29,6 +33,7 @@ struct Harness {
     signer: TestSigner,
     realm: TestRealm,
     client: Sender,
+    person: Option<PersonId>,
     /// Where the clients' events are ordered, if not at this station.
     foreign_station: Option<OrganizationId>,
     admission_age: Duration,
@@ -50,6 +55,7 @@ impl Harness {
             max_queued_bytes: 64 << 20,
             worker_count: 2,
             request_timeout: REQUEST_TIMEOUT,
+            person_events_per_second: 1000,
         };
         Self {
             sequencer: Sequencer::new(&config, now),
@@ -61,6 +67,7 @@ impl Harness {
             signer,
             realm,
             client: Sender::Client(ClientId::generate(), None),
+            person: None,
             foreign_station: None,
             admission_age: Duration::ZERO,
             barriers: Vec::new(),
@@ -84,7 +91,7 @@ impl Harness {
         let submission =
             Submission { event: self.sign_event(EventAction::MessagePost), body: Some(body) };
         self.send_input(Input::Request(
-            NewRequest::from_submissions(self.client, vec![submission]),
+            NewRequest::from_submissions(self.client, self.person, vec![submission]),
             reply,
         ));
     }
@@ -211,7 +218,11 @@ impl Harness {
     }
 
     fn end_proposal(&mut self, token: ProposalToken) {
-        self.send_input(Input::ProposalEnded { token, apply_duration: Some(MILLISECOND) });
+        self.send_input(Input::ProposalEnded {
+            token,
+            apply_duration: Some(MILLISECOND),
+            admission_time: Some(PROPOSAL_TIME),
+        });
     }
 
     /// Applies every proposal, and answers its entries. Returns the number of entries in each.

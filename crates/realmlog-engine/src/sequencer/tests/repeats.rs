@@ -51,7 +51,7 @@ fn a_repeat_is_proposed_after_its_pending_copy_has_failed() {
     let mut harness = Harness::new(TickState::Unpaced);
     let (events, Draft { token, .. }) = propose_batch(&mut harness);
     harness.submit_entries(2, &events[..2]);
-    harness.send_input(Input::ProposalEnded { token, apply_duration: None });
+    harness.send_input(Input::ProposalEnded { token, apply_duration: None, admission_time: None });
     assert!(harness.drafts.is_empty());
     harness.send_input(Input::ProposalAnswered { token, receipts: None });
     assert_eq!(harness.finish_proposals(), [2]);

@@ -102,6 +102,7 @@ impl Context {
             pulled_number: self.intake.get_last_pulled_number(realm),
             evidence_timeout: is_waiting_for_evidence.then_some(evidence_timeout),
             is_relay_delay_expected: large_resolutions.has_recent_miss(realm),
+            deferred_until: None,
             is_stopped: self.get_stop_condition(realm).is_some(),
             is_closed_to_peers: !self.is_accepting_peer_commits(realm),
             is_closed_to_siblings: !self.is_accepting_commits(realm, own_link.into()),

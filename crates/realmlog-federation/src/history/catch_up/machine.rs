@@ -90,6 +90,8 @@ pub(super) struct Observation {
     pub evidence_timeout: Option<Duration>,
     /// Whether the realm has recently needed so much evidence that its relay is expected to be late.
     pub is_relay_delay_expected: bool,
+    /// Until then no round starts, because the realm is part of the backlog of an outage.
+    pub deferred_until: Option<Instant>,
     pub is_stopped: bool,
     pub is_closed_to_peers: bool,
     pub is_closed_to_siblings: bool,
@@ -457,6 +459,7 @@ impl CatchUpMachine {
                 let start_at = observation.evidence_timeout.zip(self.lagging_since);
                 let start_at =
                     start_at.map_or(retry_at, |(wait, since)| retry_at.max(since + wait));
+                let start_at = observation.deferred_until.map_or(start_at, |it| it.max(start_at));
                 if now < start_at {
                     return Some(start_at);
                 }

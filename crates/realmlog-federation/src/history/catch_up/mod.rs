@@ -14,8 +14,9 @@ use std::time::Instant;
 use foldhash::HashMap;
 use machine::{Action, CatchUpMachine, Input, MIN_BULK_EVENTS, Observation};
 use parking_lot::Mutex;
+use realmlog_engine::backlog::PullSchedule;
 use realmlog_ledger::RealmHead;
-use realmlog_protocol::RealmId;
+use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_transport::Link;
 use tokio::sync::Notify;
 
@@ -43,6 +44,8 @@ struct TrackedRealm {
     /// Notified when `observe_at` becomes earlier.
     wake_up: Arc<Notify>,
     lag_start: Option<LagStart>,
+    /// See [`Observation::deferred_until`].
+    deferred_until: Option<Instant>,
 }
 
 impl TrackedRealm {
@@ -60,6 +63,7 @@ struct CatchUpState {
     lagging_count: usize,
     /// The number of machines that hold a head of each source.
     realm_counts: HashMap<Link, usize>,
+    schedule: PullSchedule,
 }
 
 impl CatchUpState {
@@ -90,6 +94,29 @@ impl CatchUp {
     /// threads. Each step of a Raft round would otherwise wait for a page of every realm.
     pub fn is_busy(&self) -> bool {
         self.0.lock().lagging_count > MAX_INLINE_REALMS
+    }
+
+    /// A node that has stopped being the gateway has closed the session itself.
+    pub fn record_disconnection(&self, peer: OrganizationId, is_gateway: bool) {
+        let schedule = &mut self.0.lock().schedule;
+        match is_gateway {
+            true => schedule.record_disconnection(peer, Instant::now()),
+            false => *schedule = PullSchedule::default(),
+        }
+    }
+
+    /// Returns when `peer` was disconnected, if this ends an outage.
+    pub fn record_connection(&self, peer: OrganizationId) -> Option<Instant> {
+        self.0.lock().schedule.record_connection(peer, Instant::now())
+    }
+
+    /// Starts the pull of `realm` now, if it is deferred.
+    pub fn end_deferral(&self, realm: &RealmId) {
+        if let Some(tracked) = self.0.lock().realms.get_mut(realm)
+            && tracked.deferred_until.take().is_some()
+        {
+            tracked.request_observation(Instant::now());
+        }
     }
 
     pub fn has_lagging_realm(&self) -> bool {
@@ -148,9 +175,10 @@ impl CatchUp {
     ) -> (Vec<Action>, bool) {
         // Cleared first, so that a request during `observe` causes another observation.
         self.0.lock().realms.entry(*realm).and_modify(|tracked| tracked.observe_at = None);
-        let observation = observe();
+        let mut observation = observe();
         let Observation { next_number: commit_count, event_count, .. } = observation;
         let mut state = self.0.lock();
+        observation.deferred_until = state.realms.get(realm).and_then(|it| it.deferred_until);
         let actions = state.send_input(realm, Input::Observation(observation));
         let tracked = state.realms.get_mut(realm).expect("only its driver drops a machine");
         let start = LagStart { time: Instant::now(), commit_count, event_count };
@@ -230,12 +258,24 @@ impl Context {
             }
             *realm_count += 1;
         }
-        state.realms.entry(realm).or_insert_with(|| {
+        let tracked = state.realms.entry(realm).or_insert_with(|| {
             let tracked = TrackedRealm::default();
             self.spawn_task(self.clone().drive_machine(realm, tracked.wake_up.clone()));
             tracked
         });
-        state.send_input(&realm, build_input(own_head));
+        let mut input = build_input(own_head);
+        if let Some(own) = own_head.filter(|own| source == Link::Organization(own.station))
+            && let Input::Claim { is_large, .. } = &mut input
+            && !tracked.machine.is_lagging()
+        {
+            let event_count = head.event_count.saturating_sub(own.event_count);
+            tracked.deferred_until =
+                state.schedule.schedule_pull(&own.station, event_count, Instant::now());
+            // Many small gaps together are worth a connection to a follower, which spares the gateway.
+            *is_large |= tracked.deferred_until.is_some()
+                && state.schedule.get_missing_event_count(&own.station) > MIN_BULK_EVENTS;
+        }
+        state.send_input(&realm, input);
         true
     }
 

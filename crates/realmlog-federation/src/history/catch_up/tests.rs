@@ -546,3 +546,17 @@ fn only_an_unmet_claim_excuses_a_relay() {
         assert_eq!(simulation.has_bypassed_relay(), is_bypassed, "next_number {next_number}");
     }
 }
+
+#[test]
+fn a_deferred_realm_is_pulled_from_no_source_before_its_time() {
+    let mut simulation = Simulation::new(0, &[RELIABLE; 3]);
+    simulation.observation.deferred_until = Some(simulation.now + Duration::from_secs(5));
+    simulation.send_claim(STATION, HEAD_NUMBER);
+    simulation.send_announcement(1, HEAD_NUMBER);
+
+    simulation.run_for(Duration::from_millis(4_900));
+    assert_eq!(simulation.list_pulls(), []);
+
+    simulation.run_for(Duration::from_secs(3));
+    simulation.assert_idle_at_head(0);
+}

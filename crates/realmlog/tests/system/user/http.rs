@@ -55,6 +55,7 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         ("{key}", Hash::ZERO.to_string()),
         ("record-changes", format!("record-changes?after=0.0&through={}", committed.get_cursor())),
         ("{count}", "0".to_owned()),
+        ("{number}", "0".to_owned()),
         ("{person}", credential.identity().person.to_string()),
         ("enrolments/{id}", format!("enrolments/{}", code.derive_id())),
         ("{id}", committed.receipt.certificate.station_certificate.to_string()),
@@ -103,6 +104,8 @@ async fn every_operation_matches_the_openapi_document() {
         request.with_scope(realmlog_protocol::Scope::for_offboarding()).with_lifetime(HOUR);
     let credential = administrator.issue_credential(key, request).await.unwrap();
     let offboarding = realmlog_client::Client::new(administrator.connection().clone(), credential);
+    let station = project.alice.credential().organization_id();
+    let successor = project.alice.begin_continuation(project.realm, station).await.unwrap();
     let paths = document["paths"].as_object().unwrap();
     assert!(paths.len() > 20);
     let operations = paths.iter().flat_map(|(template, methods)| {
@@ -114,6 +117,10 @@ async fn every_operation_matches_the_openapi_document() {
             .fold(template.clone(), |path, (name, value)| path.replace(name, value));
         let path =
             if path.ends_with("/record") { format!("{path}?key=key&proof=true") } else { path };
+        let path = match path.ends_with("/continuation") {
+            true => format!("/v1/realms/{successor}/continuation?min_commit=0"),
+            false => path,
+        };
         let client = if ["enrolments", "roster", "last-grant"].iter().any(|it| path.contains(it)) {
             &administrator
         } else if path.ends_with("former-realm-holds") {
