@@ -24,6 +24,7 @@ from harness.delayed_link import DelayedLink
 from harness.environment import (
     BINARY,
     BINARY_0_3_0,
+    BINARY_6391EE76,
     IS_CONTROL,
     PROGRAM_DIRECTORY,
     PROJECT_DIRECTORY,

@@ -10,6 +10,7 @@ PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 PROGRAM_DIRECTORY = Path(__file__).resolve().parent / "programs"
 BINARY = Path(os.environ["REALMLOG_BINARY"])
 BINARY_0_3_0 = os.environ.get("REALMLOG_BINARY_0_3_0")
+BINARY_6391EE76 = os.environ.get("REALMLOG_BINARY_6391EE76")
 IS_CONTROL = "--control" in sys.argv
 START_TIME = time.monotonic()
 WORK_DIRECTORY = Path(tempfile.mkdtemp(prefix="realmlog-repro-"))

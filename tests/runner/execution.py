@@ -19,6 +19,7 @@ CASE_TIMEOUT_SECONDS = 1200
 OUTCOMES = {0: "pass", 1: "fail"}
 RELEASE_COMMITS = {
     "REALMLOG_BINARY_0_3_0": "e6fd68b1",
+    "REALMLOG_BINARY_6391EE76": "6391ee76",
 }
 ISOLATION_COMMAND = [
     *("unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c"),
