@@ -128,7 +128,10 @@ impl StationState {
     /// The version that has the commands after `Command::DiscardPartialImport`, and the rules that
     /// 0.3.0 lacks.
     pub const SUCCESSION_VERSION: u32 = 6;
-    pub const LATEST_VERSION: u32 = Self::SUCCESSION_VERSION;
+    /// The version that has the commands, stored values and rules that both builds of 0.3.0 lack:
+    /// e6fd68b1 supports version 5, and 6391ee76 version 6.
+    pub const RELEASE_0_4_VERSION: u32 = 7;
+    pub const LATEST_VERSION: u32 = Self::RELEASE_0_4_VERSION;
 
     pub fn new(organization: OrganizationId) -> Self {
         Self {
