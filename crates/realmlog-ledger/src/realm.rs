@@ -88,7 +88,9 @@ pub(crate) struct RealmSummary {
 const CLOSURE_MARKERS: [u64; 2] = [u64::MAX - 1, u64::MAX];
 
 /// A realm's summary and member fingerprints in a checkpoint, which a sibling of 0.3.0 must be able to
-/// install. A generation follows them only after a succession, which that release cannot apply.
+/// install. Build e6fd68b1 accepts nothing after them. Build 6391ee76 accepts, and always writes, a
+/// suffix of `generation` and `is_closed`. This build writes that suffix only after a succession,
+/// which e6fd68b1 cannot apply.
 pub(crate) struct SavedSummary {
     pub summary: RealmSummary,
     pub members: Vec<u64>,
@@ -101,7 +103,8 @@ impl BorshDeserialize for SavedSummary {
         summary.is_closed = marker.map(|marker| marker == CLOSURE_MARKERS[1]);
         let mut suffix = Vec::new();
         if reader.read_to_end(&mut suffix)? > 0 {
-            summary.generation = borsh::from_slice(&suffix)?;
+            let (generation, is_closed): (_, Option<bool>) = borsh::from_slice(&suffix)?;
+            (summary.generation, summary.is_closed) = (generation, is_closed.or(summary.is_closed));
         }
         Ok(Self { summary, members })
     }
@@ -260,7 +263,7 @@ impl RealmSummary {
         let marker = self.is_closed.map(|is_closed| CLOSURE_MARKERS[usize::from(is_closed)]);
         let mut bytes = encode(&(self, [members, marker.as_slice()].concat()));
         if self.generation != Generation::default() {
-            bytes.extend(encode(&self.generation));
+            bytes.extend(encode(&(self.generation, self.is_closed)));
         }
         bytes
     }
@@ -286,4 +289,38 @@ pub(crate) fn list_member_fingerprints(hasher: KeyHasher, state: &RealmState) ->
     let mut fingerprints: Vec<_> = members.map(|member| hash_identity(hasher, member)).collect();
     fingerprints.sort_unstable();
     fingerprints
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEMBERS: [u64; 2] = [3, 5];
+
+    fn create_summary(first_commit: u64) -> RealmSummary {
+        let generation = Generation { first_commit, ..Generation::default() };
+        RealmSummary { generation, is_closed: Some(true), ..RealmSummary::default() }
+    }
+
+    #[test]
+    fn summaries_of_this_build_and_of_6391ee76_decode() {
+        for summary in [0, 7].map(create_summary) {
+            let released = encode(&(&summary, &MEMBERS[..], summary.generation, summary.is_closed));
+            for bytes in [released, summary.encode_with_members(&MEMBERS)] {
+                let saved: SavedSummary = borsh::from_slice(&bytes).unwrap();
+                assert_eq!(saved.members, MEMBERS);
+                assert_eq!(saved.summary.generation, summary.generation);
+                assert_eq!(saved.summary.is_closed, Some(true));
+            }
+        }
+    }
+
+    #[test]
+    fn summary_has_the_layout_of_the_oldest_build_that_can_apply_its_realm() {
+        type FirstLayout = (RealmSummary, Vec<u64>);
+        let [first, succeeded] = [0, 7].map(|it| create_summary(it).encode_with_members(&MEMBERS));
+
+        assert!(borsh::from_slice::<FirstLayout>(&first).is_ok());
+        assert!(borsh::from_slice::<(FirstLayout, Generation, Option<bool>)>(&succeeded).is_ok());
+    }
 }

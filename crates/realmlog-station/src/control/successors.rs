@@ -49,7 +49,7 @@ impl Station {
         successor: RealmId,
     ) -> Result<(), Rejection> {
         require!(
-            self.node.has_machine_version(StationState::SUCCESSION_VERSION)?,
+            self.node.has_machine_version(StationState::RELEASE_0_4_VERSION)?,
             UpgradeRequired,
             "a node of this organization would still admit writes to realm {realm}; upgrade all its nodes"
         );
