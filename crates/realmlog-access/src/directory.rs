@@ -100,9 +100,7 @@ impl Directory {
     pub fn build_account(&self, id: String, name: &str) -> Account {
         let credential = self.enroller.credential();
         let mut terms = GrantRequest::person(name, credential.key().public_key()).terms;
-        terms
-            .identity_nonce
-            .copy_from_slice(&self.secret.derive_bytes("identity nonce", &id)[..16]);
+        terms.identity_nonce = self.secret.derive_nonce("identity nonce", &id);
         let grant = Grant::new(credential.organization_id(), Some(credential.grant()), terms);
         Account {
             id,

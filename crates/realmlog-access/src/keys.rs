@@ -24,6 +24,9 @@ pub struct KeysFile {
     /// Of the person who owns `state_realm`.
     pub service_bundle: String,
     pub state_realm: RealmId,
+    /// `replace-key` has written the commits of `state_realm` before this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copied_until: Option<Timestamp>,
 }
 
 impl KeysFile {
@@ -80,6 +83,11 @@ impl Secret {
     pub fn derive_bytes(&self, purpose: &str, input: &str) -> [u8; 32] {
         let tag = hmac::sign(&self.0, &encode(&("realmlog access server", purpose, input)));
         tag.as_ref().try_into().expect("HMAC-SHA-256 has 32 bytes")
+    }
+
+    pub fn derive_nonce(&self, purpose: &str, input: &str) -> [u8; 16] {
+        let bytes = self.derive_bytes(purpose, input);
+        std::array::from_fn(|index| bytes[index])
     }
 
     pub fn derive_service_key(&self) -> SigningKey {

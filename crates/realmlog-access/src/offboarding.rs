@@ -3,19 +3,21 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
-use realmlog_client::{GrantQuery, get_current_time};
+use realmlog_client::{Client, Credential, GrantQuery, get_current_time};
 use realmlog_protocol::{
-    ControlAction, ErrorCode, ExpectedVersion, GrantKind, PersonId, SigningKey, Timestamp,
+    ControlAction, ErrorCode, EvidenceBundle, ExpectedVersion, GrantKind, PersonId, SigningKey,
+    Timestamp,
 };
-use realmlog_tools::offboarding::{RealmPlan, offboard_realms, restrict_request};
+use realmlog_tools::offboarding::{RealmPlan, carry_out_plan, restrict_request};
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::{Account, AccountKey};
-use crate::directory::{Directory, MAX_WRITE_ATTEMPTS, report_contention};
+use crate::directory::{Directory, MAX_WRITE_ATTEMPTS, is_grant_live, report_contention};
 use crate::error::Result;
+use crate::keys::{decode_bundle, encode_bundle};
 use crate::store::Entry;
 
-const TASK_PREFIX: &str = "offboarding/";
+pub const TASK_PREFIX: &str = "offboarding/";
 /// Lets the request that created a task revoke the person first.
 const FIRST_ATTEMPT_DELAY_MS: u64 = 1_000;
 const MIN_RETRY_DELAY_MS: u64 = 4_000;
@@ -25,12 +27,12 @@ const MAX_DEACTIVATION_DELAY_MS: u64 = 10 * 60 * 1000;
 const MAX_CONCURRENT_TASKS: usize = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Task {
-    account_id: String,
+pub struct Task {
+    pub account_id: String,
     person: PersonId,
     /// The addresses for which [`Directory::revoke_persons_without_account`] has not succeeded.
     #[serde(default)]
-    addresses: Vec<String>,
+    pub addresses: Vec<String>,
     created_at: Timestamp,
     attempt_count: u32,
     next_attempt_at: Timestamp,
@@ -38,6 +40,10 @@ struct Task {
 
 fn build_task_key(account_id: &str) -> String {
     format!("{TASK_PREFIX}{account_id}")
+}
+
+fn build_offboarding_bundle_key(person: PersonId) -> String {
+    format!("offboarding-key/{person}")
 }
 
 impl Directory {
@@ -198,27 +204,54 @@ impl Directory {
         Ok(())
     }
 
+    /// Stores the root's temporary grant for the hosting key of `person`, whom another key has enrolled.
+    pub async fn save_offboarding_bundle(
+        &self,
+        person: PersonId,
+        bundle: &EvidenceBundle,
+    ) -> Result<()> {
+        let (key, bundle) = (build_offboarding_bundle_key(person), encode_bundle(bundle));
+        Ok(self.store.write_value(&key, ExpectedVersion::Any, &bundle).await.map(drop)?)
+    }
+
+    /// Returns a client with a temporary key of the person, unless only the root can grant one.
+    async fn load_offboarding_client(&self, account: &Account) -> Result<Option<Client>> {
+        if self.is_enroller_of(account) {
+            let key = SigningKey::generate();
+            let mut request = restrict_request(account.request_grant(key.public_key()));
+            // The name may belong to another account by now.
+            request.name = None;
+            return Ok(Some(
+                self.create_client(self.enroller.issue_credential(key, request).await?),
+            ));
+        }
+        let entry = self.store.read_entry::<String>(build_offboarding_bundle_key(account.person));
+        let Some(bundle) = entry.await?.value else { return Ok(None) };
+        let key = self.secret.derive_hosting_key(account.person);
+        let client = self.create_client(Credential::new(key, decode_bundle(&bundle)?)?);
+        Ok(is_grant_live(&client).await?.then_some(client))
+    }
+
     /// Returns whether nothing remains that a later attempt could do.
     async fn end_memberships(&self, account: &Account, keep_memberships: bool) -> Result<bool> {
         let Account { name, person, .. } = account;
-        if !self.is_enroller_of(account) {
+        let Some(client) = self.load_offboarding_client(account).await? else {
             tracing::warn!(
                 "{name:?} is revoked; to end their memberships, run `realmlog person offboard {person} --root-key FILE`"
             );
             return Ok(true);
-        }
-        let key = SigningKey::generate();
-        let mut request = restrict_request(account.request_grant(key.public_key()));
-        // The name may belong to another account by now.
-        request.name = None;
-        let client = self.create_client(self.enroller.issue_credential(key, request).await?);
+        };
         // A restoration after this read revokes the temporary key.
         if self.store.read_account(&account.id).await?.value.is_some_and(|it| it.is_active()) {
             client.revoke_grant(client.credential().grant_id()).await?;
             return Ok(true);
         }
         let plan = RealmPlan { new_owner: None, keep_memberships };
-        let departure = offboard_realms(&client, plan, |_| ()).await?;
+        let departure = carry_out_plan(&client, plan, |_| ()).await?;
+        // The next attempt needs a key that this server cannot grant again.
+        if departure.is_complete() || self.is_enroller_of(account) {
+            client.revoke_grant(client.credential().grant_id()).await?;
+        }
         for outcome in &departure.outcomes {
             if let Some(error) = &outcome.error {
                 tracing::warn!(

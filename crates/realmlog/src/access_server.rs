@@ -109,12 +109,17 @@ async fn run_command(command: Command, config: &Config, output: Output) -> Resul
         }
         Command::ReplaceKey { root_key, stolen_since } => {
             let result = replace_keys(config, &load_offline_key(&root_key)?, stolen_since).await?;
-            let text = format!(
+            let mut text = format!(
                 "revoked {} grants and kept {} persons; copy {} to each instance and restart it",
                 result.revoked_grant_count,
                 result.kept_person_count,
                 path.display()
             );
+            for person in &result.unfinished_offboardings {
+                text += &format!(
+                    "\nperson {person} may still have memberships; to end them now, run: realmlog person offboard {person} --root-key FILE"
+                );
+            }
             output.print(&result, text)
         }
     }

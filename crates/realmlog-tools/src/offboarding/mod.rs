@@ -62,9 +62,20 @@ impl Departure {
     }
 }
 
-/// Carries out `plan` in every open realm with the temporary key of `person`, and revokes that key.
-/// After each realm it calls `report_progress` with the number of realms.
+/// Calls [`carry_out_plan`], and revokes the temporary key of `person`.
 pub async fn offboard_realms(
+    person: &Client,
+    plan: RealmPlan,
+    report_progress: impl Fn(usize),
+) -> Result<Departure> {
+    let departure = carry_out_plan(person, plan, report_progress).await?;
+    person.revoke_grant(person.credential().grant_id()).await?;
+    Ok(departure)
+}
+
+/// Carries out `plan` in every open realm with the temporary key of `person`.
+/// After each realm it calls `report_progress` with the number of realms.
+pub async fn carry_out_plan(
     person: &Client,
     plan: RealmPlan,
     report_progress: impl Fn(usize),
@@ -89,7 +100,6 @@ pub async fn offboard_realms(
         .inspect(|_| report_progress(realm_count))
         .collect()
         .await;
-    person.revoke_grant(person.credential().grant_id()).await?;
     Ok(Departure { outcomes, list, former_holds })
 }
 
