@@ -78,11 +78,12 @@ impl Store {
         let mut next_manifest = self.build_manifest(&manifest, position);
         next_manifest.snapshots = snapshots.catalog.clone();
         next_manifest.runs.extend(run.as_ref().map(|run| run.descriptor));
-        let saved_seal_count = manifest.seals.len();
+        let (saved_seal_count, next_seal_count) = (manifest.seals.len(), next_manifest.seals.len());
         manifest.replace(&self.directory, next_manifest, || {
             let mut state = self.state.lock();
             state.snapshots = Arc::new(snapshots);
             state.checkpoint_ends = position.ends;
+            state.saved_seal_count = next_seal_count;
             for (log, end) in state.logs.iter_mut().zip(position.ends.0) {
                 log.mark_checkpointed(end);
             }
@@ -101,11 +102,10 @@ impl Store {
         self.get_snapshots().catalog.file_lengths.values().copied().max().unwrap_or(0)
     }
 
-    /// Returns whether a span has been sealed since the last checkpoint. Blocks during a checkpoint.
+    /// Returns whether a span has been sealed since the last checkpoint. Does no I/O.
     pub fn has_unsaved_seal(&self) -> bool {
-        let manifest = self.manifest.lock();
-        self.state.lock().seals.last().map(|seal| seal.ends)
-            != manifest.seals.last().map(|seal| seal.ends)
+        let state = self.state.lock();
+        state.seals.len() > state.saved_seal_count
     }
 
     /// Makes every byte appended so far durable, as the tail after the last checkpoint.

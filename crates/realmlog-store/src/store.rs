@@ -87,6 +87,8 @@ pub(crate) struct StoreState {
     pub write_back_ends: LogEnds,
     pub is_disk_full: bool,
     pub seals: Vec<Seal>,
+    /// How many of `seals` the manifest has.
+    pub saved_seal_count: usize,
     /// The record location of the last seal.
     pub span_start: u64,
     write_thread: WriteThread,
@@ -210,6 +212,7 @@ impl Store {
             write_back_ends: checkpoint_ends,
             is_disk_full: false,
             seals: manifest.seals.clone(),
+            saved_seal_count: manifest.seals.len(),
             span_start: 0,
             write_thread: WriteThread::default(),
             buffer_room: directory.disk.get_budget().create_buffer_room(),
