@@ -91,14 +91,24 @@ class Adapter:
     """A process that answers each JSON line `{client, call, arguments}` with one JSON line."""
 
     def __init__(self, command: list[str]) -> None:
-        self._process = subprocess.Popen(
-            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8"
+        self._command = command
+        self._process = self._start_process()
+
+    def _start_process(self) -> subprocess.Popen[str]:
+        return subprocess.Popen(
+            self._command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, encoding="utf-8"
         )
 
     def send_request(self, request: Fields) -> Fields:
         assert self._process.stdin and self._process.stdout
-        print(json.dumps(request), file=self._process.stdin, flush=True)
-        response: Fields = json.loads(self._process.stdout.readline())
+        try:
+            print(json.dumps(request), file=self._process.stdin, flush=True)
+            response: Fields = json.loads(self._process.stdout.readline())
+        except BaseException:
+            # After a test's timeout, the blocked process would fail every later test too.
+            self.stop_process()
+            self._process = self._start_process()
+            raise
         return response
 
     def stop_process(self) -> None:

@@ -119,10 +119,13 @@ class Connection:
             message = f"cannot load {describe_file_error(ca_certificate, error)}"
             raise RealmlogError("invalid_request", message) from None
         self.sockets = SocketPool(tls)
+        # A load balancer assigns only a new connection anew.
+        self._probe_sockets = SocketPool(tls, reuses_sockets=False)
 
     async def close(self) -> None:
         """Close all sockets. Later requests fail with the code `closed`."""
         await self.sockets.close()
+        await self._probe_sockets.close()
 
     def start_backoff(self) -> Backoff:
         return Backoff(self.retry_timeout)
@@ -242,7 +245,7 @@ class Connection:
 
     async def _send_probe(self, url: str) -> bool:
         try:
-            session = self.sockets.get_session()
+            session = self._probe_sockets.get_session()
             options = self._proxy_options[url]
             async with session.get(f"{url}/v1/node", allow_redirects=False, **options) as response:
                 return response.status == 200

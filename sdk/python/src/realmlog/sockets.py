@@ -38,8 +38,8 @@ if hasattr(os, "register_at_fork"):
 class SocketPool:
     """An HTTP session that belongs to the process and event loop of its first use."""
 
-    def __init__(self, tls: ssl.SSLContext | None) -> None:
-        self._tls = tls
+    def __init__(self, tls: ssl.SSLContext | None, *, reuses_sockets: bool = True) -> None:
+        self._tls, self._reuses_sockets = tls, reuses_sockets
         self._session: aiohttp.ClientSession | None = None
         self._owner: tuple[int, asyncio.AbstractEventLoop] | None = None
         self._is_closed = False
@@ -60,7 +60,10 @@ class SocketPool:
         if self._session is None:
             # Each subscription occupies a socket, so a socket limit would block writes.
             connector = aiohttp.TCPConnector(
-                limit=0, ssl=self._tls or True, socket_factory=create_socket
+                limit=0,
+                ssl=self._tls or True,
+                socket_factory=create_socket,
+                force_close=not self._reuses_sockets,
             )
             self._session = aiohttp.ClientSession(
                 connector=connector, timeout=aiohttp.ClientTimeout()
