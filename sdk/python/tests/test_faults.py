@@ -126,14 +126,18 @@ async def test_watch_has_no_gap_or_repeat_if_records_change_between_pages(
     keys = [f"task-{index}" for index in range(1100)]
     await asyncio.gather(*(circle.put_record(key, "old") for key in keys))
     fetch_json = alice.connection.fetch_json
+    unchanged_keys = [*keys, "unrelated"]
 
-    async def write_before_second_page(request):
-        if request.path.endswith("/records") and request.query["after"]:
-            writes = (circle.put_record(key, "new", expected="any") for key in [*keys, "unrelated"])
+    # A page is empty while the node indexes the keys.
+    async def write_after_first_records(request):
+        page = await fetch_json(request)
+        if request.path.endswith("/records") and page["records"]:
+            writes = [circle.put_record(key, "new", expected="any") for key in unchanged_keys]
+            unchanged_keys.clear()
             await asyncio.gather(*writes)
-        return await fetch_json(request)
+        return page
 
-    monkeypatch.setattr(alice.connection, "fetch_json", write_before_second_page)
+    monkeypatch.setattr(alice.connection, "fetch_json", write_after_first_records)
     values = {key: [] for key in keys}
     async with aclosing(circle.watch_records("task-")) as records:
         record = await anext(records)

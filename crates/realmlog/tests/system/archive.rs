@@ -226,7 +226,9 @@ async fn check_archived_history(settings: &str, store_directory: &Path) {
     wait_for_release(station.nodes(), "after the backup").await;
 
     restore_station(&partners).await;
-    post_text(owner, realm, "after the restore").await;
+    // A realm's newest commits stay in a pack until its recovery has settled, and a pack is
+    // rewritten only if that frees an eighth of it.
+    post_text(owner, realm, &"after the restore ".repeat(4_000)).await;
     wait_for_release(station.nodes(), "after the restore").await;
     let report = cli.run_json(&format_verification(station.node(0), "--remove-unlisted")).await;
     assert_eq!(report["preserved_object_count"], 0, "{report}");

@@ -103,16 +103,24 @@ async fn node_with_the_retired_key_is_excluded_until_it_gets_the_new_one() {
     writer.wait_for_progress().await;
 
     nodes[2].start().unwrap();
-    let is_refused = || async {
+    let get_refused_status = || async {
         let status = nodes[2].get_status().await?;
         let siblings: Vec<_> = status.links.iter().filter(|link| link.is_sibling).collect();
         ensure!(
             status.uptime_seconds >= 2 && siblings.len() == 2,
             "the node has not tried its siblings"
         );
-        Ok(!status.is_ready && siblings.iter().all(|link| !link.is_connected))
+        // A sibling's dial counts as connected until that sibling has rejected this node's key.
+        ensure!(siblings.iter().all(|link| !link.is_connected), "a sibling is connected");
+        Ok(status)
     };
-    assert!(retry_until_ok(TIMEOUT, is_refused).await.unwrap());
+    let first_status = retry_until_ok(TIMEOUT, get_refused_status).await.unwrap();
+    writer.wait_for_progress().await;
+    let last_status = retry_until_ok(TIMEOUT, get_refused_status).await.unwrap();
+    let running_status = nodes[0].get_status().await.unwrap();
+    assert!(!first_status.is_ready && !last_status.is_ready);
+    assert_eq!(last_status.consensus.applied_index, first_status.consensus.applied_index);
+    assert!(running_status.consensus.applied_index > last_status.consensus.applied_index);
     nodes[2].stop().await.unwrap();
     install_key(2).await;
     nodes[2].start().unwrap();

@@ -45,9 +45,17 @@ pub async fn describe_stored_realm(node: &Node, realm: RealmId) -> Value {
 
 /// Describes every event and record of `realm` as `reader` gets them.
 pub async fn describe_answers(reader: &Client, realm: RealmId) -> Value {
-    let page = reader.list_events(realm, &EventQuery::default()).await.unwrap();
-    assert!(!page.has_more);
-    let events = page.events.iter().map(|event| {
+    // A page ends early if the archive is slow.
+    let (mut query, mut events) = (EventQuery::default(), Vec::new());
+    loop {
+        let page = reader.list_events(realm, &query).await.unwrap();
+        events.extend(page.events);
+        if !page.has_more {
+            break;
+        }
+        query.after = Some(page.cursor);
+    }
+    let events = events.iter().map(|event| {
         let position = (event.cursor.commit_number, event.cursor.entry_index);
         json!([position, event.event_id, event.timestamp, event.body_status, event.content])
     });
