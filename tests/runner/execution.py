@@ -72,6 +72,12 @@ def kill_running_cases() -> None:
         kill_process_group(process_id)
 
 
+def copy_server_logs(work_directory: Path, output_directory: Path) -> None:
+    output_directory.mkdir(exist_ok=True)
+    for path in filter(Path.is_file, work_directory.glob("*/*.log")):
+        shutil.copy(path, output_directory)
+
+
 def run_case(case: Case, case_arguments: list[str], log_directory: Path, keeps_files: bool) -> Result:
     """Run `case`. Its outcome is "pass", "fail" or "error". With `keeps_files`, its files stay in `log_directory`."""
     command = [*(ISOLATION_COMMAND if has_namespaces() else []), sys.executable, str(case.path), *case_arguments]
@@ -84,7 +90,7 @@ def run_case(case: Case, case_arguments: list[str], log_directory: Path, keeps_f
     with log_path.open("w") as log_file:
         process = subprocess.Popen(
             command,
-            env=os.environ | {"TMPDIR": str(work_directory)},
+            env=os.environ | {"TMPDIR": str(work_directory), "KEEP_WORK_DIRECTORY": "1"},
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,
@@ -99,10 +105,12 @@ def run_case(case: Case, case_arguments: list[str], log_directory: Path, keeps_f
     timer.cancel()
     kill_process_group(process.pid)
     running_process_groups.remove(process.pid)
-    if not keeps_files:
-        shutil.rmtree(work_directory, ignore_errors=True)
     outcome = OUTCOMES.get(process.returncode, "error")
     # Python also exits with status 1 if it cannot load the script.
     if outcome == "fail" and "expected" not in log_path.read_text(errors="replace"):
         outcome = "error"
+    if outcome not in case.accepted_outcomes:
+        copy_server_logs(work_directory, log_directory / case.path.stem)
+    if not keeps_files:
+        shutil.rmtree(work_directory, ignore_errors=True)
     return Result(case, outcome, Duration(time.monotonic() - start_time, usage.ru_utime + usage.ru_stime), log_path)

@@ -164,10 +164,26 @@ impl Drop for LocalFederation {
             }
         }
         nodes.iter().for_each(|node| node.send_kill_signal());
-        for node in nodes {
+        for node in &nodes {
             let _ = node.kill();
         }
+        if std::thread::panicking() {
+            match copy_logs(&nodes) {
+                Ok(directory) => eprintln!("the nodes' logs are in {}", directory.display()),
+                Err(error) => eprintln!("cannot keep the nodes' logs: {error:#}"),
+            }
+        }
     }
+}
+
+/// Returns a new directory with the log of each of `nodes` that has one.
+fn copy_logs(nodes: &[Arc<Node>]) -> Result<PathBuf> {
+    let directory = tempfile::Builder::new().prefix("realmlog-logs-").tempdir()?.keep();
+    for node in nodes.iter().filter(|node| node.log_path().exists()) {
+        let name = format!("{node}.log").replace('/', "-");
+        std::fs::copy(node.log_path(), directory.join(name))?;
+    }
+    Ok(directory)
 }
 
 /// Silently blocks both directions between `left` and `right`. Clients still reach every node.
