@@ -4,21 +4,24 @@ import json
 import os
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 from harness.child_processes import kill_processes, run_program
-from harness.clocks import build_faketime_environment
 from harness.environment import WORK_DIRECTORY
-from harness.fixtures import FIXTURE_DIRECTORY, IMAGE_NAME, INDEX_NAME, NODE_ATTRIBUTES, ORGANIZATION_ATTRIBUTES
+from harness.fixtures import (
+    FIXTURE_DIRECTORY,
+    IMAGE_NAME,
+    INDEX_NAME,
+    NODE_ATTRIBUTES,
+    ORGANIZATION_ATTRIBUTES,
+    set_fixture_clock,
+)
 from harness.outcome import run_with_cleanup
 
 RELEASES_DIRECTORY = Path(os.environ["REALMLOG_RELEASES_DIRECTORY"])
-RELEASE_0_1, RELEASE_0_2_0, RELEASE_0_3_0 = (
-    RELEASES_DIRECTORY / commit / "realmlog" for commit in ("747dab0", "3790743", "e6fd68b1")
+RELEASE_0_1, RELEASE_0_2_0, RELEASE_0_3_0, RELEASE_6391EE76 = (
+    RELEASES_DIRECTORY / commit / "realmlog" for commit in ("747dab0", "3790743", "e6fd68b1", "6391ee76")
 )
-# Station time never goes back, so a fixture must be older than the clock of every machine that opens it.
-WRITING_UNIX_SECONDS = 1_736_000_000
 
 
 def select_attributes(source, names):
@@ -43,7 +46,7 @@ def write_fixture(write_files):
     run_program(["mkfs.ext4", "-q", *mkfs_options, image_path, "2G"])
     run_program(["mount", "-o", "loop,noinit_itable", image_path, WORK_DIRECTORY])
     os.chdir(WORK_DIRECTORY)
-    os.environ.update(build_faketime_environment(FAKETIME=f"{WRITING_UNIX_SECONDS - int(time.time()):+}"))
+    set_fixture_clock(0)
 
     def write_archive():
         organizations, values = write_files()

@@ -5,12 +5,15 @@ as after an upgrade in place and a reboot. They keep their ports, so the case ne
 """
 
 import json
+import os
 import shutil
 import tempfile
+import time
 from pathlib import Path
 from types import SimpleNamespace
 
 from harness.child_processes import run_program
+from harness.clocks import build_faketime_environment
 from harness.environment import PROJECT_DIRECTORY, WORK_DIRECTORY
 from harness.nodes import Node
 from harness.organizations import Organization
@@ -21,6 +24,15 @@ FIXTURE_DIRECTORY = PROJECT_DIRECTORY / "tests/fixtures"
 IMAGE_NAME, INDEX_NAME = "volume.img", "fixture.json"
 NODE_ATTRIBUTES = ["name", "peer_port", "client_port", "url", "base_configuration"]
 ORGANIZATION_ATTRIBUTES = ["name", "person_reference", "root_key_path", "next_root_key_path"]
+# Station time never goes back, so a fixture must be older than the clock of every machine that opens it.
+WRITING_UNIX_SECONDS = 1_736_000_000
+
+
+def set_fixture_clock(elapsed_seconds):
+    """Start the clock of later child processes `elapsed_seconds` after the fixtures' time, and return that time."""
+    unix_seconds = WRITING_UNIX_SECONDS + elapsed_seconds
+    os.environ.update(build_faketime_environment(FAKETIME=f"{unix_seconds - int(time.time()):+}"))
+    return unix_seconds
 
 
 def load_node(attributes):

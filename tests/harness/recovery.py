@@ -33,11 +33,11 @@ def certify_key(node, name, *options, root_key_path=None):
     return key_path
 
 
-def sign_members(key_path):
+def sign_members(key_path, binary=BINARY):
     """Run `consortium sign-members` for the key in `key_path`. Return the path of the member list."""
     certificate_id = json.loads(Path(key_path).read_text())["certificate_id"]
     members_path = f"members-{time.monotonic_ns()}.json"
-    run_cli("consortium", "sign-members", certificate_id, "--output", members_path, binary=BINARY)
+    run_cli("consortium", "sign-members", certificate_id, "--output", members_path, binary=binary)
     return members_path
 
 
