@@ -262,7 +262,12 @@ async fn get_person_status(
 ) -> Result<Json<PersonStatus>> {
     state.station.require_person_revocations().await?;
     let status = state.station.read_revocation_status(person.0)?;
-    Ok(Json(PersonStatus { revocation_count: status.count, is_revoked: status.is_revoked }))
+    let has_key =
+        state.station.read_control_state(|control| control.has_person_key_at_head(person));
+    Ok(Json(PersonStatus {
+        revocation_count: status.count,
+        is_revoked: status.is_revoked && !has_key,
+    }))
 }
 
 /// Returns the last grant of a person, even if it has ended, or null. An offboarding key is returned

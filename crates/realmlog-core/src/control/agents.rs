@@ -70,6 +70,10 @@ impl ControlState {
         verified.includes_agent.then(find_lineage)?
     }
 
+    pub(super) fn has_agent_grant(&self, revocation_id: GrantId) -> bool {
+        !self.live_grants.list_agent_grants(revocation_id).is_empty()
+    }
+
     /// Returns whether `grant` is of an agent that has been revoked as a whole.
     pub(super) fn is_agent_revoked(&self, grant: &Grant) -> Result<bool, Rejection> {
         Ok(grant.kind == GrantKind::Agent

@@ -1,14 +1,15 @@
 //! The control realm's reducer.
 
 use realmlog_protocol::{
-    Basis, CommitHeader, ControlAction, Domain, EntriesSummary, ErrorCode, EventId, EvidenceObject,
-    Grant, GrantId, GrantKind, Hash, PersonId, PublicKey, Rejection, RevocationEntry, Signed,
+    AgentId, CommitHeader, Domain, EntriesSummary, ErrorCode, EventId, EvidenceObject, Grant,
+    GrantId, GrantKind, Hash, PersonId, PublicKey, Rejection, RevocationEntry, Signed,
     StationIdentity, Timestamp, VerifyingKey, hash_entry, limits::BASIS_WINDOW_MILLISECONDS,
-    reject, require,
+    require,
 };
 
-use super::{AgentLineage, ControlState, LiveGrant, VerifiedControlEvent};
-use crate::{CheckError, EvidenceCache, evidence::check_grant_link, realm::check_basis};
+use super::rules::Effect;
+use super::{ControlState, LiveGrant, VerifiedControlEvent};
+use crate::{CheckError, EvidenceCache};
 
 /// The result of [`ControlState::build_commit`].
 #[derive(Debug)]
@@ -171,10 +172,11 @@ impl ControlState {
                 continue;
             }
             let result = self.check_person_not_revoked(grant, timestamp);
-            match result
-                .and_then(|()| self.add_grant(issuer.as_ref(), grant, timestamp, &mut changes))
-            {
-                Ok(()) => changes.add_entry(id.0, Hash::ZERO),
+            match result.and_then(|()| self.build_live_grant(issuer.as_ref(), grant, timestamp)) {
+                Ok(grant) => {
+                    self.add_grant(grant, &mut changes);
+                    changes.add_entry(id.0, Hash::ZERO);
+                }
                 Err(rejection) if rejection.code == ErrorCode::StorageUnavailable => {
                     return Err(rejection);
                 }
@@ -184,7 +186,7 @@ impl ControlState {
         Ok(self.finish_commit(timestamp, changes))
     }
 
-    /// Returns the live grant `id`, in the form that [`Self::add_grant`] takes.
+    /// Returns the live grant `id`, in the form that [`Self::build_live_grant`] takes.
     pub(super) fn find_issuer(&self, id: Option<GrantId>) -> Option<(GrantId, Grant)> {
         id.and_then(|id| Some((id, self.get_grant(&id)?.grant.content.clone())))
     }
@@ -213,53 +215,22 @@ impl ControlState {
         changes: &mut Changes,
     ) -> Result<u64, Rejection> {
         let (event, target_agent) = (&verified.event, self.find_target_agent(verified));
-        if let Some(commit_number) = self.find_original(&event.action, target_agent.as_ref())? {
+        let original = match verified.separates_ids {
+            true => self.find_original(&event.action, target_agent.as_ref()),
+            false => self.find_logged_commit(&event.action, target_agent.as_ref()),
+        };
+        if let Some(commit_number) = original? {
             return Ok(commit_number);
         }
-        let organization = self.get_organization();
-        require!(
-            event.organization == organization,
-            WrongRealm,
-            "the event is addressed to organization {}, not {organization}",
-            event.organization
-        );
-        let signer_key = self.find_signer_key(event.signer, timestamp)?;
-        require!(
-            verified.signer_key == signer_key,
-            InvalidSignature,
-            "control event {} is not signed by key {signer_key}",
-            verified.id
-        );
-        match event.signer {
-            Some(_) => self.check_control_basis(
-                &event.basis,
-                changes.entry_hashes.len() as u32,
-                timestamp,
-            )?,
-            None => require!(
-                event.basis == Basis::ZERO,
-                Malformed,
-                "a root-signed control event must have a zero basis"
-            ),
-        }
-        match (&event.action, target_agent) {
-            (ControlAction::Grant(grant), _) => {
-                self.check_person_not_revoked(grant, timestamp)?;
-                self.add_grant(self.find_issuer(event.signer).as_ref(), grant, timestamp, changes)?
-            }
-            (ControlAction::ReplaceGrants(replacement), _) => {
-                self.replace_grants(event.signer, replacement, timestamp, changes)?
-            }
-            (ControlAction::RevokePerson { person, revocation_count }, _) => {
-                self.revoke_person(verified, *person, *revocation_count, changes)?
-            }
-            (ControlAction::Revoke(grant) | ControlAction::RevokeOnly(grant), Some(lineage)) => {
-                self.revoke_agent(event.signer, grant, &lineage, changes)?
-            }
-            (ControlAction::Revoke(grant) | ControlAction::RevokeOnly(grant), None) => {
-                self.check_revoker(event.signer, grant)?;
+        let entry_index = changes.entry_hashes.len() as u32;
+        match self.decide_effect(verified, target_agent, entry_index, timestamp)? {
+            Effect::AddGrant(grant) => self.add_grant(grant, changes),
+            Effect::ReplaceGrants(grant) => self.replace_grants(grant, changes)?,
+            Effect::RevokePerson(person) => self.revoke_person(verified, person, changes)?,
+            Effect::RevokeAgent(grant, agent) => self.revoke_agent(&grant, agent, changes)?,
+            Effect::RevokeGrant(grant) => {
                 let person = self.find_target_person(&event.action);
-                self.append_revocation(*grant, changes);
+                self.append_revocation(grant, changes);
                 if let Some(person) = person {
                     self.revoke_person_without_key(verified, person, timestamp, changes)?;
                 }
@@ -269,104 +240,17 @@ impl ControlState {
         Ok(self.log.get_next_number())
     }
 
-    fn check_control_basis(
-        &self,
-        basis: &Basis,
-        entry_index: u32,
-        timestamp: Timestamp,
-    ) -> Result<(), Rejection> {
-        let first_number = self.log.get_next_number() - self.recent_commits.len() as u64;
-        check_basis(basis, self.get_head(), entry_index, timestamp, |number| {
-            let summary = number
-                .checked_sub(first_number)
-                .and_then(|index| self.recent_commits.get(index as usize));
-            summary.copied().ok_or_else(|| {
-                reject!(StaleBasis, "basis commit {number} is outside the basis window")
-            })
-        })
-    }
-
-    /// `issuer` is `None` for the root.
-    pub(super) fn add_grant(
-        &mut self,
-        issuer: Option<&(GrantId, Grant)>,
-        grant: &Signed<Grant>,
-        timestamp: Timestamp,
-        changes: &mut Changes,
-    ) -> Result<(), Rejection> {
-        let id = grant.compute_id();
-        require!(
-            self.find_revocation_commit(&id)?.is_none(),
-            GrantRevoked,
-            "grant {id} is revoked"
-        );
-        let parent = issuer.and_then(|(id, _)| self.get_grant(id));
-        check_grant_link(&self.get_organization(), issuer.map(|(id, it)| (*id, it)), grant)?;
-        require!(
-            !self.is_agent_revoked(grant)?,
-            GrantRevoked,
-            "agent {} is revoked and cannot be renewed; issue a grant to a new agent",
-            grant.agent
-        );
-        let inherited_expiry = parent
-            .filter(|_| grant.kind == GrantKind::Agent)
-            .and_then(|parent| parent.effective_expires_at);
-        let live = LiveGrant {
-            grant: grant.clone(),
-            commit_number: self.log.get_next_number(),
-            effective_expires_at: grant.expires_at.into_iter().chain(inherited_expiry).min(),
-            issuing_root: self
-                .identity
-                .as_ref()
-                .filter(|_| issuer.is_none())
-                .map(|identity| identity.certificate.root),
-        };
-        require!(
-            !live.is_expired_at(timestamp),
-            GrantExpired,
-            "grant {id} has already expired at time {timestamp}"
-        );
+    pub(super) fn add_grant(&mut self, (id, live): (GrantId, LiveGrant), changes: &mut Changes) {
         self.live_grants.insert_grant(id, live);
         changes.new_grants.push(id);
-        Ok(())
-    }
-
-    /// Checks that the live grant `revoker` (`None`: the root) may revoke `target_id`.
-    fn check_revoker(
-        &self,
-        revoker: Option<GrantId>,
-        target_id: &GrantId,
-    ) -> Result<(), Rejection> {
-        let target = self.find_live_grant(target_id, 0)?;
-        let Some(revoker) = revoker else { return Ok(()) };
-        let is_administrator = |live: &LiveGrant| live.grant.kind == GrantKind::Administrator;
-        let mut lineage =
-            std::iter::successors(Some(*target_id), |id| self.get_grant(id)?.grant.parent);
-        require!(
-            lineage.any(|id| id == revoker)
-                || (self.get_grant(&revoker).is_some_and(is_administrator)
-                    && !is_administrator(target)),
-            RevocationNotPermitted,
-            "grant {revoker} may not revoke grant {target_id}"
-        );
-        Ok(())
     }
 
     fn revoke_agent(
         &mut self,
-        revoker: Option<GrantId>,
         target: &GrantId,
-        lineage: &AgentLineage,
+        agent: AgentId,
         changes: &mut Changes,
     ) -> Result<(), Rejection> {
-        let agent = lineage.get_agent();
-        if let Some(revoker) = revoker {
-            require!(
-                self.get_grant(&revoker).is_some_and(|live| lineage.allows_revoker(&live.grant)),
-                RevocationNotPermitted,
-                "grant {revoker} may not revoke agent {agent}"
-            );
-        }
         // Other stations test only grant ids, so each live grant needs an entry of its own. So does
         // an expired `target`, under which admitted events can still be in flight.
         let has_ended =
@@ -375,7 +259,9 @@ impl ControlState {
         for grant in live_grants.into_iter().chain(has_ended.then_some(*target)) {
             self.append_revocation(grant, changes);
         }
-        self.append_revocation(agent.to_revocation_id(), changes);
+        if self.find_revocation_commit(&agent.to_revocation_id())?.is_none() {
+            self.append_revocation(agent.to_revocation_id(), changes);
+        }
         Ok(())
     }
 

@@ -5,6 +5,7 @@ mod commits;
 mod live_grants;
 mod persons;
 mod revoked_grants;
+mod rules;
 mod signatures;
 
 use std::collections::VecDeque;
@@ -85,8 +86,22 @@ impl ControlState {
     }
 
     /// Returns the number of the commit in which `action` already took effect. `target_agent` is
-    /// the agent that it revokes, if any.
+    /// the agent that it revokes, if any. A revocation has not taken effect while its subject has a key.
     pub fn find_original(
+        &self,
+        action: &ControlAction,
+        target_agent: Option<&AgentLineage>,
+    ) -> Result<Option<u64>, Rejection> {
+        let has_key = match (action, target_agent) {
+            (ControlAction::RevokePerson { person, .. }, _) => self.has_person_key_at_head(*person),
+            (_, Some(lineage)) => self.has_agent_grant(lineage.get_agent().to_revocation_id()),
+            _ => false,
+        };
+        if has_key { Ok(None) } else { self.find_logged_commit(action, target_agent) }
+    }
+
+    /// Like [`Self::find_original`], but the subject's id in the revocation log suffices.
+    fn find_logged_commit(
         &self,
         action: &ControlAction,
         target_agent: Option<&AgentLineage>,

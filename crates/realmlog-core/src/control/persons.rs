@@ -10,7 +10,7 @@ use realmlog_protocol::{
 };
 
 use super::commits::Changes;
-use super::{ControlState, VerifiedControlEvent};
+use super::{ControlState, LiveGrant, VerifiedControlEvent};
 
 /// The revocations of a person or an address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,6 +35,14 @@ impl VerifiedControlEvent {
     /// `address` is the subject that is revoked together with the person.
     pub fn include_person(mut self, address: Option<Hash>) -> Self {
         (self.includes_person, self.address) = (true, address);
+        self
+    }
+
+    /// Keeps the id in a `RevokePerson` from standing for a grant, an agent or another person, also
+    /// if the log already has such an entry. Raft entries of earlier state machine versions replay
+    /// without this call.
+    pub fn separate_ids(mut self) -> Self {
+        self.separates_ids = true;
         self
     }
 }
@@ -64,6 +72,11 @@ impl ControlState {
         let ids = self.live_grants.list_person_grants(person);
         let mut grants = ids.iter().filter_map(|id| self.get_grant(id));
         grants.any(|live| !live.is_expired_at(time) && !live.grant.is_offboarding_key(time))
+    }
+
+    /// Like [`Self::has_person_key`], at the time of the last commit.
+    pub fn has_person_key_at_head(&self, person: PersonId) -> bool {
+        self.has_person_key(person, self.log.get_head_timestamp())
     }
 
     /// Returns the person whose own grants `action` changes.
@@ -105,12 +118,11 @@ impl ControlState {
         Ok(())
     }
 
-    pub(super) fn revoke_person(
-        &mut self,
+    pub(super) fn check_person_revocation(
+        &self,
         verified: &VerifiedControlEvent,
         person: PersonId,
         revocation_count: u32,
-        changes: &mut Changes,
     ) -> Result<(), Rejection> {
         if let Some(revoker) = &verified.event.signer {
             require!(
@@ -125,6 +137,24 @@ impl ControlState {
             VersionConflict,
             "person {person} has been revoked {count} times, but revocation_count is {revocation_count}"
         );
+        let id = derive_revocation_id(person.0, count);
+        let has_other_subject = self.get_grant(&id).is_some()
+            || self.has_agent_grant(id)
+            || self.live_grants.find_person_by_revocation_id(id).is_some_and(|it| it != person);
+        require!(
+            !(verified.separates_ids && has_other_subject),
+            RevocationNotPermitted,
+            "{person} is no person: its revocation id {id} belongs to a grant, an agent or another person"
+        );
+        Ok(())
+    }
+
+    pub(super) fn revoke_person(
+        &mut self,
+        verified: &VerifiedControlEvent,
+        person: PersonId,
+        changes: &mut Changes,
+    ) -> Result<(), Rejection> {
         // Other stations test only grant ids, so each live grant needs an entry of its own.
         for grant in self.live_grants.list_person_grants(person) {
             self.append_revocation(grant, changes);
@@ -163,12 +193,9 @@ impl ControlState {
         Ok(())
     }
 
-    pub(super) fn replace_grants(
-        &mut self,
-        issuer: Option<GrantId>,
+    pub(super) fn check_replacement(
+        &self,
         GrantReplacement { grant, revocation_count, required_grant }: &GrantReplacement,
-        time: Timestamp,
-        changes: &mut Changes,
     ) -> Result<(), Rejection> {
         let (person, id) = (grant.person, grant.compute_id());
         require!(grant.kind == GrantKind::Person, InvalidGrant, "grant {id} is not a person's");
@@ -179,16 +206,25 @@ impl ControlState {
             "person {person} has been revoked {} times, but revocation_count is {revocation_count}",
             status.count
         );
-        let replaced_ids = self.live_grants.list_person_grants(person);
         if let Some(required_id) = required_grant {
             require!(
-                replaced_ids.contains(required_id),
+                self.live_grants.list_person_grants(person).contains(required_id),
                 GrantRevoked,
                 "grant {required_id} of person {person} has ended"
             );
         }
-        let parent = self.find_issuer(issuer);
-        self.add_grant(parent.as_ref(), grant, time, changes)?;
+        Ok(())
+    }
+
+    pub(super) fn replace_grants(
+        &mut self,
+        (id, live): (GrantId, LiveGrant),
+        changes: &mut Changes,
+    ) -> Result<(), Rejection> {
+        let person = live.grant.person;
+        let status = self.read_revocation_status(person.0)?;
+        let replaced_ids = self.live_grants.list_person_grants(person);
+        self.add_grant((id, live), changes);
         for replaced_id in replaced_ids {
             self.append_revocation(replaced_id, changes);
         }

@@ -24,6 +24,8 @@ pub struct VerifiedControlEvent {
     /// Both are set by [`Self::include_person`].
     pub(super) includes_person: bool,
     pub(super) address: Option<Hash>,
+    /// Set by [`Self::separate_ids`].
+    pub(super) separates_ids: bool,
 }
 
 impl VerifiedControlEvent {
@@ -57,6 +59,7 @@ pub fn verify_control_events(
             lineage: None,
             includes_person: false,
             address: None,
+            separates_ids: false,
         })
         .collect();
     if policy == SignaturePolicy::Trusted {

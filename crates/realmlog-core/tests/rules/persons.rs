@@ -31,8 +31,16 @@ impl Fixture {
         action: ControlAction,
     ) -> Result<u64, Rejection> {
         let event = self.organization.sign_control_event(signer, action);
-        let event = self.organization.verify_control_event(event)?;
-        self.organization.commit_control_event(event.include_person(Some(ADDRESS)))
+        let event = self.organization.verify_control_event(event)?.include_agent(None);
+        self.organization.commit_control_event(event.include_person(Some(ADDRESS)).separate_ids())
+    }
+
+    /// Appends `id` to the revocation log through a `RevokePerson`, as an earlier version replays it.
+    fn append_foreign_id(&mut self, id: Hash) {
+        let action = ControlAction::RevokePerson { person: PersonId(id), revocation_count: 0 };
+        let event = self.organization.sign_control_event(Some(&self.administrator), action);
+        let event = self.organization.verify_control_event(event).unwrap();
+        self.organization.commit_control_event(event.include_person(None)).unwrap();
     }
 
     /// Returns a grant of the person with a new key, signed by the root.
@@ -111,6 +119,47 @@ fn a_revoked_person_loses_every_grant_and_gets_only_an_offboarding_key() {
         let result = fixture.renew_person(|it| (it.scope, it.expires_at) = (scope, expires_at));
         assert_eq!(result.err().map(|it| it.code), (!is_allowed).then_some(GrantRevoked));
     }
+}
+
+#[test]
+fn a_person_id_stands_for_no_grant_agent_or_other_person() {
+    let mut fixture = Fixture::new();
+    fixture.revoke_person(0).unwrap();
+    let key = fixture.replace_grants(1, None).unwrap();
+    let organization = &mut fixture.organization;
+    let other_person = organization.add_grant(None, Person, |_| {}).unwrap();
+    let agent = organization.add_agent(&other_person);
+    let administrator = organization.add_grant(None, Administrator, |_| {}).unwrap();
+    let next_revocation = derive_revocation_id(fixture.person.grant.person.0, 1);
+    let revocation_count = fixture.list_revocations().len();
+
+    for id in [administrator.grant_id.0, key.0, agent.grant.agent.0, next_revocation.0] {
+        let action = ControlAction::RevokePerson { person: PersonId(id), revocation_count: 0 };
+        let signer = fixture.administrator.clone();
+        assert_code(fixture.commit_action(Some(&signer), action), RevocationNotPermitted);
+    }
+
+    assert_eq!(fixture.list_revocations().len(), revocation_count);
+}
+
+#[test]
+fn a_revocation_is_no_repetition_while_its_subject_has_a_key() {
+    let mut fixture = Fixture::new();
+    let other_person = fixture.organization.add_grant(None, Person, |_| {}).unwrap();
+    let agent = fixture.organization.add_agent(&other_person);
+    fixture.append_foreign_id(agent.grant.agent.0);
+    assert!(fixture.is_live(agent.grant_id));
+    fixture.commit_action(Some(&other_person), ControlAction::Revoke(agent.grant_id)).unwrap();
+    assert!(!fixture.is_live(agent.grant_id));
+    let logged_ids = Vec::from_iter(fixture.list_revocations().iter().map(|entry| entry.grant));
+    assert_eq!(logged_ids, [agent.grant.agent.to_revocation_id(), agent.grant_id]);
+
+    fixture.revoke_person(0).unwrap();
+    let key = fixture.replace_grants(1, None).unwrap();
+    fixture.append_foreign_id(derive_revocation_id(fixture.person.grant.person.0, 1).0);
+    assert_code(fixture.revoke_person(1), VersionConflict);
+    fixture.revoke_person(2).unwrap();
+    assert!(!fixture.is_live(key));
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! fails in between, the client's retry builds it under a later control commit.
 
 use foldhash::HashMap;
+use realmlog_consensus::Priority;
 use realmlog_core::{AgentLineage, ControlState};
 use realmlog_protocol::{
     CommitCertificate, ControlAction, ControlEvent, ErrorCode, EvidenceBundle, EvidenceId,
@@ -68,6 +69,7 @@ impl Node {
     pub(super) async fn store_credentials(
         &self,
         mut grant_ids: Vec<GrantId>,
+        priority: Priority,
     ) -> Result<(), Rejection> {
         grant_ids.retain(|grant_id| !matches!(self.find_credential_id(grant_id), Ok(Some(_))));
         if grant_ids.is_empty() {
@@ -80,7 +82,7 @@ impl Node {
             .map(|(grant_id, id)| (RecordKey::Credential(*grant_id), encode(id).into()));
         let proposal =
             Proposal { evidence: parts.objects, ..Command::PutRecords(records.collect()).into() };
-        self.replicate_with_next_cycle(proposal).await.map(drop)
+        self.replicate_control_proposal(proposal, priority).await.map(drop)
     }
 
     fn build_parts(&self, grant_ids: &[GrantId]) -> Result<NewParts, Rejection> {

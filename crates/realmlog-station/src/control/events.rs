@@ -14,11 +14,12 @@ use realmlog_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::screening::{screen_events, select_priority};
 use crate::ClientId;
 use crate::budget::Budget;
 use crate::errors::make_retryable;
 use crate::leader_requests::LeaderRequest;
-use crate::machine::{Applied, Command, RecordKey, StationState};
+use crate::machine::{Applied, Command, Proposal, RecordKey, StationState};
 use crate::node::Node;
 
 /// The most control events, or annotations, in one call.
@@ -116,11 +117,8 @@ impl Node {
         client: ClientId,
         events: Vec<SignedControlEvent>,
     ) -> Result<Vec<Result<ControlReceipt, Rejection>>, Rejection> {
-        let (budget, priority) =
-            match events.iter().all(|event| !matches!(event.action, ControlAction::Grant(_))) {
-                true => (&self.control_limits.revocations, Priority::High),
-                false => (&self.control_limits.grants, Priority::Normal),
-            };
+        let limits = &self.control_limits;
+        let budget = if has_grant(&events) { &limits.grants } else { &limits.revocations };
         let _reservation =
             budget.try_reserve(client, measure_control_request(&events)?).ok_or_else(|| {
                 reject!(Overloaded, "too many control events of this connection are in progress")
@@ -132,7 +130,7 @@ impl Node {
         };
         let mut results = Vec::with_capacity(events.len());
         for events in events.chunks(MAX_EVENTS_PER_COMMIT) {
-            let verdicts = self.decide_control_events(events, priority).await?;
+            let verdicts = self.decide_control_events(events).await?;
             let explain = |(event, verdict): (&SignedControlEvent, Result<_, _>)| {
                 verdict.map_err(|rejection| self.explain_unknown_signer(event, rejection, time))
             };
@@ -154,7 +152,6 @@ impl Node {
     async fn decide_control_events(
         &self,
         events: &[SignedControlEvent],
-        priority: Priority,
     ) -> Result<Vec<Result<u64, Rejection>>, Rejection> {
         let mut verdicts = Vec::with_capacity(events.len());
         let (mut unverified_events, mut lineages) = (Vec::new(), Vec::new());
@@ -182,26 +179,52 @@ impl Node {
             .auxiliary_workers
             .run_job(is_long, || verify_control_events(unverified_events, SignaturePolicy::Verify))
             .await;
-        let mut verified_events = Vec::with_capacity(results.len());
+        let mut candidates = Vec::with_capacity(results.len());
         for ((verdict, result), lineage) in
             verdicts.iter_mut().filter(|verdict| verdict.is_none()).zip(results).zip(lineages)
         {
             match result {
-                Ok(event) => verified_events.push((
-                    event.get_event().clone(),
-                    event.get_signer_key(),
-                    lineage,
-                )),
+                Ok(event) => {
+                    let event = event.include_agent(lineage.clone()).separate_ids();
+                    candidates.push((verdict, event, lineage));
+                }
                 Err(rejection) => *verdict = Some(Err(rejection)),
             }
         }
-        let applied = match priority {
-            _ if verified_events.is_empty() => Applied::default(),
-            Priority::High | Priority::Removal | Priority::Erasure => {
-                self.replicate_command(Command::Control(verified_events), priority).await?
-            }
-            Priority::Normal => {
-                self.replicate_with_next_cycle(Command::Control(verified_events).into()).await?
+        let screen =
+            || screen_events(&self.read_state().control, candidates.iter().map(|it| &it.1));
+        let mut refusals = screen();
+        if refusals.iter().any(Option::is_some) {
+            // A refusal without a proposal needs the current state.
+            self.wait_for_authority().await?;
+            refusals = screen();
+        }
+        let mut accepted_events = Vec::with_capacity(candidates.len());
+        for ((verdict, event, lineage), refusal) in candidates.into_iter().zip(refusals) {
+            let Some(rejection) = refusal else {
+                accepted_events.push((event, lineage));
+                continue;
+            };
+            // Another copy may have committed meanwhile.
+            let action = &event.get_event().action;
+            let original = self.read_state().control.find_original(action, lineage.as_ref());
+            *verdict = Some(original.and_then(|commit_number| commit_number.ok_or(rejection)));
+        }
+        let time = self.consensus.compute_agreed_time().unwrap_or(0);
+        let priority = select_priority(
+            &self.read_state().control,
+            accepted_events.iter().map(|it| &it.0),
+            time,
+        );
+        let verified_events =
+            Vec::from_iter(accepted_events.into_iter().map(|(event, lineage)| {
+                (event.get_event().clone(), event.get_signer_key(), lineage)
+            }));
+        let applied = match verified_events.is_empty() {
+            true => Applied::default(),
+            false => {
+                let proposal = Command::Control(verified_events).into();
+                self.replicate_control_proposal(proposal, priority).await?
             }
         };
         let mut applied_verdicts = applied.control_verdicts.into_iter();
@@ -209,6 +232,17 @@ impl Node {
             .into_iter()
             .filter_map(|verdict| verdict.or_else(|| applied_verdicts.next()))
             .collect())
+    }
+
+    pub(super) async fn replicate_control_proposal(
+        &self,
+        proposal: Proposal,
+        priority: Priority,
+    ) -> Result<Applied, Rejection> {
+        match priority {
+            Priority::Normal => self.replicate_with_next_cycle(proposal).await,
+            _ => self.replicate(proposal, Vec::new(), priority).await,
+        }
     }
 
     async fn build_control_receipts(
@@ -220,7 +254,9 @@ impl Node {
             event.action.get_new_grant().filter(|_| verdict.is_ok()).map(|it| it.compute_id())
         };
         let grant_ids: Vec<_> = events.iter().zip(&verdicts).map(find_grant_id).collect();
-        self.store_credentials(grant_ids.iter().flatten().copied().collect()).await?;
+        // A replacement has ended the person's other keys, so a full station stores its bundle too.
+        let priority = if has_grant(events) { Priority::Normal } else { Priority::High };
+        self.store_credentials(grant_ids.iter().flatten().copied().collect(), priority).await?;
         let revocation_count = self.read_state().control.get_checkpoint().revocation_count;
         let find_evidence_id = |grant_id: GrantId| {
             if let Some(evidence_id) = self.find_credential_id(&grant_id)? {
@@ -267,6 +303,10 @@ impl Node {
         };
         self.replicate_with_next_cycle(command.into()).await.map(drop)
     }
+}
+
+fn has_grant(events: &[SignedControlEvent]) -> bool {
+    events.iter().any(|event| matches!(event.action, ControlAction::Grant(_)))
 }
 
 /// Returns the size of `events`, or an error if they exceed the limits of one call.

@@ -8,6 +8,7 @@ mod events;
 mod grant_history;
 mod known_revocations;
 mod notices;
+mod screening;
 mod successors;
 
 pub use authority::AuthorityView;

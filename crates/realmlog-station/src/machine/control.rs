@@ -54,7 +54,10 @@ impl Machine {
         let refusals = refusals.collect::<Result<Vec<_>, _>>()?;
         let includes_person =
             state.has_machine_version(&self.ledger, StationState::SUCCESSION_VERSION)?;
+        let separates_ids =
+            state.has_machine_version(&self.ledger, StationState::RELEASE_0_4_VERSION)?;
         let include_person = |(event, _): (VerifiedControlEvent, _)| {
+            let event = if separates_ids { event.separate_ids() } else { event };
             if !includes_person {
                 return Ok(event);
             }
