@@ -28,7 +28,7 @@ pub(super) fn register_source_handler(node: &Arc<Node>) {
         let (node, caller) = (node.clone(), session.peer().organization);
         match request {
             SourceRequest::Bodies { realm, cursors } => {
-                send_bodies(node, &caller, realm, cursors, responder)
+                send_bodies(node, caller, realm, cursors, responder)
             }
             SourceRequest::Status { realm, tenure } => {
                 let Ok(permit) = status_permits.clone().try_acquire_owned() else { return };
@@ -45,31 +45,39 @@ pub(super) fn register_source_handler(node: &Arc<Node>) {
 
 fn send_bodies(
     node: Arc<Node>,
-    caller: &OrganizationId,
+    caller: OrganizationId,
     realm: RealmId,
-    cursors: Vec<Cursor>,
+    mut cursors: Vec<Cursor>,
     responder: Responder,
 ) {
-    let entitlement = node.maintenance.outgoing_transfers.find_entitlement(&realm, caller);
-    let Some(Ok(permit)) = entitlement.map(|(_, permits)| permits.try_acquire_owned()) else {
+    let entitlement = node.maintenance.outgoing_transfers.find_entitlement(&realm, &caller);
+    let permit = entitlement.as_ref().and_then(|it| it.body_reads.clone().try_acquire_owned().ok());
+    let Some((entitlement, permit)) = entitlement.zip(permit) else {
         return responder.respond(&encode(&SourceResponse::Unknown));
     };
-    tokio::task::spawn_blocking(move || {
-        let governed = &node.ledgers.governed;
-        let bodies = allow_remote_wait(permit, || read_bodies(governed, &realm, &cursors));
-        // The caller takes an absent body for lost, which only a whole and intact copy can show.
-        let is_whole = node.require_intact_ledger().is_ok()
-            && node.read_state().check_realm_complete(governed, &realm).is_ok();
-        let response =
-            if is_whole { SourceResponse::Bodies(bodies) } else { SourceResponse::Unknown };
-        responder.respond(&encode(&response));
+    cursors.truncate(MAX_REQUESTED_BODIES);
+    tokio::spawn(async move {
+        let last_number = cursors.iter().map(|cursor| cursor.commit_number).max().unwrap_or(0);
+        if node.check_entitlement(caller, &entitlement, last_number).await.is_err() {
+            return responder.respond(&encode(&SourceResponse::Unknown));
+        }
+        tokio::task::spawn_blocking(move || {
+            let governed = &node.ledgers.governed;
+            let bodies = allow_remote_wait(permit, || read_bodies(governed, &realm, &cursors));
+            // The caller takes an absent body for lost, which only a whole and intact copy can show.
+            let is_whole = node.require_intact_ledger().is_ok()
+                && node.read_state().check_realm_complete(governed, &realm).is_ok();
+            let response =
+                if is_whole { SourceResponse::Bodies(bodies) } else { SourceResponse::Unknown };
+            responder.respond(&encode(&response));
+        });
     });
 }
 
 /// Returns one item for each of the first `cursors`. The list ends at an entry that cannot be read.
 fn read_bodies(governed: &Ledger, realm: &RealmId, cursors: &[Cursor]) -> Vec<Option<Body>> {
     let (mut bodies, mut byte_count) = (Vec::new(), 0);
-    for cursor in cursors.iter().take(MAX_REQUESTED_BODIES) {
+    for cursor in cursors {
         let Ok(Some(entry)) = governed.read_entry(realm, *cursor) else { break };
         bodies.push(match entry.body {
             BodyStatus::Present(body) => {

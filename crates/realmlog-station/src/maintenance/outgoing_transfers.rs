@@ -50,8 +50,18 @@ struct PendingTransfer {
     tenure: u32,
     /// `None` while a submission is being handled.
     idle_since: Option<Instant>,
-    body_reads: Arc<Semaphore>,
+    entitlement: Entitlement,
     monitor: CopyMonitor,
+}
+
+/// The next station's right to the bodies of a pending transfer.
+#[derive(Clone)]
+pub(super) struct Entitlement {
+    /// The last submission of the transfer.
+    entry: Arc<VerifiedEntry>,
+    /// The head at which `entry` was last authorized. No later body is served without a new check.
+    head_number: u64,
+    pub body_reads: Arc<Semaphore>,
 }
 
 impl PendingTransfer {
@@ -151,15 +161,15 @@ impl OutgoingTransfers {
         self.paused_realms.lock().clone()
     }
 
-    /// Returns the tenure of the pending transfer of `realm` to `caller`, and the permits for its reads.
+    /// Returns `None` unless a transfer of `realm` to `caller` is pending.
     pub(super) fn find_entitlement(
         &self,
         realm: &RealmId,
         caller: &OrganizationId,
-    ) -> Option<(u32, Arc<Semaphore>)> {
+    ) -> Option<Entitlement> {
         let pending = self.pending.lock();
         let transfer = pending.get(realm).filter(|transfer| !transfer.is_expired())?;
-        (transfer.next_station == *caller).then(|| (transfer.tenure, transfer.body_reads.clone()))
+        (transfer.next_station == *caller).then(|| transfer.entitlement.clone())
     }
 }
 
@@ -196,14 +206,25 @@ pub(crate) struct TransferPermit {
 }
 
 impl TransferAttempt {
-    fn begin(node: &Arc<Node>, realm: RealmId, transfer: &Transfer) -> Result<Self, Rejection> {
+    /// `entry` has `transfer` as its action, and was authorized at the head `head_number`.
+    fn begin(
+        node: &Arc<Node>,
+        entry: &VerifiedEntry,
+        transfer: &Transfer,
+        head_number: u64,
+    ) -> Result<Self, Rejection> {
+        let (realm, entry) = (entry.get_event().realm, Arc::new(entry.clone()));
         let mut pending = node.maintenance.outgoing_transfers.pending.lock();
         pending.retain(|_, transfer| !transfer.is_expired());
         let current = pending.entry(realm).or_insert_with(|| PendingTransfer {
             next_station: transfer.station,
             tenure: transfer.tenure,
             idle_since: Some(Instant::now()),
-            body_reads: Arc::new(Semaphore::new(MAX_CONCURRENT_BODY_READS)),
+            entitlement: Entitlement {
+                entry: entry.clone(),
+                head_number,
+                body_reads: Arc::new(Semaphore::new(MAX_CONCURRENT_BODY_READS)),
+            },
             monitor: CopyMonitor::new(Instant::now()),
         });
         require!(
@@ -213,6 +234,7 @@ impl TransferAttempt {
             "another request is transferring realm {realm} to station {}",
             current.next_station
         );
+        (current.entitlement.entry, current.entitlement.head_number) = (entry, head_number);
         let idle_duration = current.idle_since.take().map_or(Duration::ZERO, |time| time.elapsed());
         // The next station was not asked meanwhile.
         current.monitor.answer_time += idle_duration;
@@ -315,11 +337,7 @@ impl TransferAttempt {
             InvalidTransfer,
             "organization {station} is not in the consortium's directory"
         );
-        require!(
-            self.node.ledgers.governed.has_current_organization(&realm, &station),
-            InvalidTransfer,
-            "organization {station} has no member in realm {realm}"
-        );
+        self.node.require_next_station_member(realm, station)?;
         Ok(transport.connect(Link::Organization(station), COPY_WAIT).await.ok())
     }
 
@@ -374,18 +392,54 @@ impl Node {
         entry: &VerifiedEntry,
         transfer: &Transfer,
     ) -> Result<TransferPermit, Rejection> {
-        self.authorize_transfer(entry, transfer).await?;
-        TransferAttempt::begin(self, entry.get_event().realm, transfer)?.request_permit().await
+        let head_number = self.authorize_transfer(entry, transfer.station).await?;
+        TransferAttempt::begin(self, entry, transfer, head_number)?.request_permit().await
     }
 
-    /// Fails unless `entry` could commit now. It then entitles the next station to every body.
+    /// Fails unless `entitlement` lets `caller` read the bodies through commit `last_number`. A copy
+    /// follows the realm's head, so a later commit repeats the authorization.
+    pub(super) async fn check_entitlement(
+        &self,
+        caller: OrganizationId,
+        entitlement: &Entitlement,
+        last_number: u64,
+    ) -> Result<(), Rejection> {
+        let realm = entitlement.entry.get_event().realm;
+        self.require_next_station_member(realm, caller)?;
+        if last_number <= entitlement.head_number {
+            return Ok(());
+        }
+        let head_number = self.authorize_transfer(&entitlement.entry, caller).await?;
+        require!(
+            last_number <= head_number,
+            ReplicaBehind,
+            "commit {last_number} follows the head {head_number} of realm {realm}"
+        );
+        Ok(())
+    }
+
+    fn require_next_station_member(
+        &self,
+        realm: RealmId,
+        station: OrganizationId,
+    ) -> Result<(), Rejection> {
+        require!(
+            self.ledgers.governed.has_current_organization(&realm, &station),
+            InvalidTransfer,
+            "organization {station} has no member in realm {realm}"
+        );
+        Ok(())
+    }
+
+    /// Fails unless `entry` could commit now. Returns the number of the head that it could follow, through
+    /// which it entitles `next_station` to every body.
     async fn authorize_transfer(
         &self,
         entry: &VerifiedEntry,
-        transfer: &Transfer,
-    ) -> Result<(), Rejection> {
+        next_station: OrganizationId,
+    ) -> Result<u64, Rejection> {
         let (event, governed) = (entry.get_event(), &self.ledgers.governed);
-        let (realm, next_station) = (event.realm, transfer.station);
+        let realm = event.realm;
         let time = self.wait_for_barrier().await?;
         self.require_leadership()?;
         let verdict = governed.read_state_with_history(&realm, |state, history| {
@@ -395,9 +449,11 @@ impl Node {
                 WrongStation,
                 "this organization is not the station of realm {realm}"
             );
-            state.check_event(event, entry.get_bundle(), time, history).map_err(convert_check_error)
+            let result = state.check_event(event, entry.get_bundle(), time, history);
+            result.map_err(convert_check_error)?;
+            Ok(state.get_head().map_or(0, |head| head.header.number))
         });
-        verdict.map_err(|error| match error {
+        let head_number = verdict.map_err(|error| match error {
             LedgerError::UnknownRealm(_) => reject!(UnknownRealm, "{error}"),
             error => convert_ledger_error(error),
         })??;
@@ -407,7 +463,7 @@ impl Node {
             "the acceptance is not signed by organization {next_station}"
         );
         self.check_acceptance_key(&event.action, true)?;
-        self.check_station_rules(entry).await
+        self.check_station_rules(entry).await.map(|()| head_number)
     }
 
     /// Fails if the state machine would refuse `entry`, such as after its grant's revocation.
