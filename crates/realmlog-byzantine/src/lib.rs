@@ -5,6 +5,7 @@
 //! [`workload`] lends the same mocks to benchmarks. Expected results come from `docs/`.
 
 mod cases;
+pub mod cluster;
 mod command;
 mod elections;
 mod exchange;

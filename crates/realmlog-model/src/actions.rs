@@ -42,6 +42,10 @@ pub enum Action {
     ConfirmTransfer(u8),
     /// A retired key of alpha and an owner's key transfer the realm to beta, which is an accomplice.
     ForgeTransfer,
+    /// Gamma lies to this station.
+    ReportFalseFork(u8),
+    /// Alpha, a former station, lies to beta.
+    PushOtherBranch,
 }
 
 impl fmt::Display for Action {
@@ -67,13 +71,15 @@ impl fmt::Display for Action {
             }
             Self::ConfirmTransfer(id) => (id, "runs confirm-transfer".into()),
             Self::ForgeTransfer => (1, "forges a transfer".into()),
+            Self::ReportFalseFork(id) => (2, format!("reports a false fork to {}", name(id))),
+            Self::PushOtherBranch => (0, "sends beta another branch".into()),
         };
         write!(formatter, "{} {text}", name(actor))
     }
 }
 
 pub fn list_actions() -> Vec<Action> {
-    let mut actions = vec![Action::Rotate(0), Action::ForgeTransfer];
+    let mut actions = vec![Action::Rotate(0), Action::ForgeTransfer, Action::PushOtherBranch];
     for station in 0..2 {
         use Event::{Invite, Post, Transfer, TransferAndLeave};
         let events = [Post, Invite(1), Invite(2), Transfer, TransferAndLeave];
@@ -81,6 +87,7 @@ pub fn list_actions() -> Vec<Action> {
         actions.extend([true, false].map(|is_initial| Action::Restore { station, is_initial }));
         let steps = [Action::BackUp, Action::Import, Action::Reopen, Action::ConfirmTransfer];
         actions.extend(steps.map(|create_action| create_action(station)));
+        actions.push(Action::ReportFalseFork(station));
         for other in (0..3).filter(|id| *id != station) {
             actions.push(Action::Report { station, reporter: other });
             actions.push(Action::AnswerLateClaim { station, holder: other });
@@ -92,7 +99,7 @@ pub fn list_actions() -> Vec<Action> {
     actions
 }
 
-fn require(condition: bool) -> Option<()> {
+pub fn require(condition: bool) -> Option<()> {
     condition.then_some(())
 }
 
@@ -104,6 +111,7 @@ impl State {
         action: Action,
         violations: &mut Vec<Violation>,
     ) -> Option<()> {
+        require(self.deception.is_none_or(|deception| deception.allows_action(action)))?;
         match action {
             Action::Commit(id, event) => self.commit_event(rules, id, event, violations),
             Action::Pull { node, source } => self.pull_log(rules, node, source, violations),
@@ -136,10 +144,12 @@ impl State {
                 Some(())
             }
             Action::ForgeTransfer => self.forge_transfer(rules),
+            Action::ReportFalseFork(station) => self.report_false_fork(rules, station),
+            Action::PushOtherBranch => self.push_other_branch(rules),
         }
     }
 
-    fn append_commit(&mut self, rules: &Rules, commit: Commit) -> Option<u8> {
+    pub fn append_commit(&mut self, rules: &Rules, commit: Commit) -> Option<u8> {
         require(self.commit_count <= rules.max_commit_count)?;
         self.commits[usize::from(self.commit_count)] = commit;
         self.commit_count += 1;
@@ -316,7 +326,7 @@ impl State {
         self.get_node_mut(holder).key_epochs[index] = self.get_node(station).key_epochs[index];
     }
 
-    fn report_claims(&mut self, rules: &Rules, station: u8, reporter: u8) -> Option<()> {
+    pub fn report_claims(&mut self, rules: &Rules, station: u8, reporter: u8) -> Option<()> {
         let mut opening = self.get_node(station).opening?;
         require(opening.reported & (1 << reporter) == 0 && self.forged_commit == 0)?;
         let holder = *self.get_node(reporter);
@@ -326,8 +336,10 @@ impl State {
         for head in recorded.map(|claim| claim.head).chain([holder.head]) {
             let head = self.find_tenure_end(head, station);
             let key_epoch = self.get_proven_epoch(&holder, head, station);
+            let is_dropped = rules.has_bug(Bug::DropsClaimsBesideMirror)
+                && self.conflicts_only_with_mirror(station, head);
             let claim = &mut opening.claims[usize::from(head)];
-            if head != 0 && claim.is_none_or(|claim| claim.key_epoch < key_epoch) {
+            if head != 0 && !is_dropped && claim.is_none_or(|claim| claim.key_epoch < key_epoch) {
                 *claim = Some(Claim { head, key_epoch, is_settled: false });
             }
         }
@@ -337,7 +349,7 @@ impl State {
         self.fence_keys(station, reporter);
         if rules.has_bug(Bug::ImportsOnReport) {
             let claims = opening.list_claims().filter(|claim| !claim.is_settled);
-            claims.for_each(|claim| self.settle_claim(station, claim));
+            claims.for_each(|claim| self.settle_claim(rules, station, claim));
         }
         Some(())
     }
@@ -354,15 +366,18 @@ impl State {
         // Any conflict with a transfer stops the realm, so its import waits only for the new station.
         let is_departure = opening.reported & (1 << self.get_commit(claim.head).station) != 0;
         require(opening.unreported == 0 || opening.is_reopened || is_departure)?;
-        self.settle_claim(station, claim);
+        self.settle_claim(rules, station, claim);
         Some(())
     }
 
-    fn settle_claim(&mut self, station: u8, claim: Claim) {
-        let head = self.get_node(station).head;
+    fn settle_claim(&mut self, rules: &Rules, station: u8, claim: Claim) {
+        let Node { head, opening, .. } = *self.get_node(station);
         let is_extension = claim.head != head && self.is_prefix(head, claim.head);
+        let replaces_mirror = self.conflicts_only_with_mirror(station, claim.head);
+        let is_abandoned = rules.has_bug(Bug::AcceptsUnchainedForks)
+            && opening.is_some_and(|it| it.unchained_forks & (1 << claim.head) != 0);
         let node = self.get_node_mut(station);
-        if is_extension {
+        if (is_extension || replaces_mirror) && !is_abandoned {
             (node.head, node.head_epoch) = (claim.head, claim.key_epoch);
         }
         if let Some(opening) = &mut node.opening {

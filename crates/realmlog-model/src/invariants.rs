@@ -25,6 +25,9 @@ impl State {
     }
 
     pub fn check_invariants(&self, rules: &Rules, violations: &mut Vec<Violation>) {
+        if let Some(deception) = self.deception {
+            return violations.extend(self.check_deceived_station(rules, deception));
+        }
         if self.forged_commit != 0 {
             let is_applied = [0, 2].iter().any(|id| self.nodes[*id].head == self.forged_commit);
             return violations.extend(is_applied.then_some(Violation::ForgedTransferApplied));

@@ -5,6 +5,7 @@
 
 mod actions;
 mod invariants;
+mod lies;
 mod rules;
 mod search;
 mod state;

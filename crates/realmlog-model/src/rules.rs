@@ -26,6 +26,10 @@ pub enum Bug {
     StopsDivergedMembers,
     /// A diverged member takes the branch of the latest key.
     RewindsDivergedMembers,
+    /// Abandons a claim for a fork that no hash chain connects to it.
+    AcceptsUnchainedForks,
+    /// Drops a claim that conflicts with another station's commits in the mirror.
+    DropsClaimsBesideMirror,
 }
 
 /// What a search can find wrong.
@@ -46,10 +50,12 @@ pub enum Violation {
     ConfirmedTransferRefused,
     AppliedCommitUndone,
     ForgedTransferApplied,
+    /// After a lie, a recovery has ended without a commit that the honest organization holds.
+    LieCostsCommit,
 }
 
 /// Each bug, and a violation that it causes.
-pub const PLANTED_BUGS: [(Bug, Violation); 14] = [
+pub const PLANTED_BUGS: [(Bug, Violation); 16] = [
     (Bug::ImportsOnReport, Violation::StoppedWithoutCause),
     (Bug::AsksRestoredDirectory, Violation::TwoStationsWithoutOverride),
     (Bug::KeepsGenerationBesideLog, Violation::TokenNamesTwoCommits),
@@ -64,6 +70,8 @@ pub const PLANTED_BUGS: [(Bug, Violation); 14] = [
     (Bug::ConfirmsLateTransfers, Violation::ForgedTransferApplied),
     (Bug::StopsDivergedMembers, Violation::ConfirmedTransferRefused),
     (Bug::RewindsDivergedMembers, Violation::AppliedCommitUndone),
+    (Bug::AcceptsUnchainedForks, Violation::LieCostsCommit),
+    (Bug::DropsClaimsBesideMirror, Violation::LieCostsCommit),
 ];
 
 /// The rules and bounds of one search.

@@ -1,5 +1,6 @@
 //! The state of three organizations, and what can be read from it.
 
+use crate::lies::Deception;
 use crate::rules::{Bug, Rules};
 
 pub const NAMES: [&str; 3] = ["alpha", "beta", "gamma"];
@@ -51,6 +52,8 @@ pub struct Opening {
     /// Indexed by the claimed head. The restored log counts as a settled claim.
     pub claims: [Option<Claim>; MAX_LOG_LENGTH],
     pub is_reopened: bool,
+    /// The claims to which a report has attached a fork without a hash chain, one bit each.
+    pub unchained_forks: u8,
 }
 
 impl Opening {
@@ -97,6 +100,7 @@ pub struct State {
     pub has_rotated: bool,
     /// The transfer that a stolen key has made, or 0.
     pub forged_commit: u8,
+    pub deception: Option<Deception>,
     /// For the invariants: the commits that a `--reopen` has given up, one bit each.
     pub abandoned_commits: u16,
     pub has_override: bool,
@@ -115,6 +119,7 @@ impl State {
             restore_count: 0,
             has_rotated: false,
             forged_commit: 0,
+            deception: None,
             abandoned_commits: 0,
             has_override: false,
             has_older_restore: false,
@@ -155,6 +160,15 @@ impl State {
     pub fn has_further_transfer(&self, head: u8, other_head: u8) -> bool {
         self.list_log(head)
             .any(|index| self.is_transfer(index) && !self.is_prefix(index, other_head))
+    }
+
+    /// Returns whether `claim` conflicts with the log of `station`, and only with commits that another
+    /// station has made without a transfer.
+    pub fn conflicts_only_with_mirror(&self, station: u8, claim: u8) -> bool {
+        let head = self.get_node(station).head;
+        self.is_conflict(claim, head)
+            && self.is_prefix(self.find_tenure_end(head, station), claim)
+            && !self.has_further_transfer(head, claim)
     }
 
     /// Returns whether the former station confirms the transfer in commit `index`.

@@ -6,6 +6,7 @@ mod confidentiality;
 mod delivery;
 mod forks;
 mod malformed;
+mod recovery;
 mod retired_roots;
 mod revocation;
 mod revocation_segments;
@@ -63,6 +64,7 @@ declare_scenarios! {
     malformed::check_extreme_values,
     malformed::check_followers_trust_no_foreign_run,
     malformed::check_unauthenticated_connections,
+    recovery::check_false_forks_cost_recovery_no_commit,
     retired_roots::check_retired_root_as_sibling,
     retired_roots::check_retired_root_resume,
     retired_roots::check_refused_event_conflicting_rotation,

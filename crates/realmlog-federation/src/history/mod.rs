@@ -3,6 +3,7 @@
 mod apply_pages;
 mod budgets;
 mod catch_up;
+pub(crate) mod chain;
 mod page_plan;
 mod pull;
 mod refusals;

@@ -15,9 +15,10 @@ use realmlog_core::{
     CommitError, CommitSummary, History, Pending, RealmState, VerifiedCommit, WindowHistory,
 };
 use realmlog_ledger::{CommitId, Ledger, TransferCommit};
-use realmlog_protocol::{Action, CommitHeader, EventId, EvidenceId, Hash, OrganizationId, RealmId};
+use realmlog_protocol::{CommitHeader, EventId, EvidenceId, Hash, OrganizationId, RealmId};
 
 use super::Refusal;
+use super::chain::{ChainEnd, find_new_station};
 use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::intake::{Origin, Route, VerifiedDelivery};
@@ -32,16 +33,10 @@ struct DryRun {
     is_recovery: bool,
     /// Numbers its commits from 0.
     window: WindowHistory,
-    unreduced_head: Option<UnreducedHead>,
+    /// The last of the commits that are followed without the reducer.
+    unreduced_head: Option<ChainEnd>,
     /// The transfers that retired keys have certified.
     retired_transfers: Vec<TransferCommit>,
-}
-
-/// The last of the commits that a dry run follows by their hashes and certifiers alone.
-#[derive(Clone, Copy)]
-struct UnreducedHead {
-    hash: Hash,
-    next_station: OrganizationId,
 }
 
 /// What the second copy of a page must end with.
@@ -92,23 +87,11 @@ impl DryRun {
     fn apply_commit(&mut self, state: &mut RealmState, commit: &VerifiedCommit) -> Result<()> {
         let certifier = commit.get_certifier().expect("a fetched commit has a certifier");
         let (header, hash) = (commit.get_header(), commit.get_hash());
-        if let Some(head) = self.unreduced_head
-            && (header.previous_hash, certifier.organization) != (head.hash, head.next_station)
-        {
-            return Err(FederationError::InvalidResponse(format!(
-                "commit {} is not the successor of {} by station {}",
-                header.number, head.hash, head.next_station
-            )));
-        }
-        let new_station = commit.get_entries().iter().find_map(|entry| {
-            let Action::RealmTransfer(transfer) = &entry.get_event().action else { return None };
-            Some(transfer.station)
-        });
+        self.unreduced_head.map_or(Ok(()), |head| head.check_successor(commit))?;
         if self.unreduced_head.is_some() || !self.reduce_commit(state, commit)? {
-            let next_station = new_station.unwrap_or(certifier.organization);
-            self.unreduced_head = Some(UnreducedHead { hash, next_station });
+            self.unreduced_head = Some(ChainEnd::new(commit));
         }
-        if new_station.is_some() && self.context.key_epochs.is_retired(certifier) {
+        if find_new_station(commit).is_some() && self.context.key_epochs.is_retired(certifier) {
             self.retired_transfers.push(TransferCommit {
                 realm: self.realm,
                 number: header.number,

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use realmlog_core::VerifiedCommit;
+use realmlog_core::{RealmState, VerifiedCommit};
 use realmlog_ledger::{CertifiedCommit, CommitId, Fork, Ledger};
-use realmlog_protocol::{Action, AuthorityCheckpoint, Hash, KeyEpoch, RealmId};
+use realmlog_protocol::{AuthorityCheckpoint, Hash, KeyEpoch, RealmId};
 use realmlog_transport::Link;
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
+use crate::history::chain::{ChainEnd, find_new_station};
 use crate::intake::{Origin, Route};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest};
 use crate::workers::run_remote_read;
@@ -30,6 +31,22 @@ async fn read_hash(ledger: &Arc<Ledger>, realm: RealmId, number: u64) -> Result<
     let ledger = ledger.clone();
     let hash = run_remote_read(move || ledger.read_commit_hash(&realm, number)).await;
     Ok(hash.ok_or(FederationError::ShuttingDown)??)
+}
+
+/// Returns whether `commit` is `first_commit` or its child. If `local_parent` is its parent, the local
+/// log also names its station.
+fn begins_fork(
+    commit: &VerifiedCommit,
+    first_commit: CommitId,
+    local_parent: Option<ChainEnd>,
+) -> bool {
+    let header = commit.get_header();
+    if header.number != first_commit.number {
+        return header.previous_hash == first_commit.hash;
+    }
+    let parent = local_parent.filter(|parent| parent.hash == header.previous_hash);
+    commit.get_hash() == first_commit.hash
+        && parent.is_none_or(|parent| parent.check_successor(commit).is_ok())
 }
 
 impl Context {
@@ -70,7 +87,7 @@ impl Context {
     }
 
     /// Returns how the log at `link` that ends with `last` conflicts with this node's longer log of
-    /// `realm`, if it does.
+    /// `realm`, if it does. The search takes that node's word, and [`Self::scan_fork`] verifies it.
     pub async fn find_fork(
         self: &Arc<Self>,
         link: Link,
@@ -100,20 +117,32 @@ impl Context {
                 _ => min_number = number + 1,
             }
         }
-        self.scan_fork(link, realm, first_commit, last.number).await.map(Some)
+        let parent_hash = match first_commit.number.checked_sub(1) {
+            Some(number) => read_hash(ledger, realm, number).await?,
+            None => None,
+        };
+        let find_station = |state: &RealmState| state.find_station_at(first_commit.number);
+        let parent = parent_hash.zip(ledger.read_membership(&realm, find_station).flatten());
+        let parent = parent.map(|(hash, next_station)| ChainEnd { hash, next_station });
+        self.scan_fork(link, realm, first_commit, parent, last.number).await.map(Some)
     }
 
+    /// Reads the log at `link` from `first_commit` for as long as it is one hash chain in which each
+    /// commit has its station's certificate. No later commit counts, since it may be of another log.
+    /// `local_parent` is this node's commit before `first_commit`.
     async fn scan_fork(
         self: &Arc<Self>,
         link: Link,
         realm: RealmId,
         first_commit: CommitId,
+        local_parent: Option<ChainEnd>,
         last_number: u64,
     ) -> Result<Fork> {
+        let mut chain_end: Option<ChainEnd> = None;
         let (mut last_own_commit, mut last_transfer) = (None, None);
         let mut checkpoints = BTreeMap::<_, AuthorityCheckpoint>::new();
         let mut number = first_commit.number;
-        while number <= last_number {
+        'pages: while number <= last_number {
             let max_bytes = MAX_PAGE_BYTES;
             let request = PageRequest { realm, first_number: number, last_number, max_bytes };
             let page = self.clone().fetch_page(build_inspection_origin(link), request).await;
@@ -130,12 +159,22 @@ impl Context {
             number += commits.len() as u64;
             for commit in commits.iter().filter(|it| it.get_header().number <= last_number) {
                 let certified = describe_commit(commit);
+                let is_chained = match chain_end {
+                    Some(end) => end.check_successor(commit).is_ok(),
+                    None => begins_fork(commit, first_commit, local_parent),
+                };
+                if !is_chained {
+                    let number = certified.id.number;
+                    tracing::warn!(?link, %realm, number, "a reported commit does not continue the reported fork");
+                    break 'pages;
+                }
+                chain_end = Some(ChainEnd::new(commit));
                 let is_own = certified.certifier.organization == self.organization
                     && !self.key_epochs.is_conflicting(&certified.certifier);
+                if is_own && find_new_station(commit).is_some() {
+                    last_transfer = Some(certified.id);
+                }
                 for entry in commit.get_entries() {
-                    if is_own && matches!(entry.get_event().action, Action::RealmTransfer(_)) {
-                        last_transfer = Some(certified.id);
-                    }
                     let checkpoint = *entry.get_checkpoint().get_checkpoint();
                     if checkpoint.organization == self.organization {
                         let longest =

@@ -154,15 +154,22 @@ impl Node {
         if self.get_opening(&realm).is_none() && self.is_governed_by_own_station(&realm) {
             return peers.answer_conflicting_claim(link, realm, number, min_key_epoch).await;
         }
-        if self.is_claim_settled(realm, &head.id).await? {
+        let known = self.get_opening(&realm).and_then(|it| it.find_claim(&head.id).cloned());
+        if known.is_some_and(|claim| claim.is_dropped) {
             return Ok(());
         }
-        if let Some(fork) = peers.find_fork(link, realm, head.id).await? {
-            if !self.collect_fork(source, fork, head.id).await? {
-                return Ok(());
+        // Each holder is asked, since an earlier one may have hidden the start of the fork.
+        let is_settled = self.is_fork_settled(realm, &head.id).await?;
+        match peers.find_fork(link, realm, head.id).await {
+            Ok(Some(fork)) => {
+                if !self.collect_fork(source, fork, head.id, claim.clone()).await? {
+                    return Ok(());
+                }
             }
-        } else if released_count.is_none() {
-            self.add_claims(realm, claim.clone()).await?;
+            _ if is_settled => return Ok(()),
+            Ok(None) if released_count.is_none() => self.add_claims(realm, claim.clone()).await?,
+            Ok(None) => {}
+            Err(rejection) => return Err(rejection),
         }
         let result = peers.copy_lost_commits(link, realm, number, min_key_epoch).await;
         if let Some(released_count) = released_count
@@ -275,23 +282,24 @@ impl Node {
         self.add_claims(realm, [claim]).await
     }
 
-    /// Returns whether `commit` is a claim whose holders have nothing more to send.
-    async fn is_claim_settled(&self, realm: RealmId, commit: &CommitId) -> Result<bool, Rejection> {
+    /// Returns whether `commit` is a claim whose known fork makes its commits unnecessary.
+    async fn is_fork_settled(&self, realm: RealmId, commit: &CommitId) -> Result<bool, Rejection> {
         let Some(opening) = self.get_opening(&realm) else { return Ok(false) };
         let Some(claim) = opening.find_claim(commit) else { return Ok(false) };
         let (log, _) = self.read_local_log(realm, &opening.claims).await?;
         let is_missing = matches!(settle_claims(&opening, &log), Settlement::Missing(it) if it.commit == *commit);
-        Ok(claim.is_dropped
-            || (claim.fork.is_some_and(|it| log.conflicts_with(&it)) && !is_missing))
+        Ok(claim.fork.is_some_and(|it| log.conflicts_with(&it)) && !is_missing)
     }
 
     /// Replicates the claim of a log that ends with `head` and conflicts with the leader's. Returns
-    /// `true` if it outranks the mirror's, which is then empty.
+    /// `true` if it outranks the mirror's, which is then empty. The mirror may be a former station's
+    /// other branch, which has made no claim and no opening.
     async fn collect_fork(
         &self,
         source: Source,
         fork: Fork,
         head: CommitId,
+        head_claim: Option<Claim>,
     ) -> Result<bool, Rejection> {
         let (Source { link, realm, min_key_epoch, .. }, peers) = (source, self.get_peers()?);
         for checkpoint in fork.checkpoints.iter().filter(|it| it.revocation_count > 0) {
@@ -301,19 +309,31 @@ impl Node {
             Some(commit) => self.build_claim(source, commit).await?,
             None => None,
         };
-        let (Some(claim), Some(opening)) = (claim, self.get_opening(&realm)) else {
+        let (number, opening) = (fork.first_commit.number, self.get_opening(&realm));
+        // Without an opening, the station has lost none of its final commits.
+        let is_late = opening.is_none() && number < self.count_final_commits(&realm)?;
+        // The head's certificate counts also if `source` has not sent the chain to it.
+        let is_unchained = claim.as_ref().is_none_or(|claim| claim.commit != head);
+        self.add_claims(realm, head_claim.filter(|_| is_unchained && !is_late)).await?;
+        let Some(claim) = claim.filter(|_| !is_late) else {
             peers.answer_conflicting_claim(link, realm, head.number, min_key_epoch).await?;
             return Ok(false);
         };
-        let claim =
+        let mut claim =
             Claim { fork: Some(fork.first_commit), last_transfer: fork.last_transfer, ..claim };
         // The claims in the mirror get their fork too, so that their holders need not answer again.
-        let mut claims = [opening.claims, vec![claim.clone()]].concat();
+        let mut claims = opening.map(|opening| opening.claims).unwrap_or_default();
+        let known_fork = claims.iter().find(|it| it.commit == claim.commit).and_then(|it| it.fork);
+        claims.push(claim.clone());
         let (log, _) = self.read_local_log(realm, &claims).await?;
-        let number = fork.first_commit.number;
+        if known_fork.is_some_and(|it| it.number < number && log.conflicts_with(&it)) {
+            claim.fork = known_fork;
+        }
         let local_fork = log.hashes.get(&number).map(|hash| CommitId { number, hash: *hash });
         claims.retain(|it| {
-            it.commit.number >= number.max(log.final_count) && log.contains(&it.commit)
+            it.commit.number >= number.max(log.final_count)
+                && log.contains(&it.commit)
+                && it.fork.is_none_or(|known| known.number > number || !log.contains(&known))
         });
         claims.iter_mut().for_each(|claim| claim.fork = local_fork);
         self.add_claims(realm, claims.into_iter().chain([claim.clone()])).await?;

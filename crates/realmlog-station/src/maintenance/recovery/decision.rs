@@ -59,7 +59,9 @@ pub(super) fn settle_claims(opening: &Opening, log: &LocalLog) -> Settlement {
     for claim in claims() {
         let is_new = claim.commit.number >= history.commit_count;
         let is_retired = claim.key_epoch < log.admission_epoch && !claim.is_takeover;
-        let fork = claim.fork.filter(|fork| log.conflicts_with(fork));
+        // Version 0.3.0 has stored forks that no hash chain connects to the claim.
+        let is_in_log = log.hashes.get(&claim.commit.number) == Some(&claim.commit.hash);
+        let fork = claim.fork.filter(|fork| log.conflicts_with(fork) && !is_in_log);
         match fork {
             Some(fork) if fork.number < history.commit_count => {
                 // A key that had a commit of the log from the fork on has decided against the claim.

@@ -96,6 +96,11 @@ fn claims_are_settled_by_rank_before_and_after_the_import() {
         ("lost transfer", vec![in_log(5, 2), with_transfer(forked(3, 9, 1))], Conflict(b9)),
         ("conflict without a scan", vec![in_log(7, 2), build_claim(b'b', 6, 1)], Missing(b6)),
         ("better branch than the mirror's", vec![in_log(7, 1), forked(3, 6, 2)], Missing(b6)),
+        (
+            "false fork of a commit in the log",
+            vec![in_log(2, 2), Claim { fork: Some(build_commit(b'b', 0)), ..in_log(7, 1) }],
+            Chosen(8, 0),
+        ),
         ("dropped extension", vec![in_log(4, 1), dropped(in_log(9, 1))], Chosen(5, 0)),
         ("dropped conflict", vec![in_log(7, 2), dropped(forked(4, 6, 2))], Chosen(8, 0)),
     ];
