@@ -7,7 +7,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use realmlog_core::{RealmState, VerifiedBundle};
-use realmlog_protocol::{Action, Entry, EventId, Identity, RealmId, Role, Selection, Timestamp};
+use realmlog_protocol::{Action, Entry, EventId, Identity, RealmId, Selection, Timestamp};
 
 use crate::ApiState;
 use crate::annotations::AnnotationKey;
@@ -74,7 +74,7 @@ impl RealmSource<'_> {
         let (realm, identity) = (self.realm, bundle.get_identity());
         let (is_listed, member_since) = self.read_state(|state| {
             let membership = state.find_membership(&realm.get_root_circle(), &identity)?;
-            Ok((is_listed_in_scope(state, bundle), membership.held_since[Role::Reader as usize]))
+            Ok((is_listed_in_scope(state, bundle), membership.get_join_number()))
         })?;
         let acceptance = AnnotationKey::RealmAcceptance(identity.person, realm);
         let is_accepted = is_listed
@@ -95,9 +95,10 @@ impl RealmSource<'_> {
             return Ok(false);
         };
         let root_circle = self.realm.get_root_circle();
-        let held_since =
-            self.read_state(|state| Ok(state.find_membership(&root_circle, &person)?.held_since))?;
-        let header = self.ledger.read_commit_header(&self.realm, held_since[Role::Reader as usize]);
+        let join_number = self.read_state(|state| {
+            Ok(state.find_membership(&root_circle, &person)?.get_join_number())
+        })?;
+        let header = self.ledger.read_commit_header(&self.realm, join_number);
         Ok(header.ok().flatten().is_none_or(|header| header.timestamp < recovery.time))
     }
 

@@ -83,9 +83,9 @@ fn list_member_circles(state: &RealmState, bundle: &VerifiedBundle) -> Vec<Circl
             && circle.members.contains_key(&bundle.get_identity())
         {
             circles.push(id);
-            let start = pending.len();
-            pending.extend(&circle.children);
-            pending[start..].sort_unstable();
+            let mut children = Vec::from_iter(&circle.children);
+            children.sort_unstable();
+            pending.extend(children);
         }
     }
     circles

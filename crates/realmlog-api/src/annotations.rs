@@ -57,6 +57,7 @@ pub(crate) enum AnnotationKey {
 }
 
 impl AnnotationKey {
+    #[expect(clippy::expect_used, reason = "it depends only on the type of `value`")]
     pub fn with_value(self, value: &impl Serialize) -> Annotation {
         let value = serde_json::to_vec(value).expect("annotation values serialize to JSON");
         let previous_key = self.get_previous_key().map(|key| Domain::Annotation.hash(&key));

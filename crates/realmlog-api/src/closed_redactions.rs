@@ -23,7 +23,7 @@ pub(crate) fn is_redaction_cursor(cursor: &Cursor) -> bool {
 }
 
 fn compute_checksum(hash: &[u8; 32]) -> u32 {
-    u32::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")) % CHECKSUM_MODULUS
+    u32::from(u16::from_le_bytes([hash[0], hash[1]])) % CHECKSUM_MODULUS
 }
 
 /// A prefix of a realm's list of redactions.

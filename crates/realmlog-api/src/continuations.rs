@@ -82,6 +82,10 @@ impl Snapshot {
         })
     }
 
+    fn get_circle(&self, id: CircleId) -> Result<&CircleSnapshot> {
+        Ok(self.circles.get(&id).ok_or_else(|| reject!(Internal, "circle {id} has no member"))?)
+    }
+
     fn combine_policies(&self, circle: CircleId, key: RecordKey) -> Option<WritePolicy> {
         combine_policies(
             self.protections.get(&(circle, key)),
@@ -175,19 +179,18 @@ impl Comparison<'_> {
         let (mut copies, mut circles) = (HashMap::default(), Vec::new());
         let mut reservation_limit = MAX_LISTED_RESERVATIONS;
         for &id in &original.visible_circles {
-            let (parent, body_hash) =
-                (original.circles[&id].parent, original_source.read_body_hash(id)?);
+            let CircleSnapshot { parent, members, records } = original.get_circle(id)?;
+            let body_hash = original_source.read_body_hash(id)?;
             let parent_copy = parent.map(|parent| copies.get(&parent).copied());
             let siblings = match parent_copy {
                 Some(None) => None,
                 _ => candidates.get(&(parent_copy.flatten(), body_hash)),
             };
             // The copy is the first one that a member has created.
-            let members = &original.circles[&id].members;
             let copy = (siblings.into_iter().flat_map(BTreeMap::values))
                 .find(|it| parent.is_none() || members.contains_key(&it.1.get_identity()));
             copies.extend(copy.map(|(copy, _)| (id, *copy)));
-            if original.circles[&id].records.is_none() {
+            if records.is_none() {
                 continue;
             }
             let mut circle = ContinuedCircle {
@@ -203,7 +206,7 @@ impl Comparison<'_> {
             reservation_limit -= circle.missing_reservations.len();
             circles.push(circle);
         }
-        let root_members = &original.circles[&named.realm.get_root_circle()].members;
+        let root_members = &original.get_circle(named.realm.get_root_circle())?.members;
         Ok(Continuation {
             head: api.encode_response(&realm, successor.head).0,
             predecessor: named,
@@ -221,7 +224,7 @@ impl Comparison<'_> {
         let Some(copy_id) = circle.copy else { return Ok(()) };
         let original_id = circle.original;
         let (original, copy) =
-            (&self.original.circles[&original_id], &self.successor.circles[&copy_id]);
+            (self.original.get_circle(original_id)?, self.successor.get_circle(copy_id)?);
         let (Some(records), Some(copied_records)) = (&original.records, &copy.records) else {
             return Ok(());
         };

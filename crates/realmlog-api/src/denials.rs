@@ -102,14 +102,15 @@ impl DenialLog {
     /// Records the result of [`select_denials`] for the request of `attempts`.
     pub fn record_denials(&self, attempts: &[Attempt], new_denials: Vec<(usize, Rejection)>) {
         for (index, rejection) in new_denials {
+            let Some(&new_attempt) = attempts.get(index) else { continue };
             let mut denials = self.0.lock();
             // A client that repeats a read does not displace the other denials.
             denials.pop_front_if(|(_, attempt, earlier)| {
-                (*attempt, earlier.code) == (attempts[index], rejection.code)
+                (*attempt, earlier.code) == (new_attempt, rejection.code)
                     && matches!(attempt.permission, None | Some(Permission::Read))
             });
             denials.truncate(MAX_DENIALS - 1);
-            denials.push_front((get_current_time(), attempts[index], rejection));
+            denials.push_front((get_current_time(), new_attempt, rejection));
         }
     }
 }

@@ -46,8 +46,10 @@ impl<T: DeserializeOwned> FromRequest<Arc<ApiState>> for JsonBody<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &Arc<ApiState>) -> Result<Self> {
-        let body = request.into_body().collect().await.expect("the body is in memory").to_bytes();
-        let value = serde_json::from_slice(&body);
+        let body = request.into_body().collect().await;
+        let body =
+            body.map_err(|error| reject!(InvalidRequest, "cannot read the body: {error}"))?;
+        let value = serde_json::from_slice(&body.to_bytes());
         Ok(Self(value.map_err(|error| reject!(InvalidRequest, "invalid JSON body: {error}"))?))
     }
 }

@@ -4,6 +4,19 @@
 //! `Reader::read_realm`, which orders it after a read barrier, and then through `access`, which
 //! decides what the reader may see.
 
+// A panic ends the node, and a client's failover then repeats its request at the next one.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
 mod acceptance;
 mod access;
 mod annotations;

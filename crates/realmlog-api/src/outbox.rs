@@ -38,6 +38,7 @@ impl Outbox {
         let mut guard = self.0.lock();
         let (answers, waker) = &mut *guard;
         let start = answers.bodies.len();
+        #[expect(clippy::expect_used, reason = "no input makes it fail")]
         outcomes.serialize(&mut answers.bodies).expect("a Vec accepts every write");
         answers.queue.push_back(Answer { token, body: start..answers.bodies.len(), denials });
         let waker = waker.take();

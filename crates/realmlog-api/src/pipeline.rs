@@ -279,6 +279,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
     }
 
     fn start_request(&mut self, RequestHead { id, head_length, body_length }: RequestHead) {
+        #[expect(clippy::indexing_slicing, reason = "`parse_request` has found the whole body")]
         let batch = decode_batch(&self.socket.get_input()[head_length..][..body_length]);
         self.socket.consume_input(head_length + body_length);
         self.upload = None;
@@ -310,6 +311,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
             self.in_flight_bytes -= request.body_length + REQUEST_OVERHEAD_BYTES;
             self.state.denials.record_denials(&request.attempts, denials);
             let head = head.get_or_insert_with(|| build_success_head(self.state));
+            #[expect(clippy::indexing_slicing, reason = "`push_outcomes` has written that range")]
             self.socket.queue_message(head, request.id, &self.answers.bodies[body]);
         }
         head.is_some()

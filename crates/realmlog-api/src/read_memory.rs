@@ -41,15 +41,15 @@ impl ReadMemory {
         &self,
         read: impl Fn() -> Read,
         measure: impl Fn(&T) -> usize,
-    ) -> (T, SemaphorePermit<'_>) {
+    ) -> (T, Option<SemaphorePermit<'_>>) {
         let result = read().await;
         let permit_count = count_permits(measure(&result));
         if let Ok(reservation) = self.0.try_acquire_many(permit_count) {
-            return (result, reservation);
+            return (result, Some(reservation));
         }
         drop(result);
         let reservation = self.0.acquire_many(permit_count).await;
-        (Box::pin(read()).await, reservation.expect("the semaphore is never closed"))
+        (Box::pin(read()).await, reservation.ok())
     }
 }
 

@@ -66,7 +66,6 @@ impl ReadPool {
         read: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
         let permit = self.thread_permits.clone().acquire_owned().await;
-        let permit = permit.expect("the semaphore is never closed");
         let task = tokio::task::spawn_blocking(move || allow_remote_wait(permit, read));
         Ok(task.await.map_err(|error| reject!(Internal, "a read failed: {error}"))?)
     }

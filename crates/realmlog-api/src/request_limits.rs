@@ -143,7 +143,13 @@ pub(crate) async fn charge_response(
         });
         return Response::from_parts(parts, Body::from_stream(chunks));
     }
-    let bytes = body.collect().await.expect("a body of known length is in memory").to_bytes();
+    let bytes = match body.collect().await {
+        Ok(collected) => collected.to_bytes(),
+        Err(error) => {
+            return ApiError(reject!(Internal, "cannot read the response: {error}"))
+                .into_response();
+        }
+    };
     open_request.set_byte_count(REQUEST_OVERHEAD_BYTES);
     if parts.extensions.get::<StaticBody>().is_some() {
         return Response::from_parts(parts, open_request.attach_to_bytes(bytes, None).into());

@@ -41,7 +41,8 @@ impl Scan {
     /// Ends the scan before the first event or transaction with a body in transit, and returns whether it had one.
     pub fn stop_at_body_in_transit(&mut self) -> bool {
         let Some((index, skipped_count)) = self.first_incomplete.take() else { return false };
-        (self.next, self.skipped_count) = (self.events[index].cursor, skipped_count);
+        let Some(event) = self.events.get(index) else { return false };
+        (self.next, self.skipped_count) = (event.cursor, skipped_count);
         self.events.truncate(index);
         true
     }
@@ -134,7 +135,7 @@ impl RealmSource<'_> {
 /// Returns the positions of all operations of the transaction of `event`.
 pub(crate) fn find_transaction_positions(event: &EventView) -> Option<Range<Cursor>> {
     let (transaction, cursor) = (event.transaction?, event.cursor);
-    let first_index = cursor.entry_index - u32::from(transaction.index);
+    let first_index = cursor.entry_index.checked_sub(transaction.index.into())?;
     let end = Cursor { entry_index: first_index + u32::from(transaction.count), ..cursor };
     Some(Cursor { entry_index: first_index, ..cursor }..end)
 }

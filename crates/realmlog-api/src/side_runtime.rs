@@ -20,6 +20,7 @@ impl SideRuntime {
         Ok(Self(Some(builder.build()?)))
     }
 
+    #[expect(clippy::expect_used, reason = "only `drop` takes the runtime")]
     pub fn get_handle(&self) -> &Handle {
         self.0.as_ref().expect("the runtime is not dropped yet").handle()
     }

@@ -135,6 +135,13 @@ pub struct Membership {
     pub held_since: [u64; 4],
 }
 
+impl Membership {
+    /// Returns the commit since which the person has been a member without interruption.
+    pub const fn get_join_number(&self) -> u64 {
+        self.held_since[Role::Reader as usize]
+    }
+}
+
 /// The highest checkpoint among one organization's admissions in a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -96,6 +96,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
 }
 
 /// Adds the token scheme, and the problem document as every operation's default response.
+#[expect(clippy::expect_used, reason = "it runs at the start, on no input")]
 fn render_document(mut document: utoipa::openapi::OpenApi) -> Bytes {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("read_token", scheme);

@@ -86,7 +86,9 @@ async fn get_status(state: State, LiveReader(reader): LiveReader) -> Json<Value>
     };
     let mut status = state.node.fetch_status().await;
     remove_hidden_realms(&mut status, &is_visible);
-    status["counters"] = json!(state.station.get_counters());
+    if let Some(fields) = status.as_object_mut() {
+        fields.insert("counters".into(), json!(state.station.get_counters()));
+    }
     Json(status)
 }
 

@@ -11,7 +11,7 @@ use realmlog_client::{
 };
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_protocol::{
-    CircleId, ErrorCode, GrantKind, Identity, Membership, RealmId, Role, reject, require,
+    CircleId, ErrorCode, GrantKind, Identity, Membership, RealmId, reject, require,
 };
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -482,11 +482,11 @@ async fn list_members(
         .read_realm(&state, realm, query.min_commit, |source| source.read_state(read_members))
         .await?;
     members.sort_unstable_by_key(|(member, _)| *member);
-    let build_view = |(member, Membership { role, held_since }): (Identity, Membership)| {
+    let build_view = |(member, membership): (Identity, Membership)| {
         Ok(MemberView {
             member: state.build_person_view(member)?,
-            role,
-            since: held_since[Role::Reader as usize],
+            role: membership.role,
+            since: membership.get_join_number(),
         })
     };
     let members = members.into_iter().map(build_view).collect::<Result<_>>()?;

@@ -166,7 +166,8 @@ pub(super) fn find_enrolment_conflict(
     address: &str,
     time: u64,
 ) -> Result<Option<Rejection>> {
-    let status = read_address_statuses(state, &[address.to_owned()])?[0];
+    let status = read_address_statuses(state, &[address.to_owned()])?.pop();
+    let status = status.ok_or_else(|| reject!(Internal, "{address:?} has no status"))?;
     let has_key = |person| state.station.read_control_state(|it| it.has_person_key(person, time));
     let other_person = status.person.filter(|person| *person != grant.person && has_key(*person));
     Ok(match other_person {

@@ -46,7 +46,8 @@ async fn list_commit_stations(
         let tenures = source.ledger.list_tenures(&realm);
         let tenures = tenures.ok_or_else(|| ApiError::from_lost_realm(&realm))?;
         let later_index = tenures.partition_point(|(first_commit, _)| *first_commit <= number);
-        let stations = tenures[later_index.saturating_sub(1)..].iter().map(|(_, station)| *station);
+        let stations =
+            tenures.iter().skip(later_index.saturating_sub(1)).map(|(_, station)| *station);
         Ok(CommitStations { head, stations: stations.collect() })
     };
     let stations = reader.read_realm(&state, realm, query.min_commit, read).await?;

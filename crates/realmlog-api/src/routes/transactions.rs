@@ -8,7 +8,7 @@ use realmlog_client::{
 };
 use realmlog_protocol::{
     Cursor, EventId, Hash, IdempotencyRecord, Outcome, RealmId, Receipt, SignedEvent, Submission,
-    check_transaction, reject, require,
+    check_transaction, reject,
 };
 use realmlog_station::ClientId;
 use utoipa_axum::routes;
@@ -43,13 +43,18 @@ async fn submit_transaction(
     let submissions = Vec::from_iter(request.operations.into_iter().map(Submission::from));
     let count = check_transaction(submissions.iter().map(|item| &item.event.content))
         .map_err(|rejection| reject!(InvalidRequest, "{}", rejection.message))?;
-    let first = &submissions[0].event;
-    require!(
-        count == submissions.len() && first.evidence_id == reader.bundle.evidence_id,
-        InvalidRequest,
-        "the operations must be one transaction, signed with the credential of the token"
-    );
-    let (realm, link) = (first.realm, **first.transaction.as_ref().expect("it has been checked"));
+    let first = submissions.first().map(|item| &item.event);
+    let (realm, link) = first
+        .filter(|first| {
+            count == submissions.len() && first.evidence_id == reader.bundle.evidence_id
+        })
+        .and_then(|first| Some((first.realm, **first.transaction.as_ref()?)))
+        .ok_or_else(|| {
+            reject!(
+                InvalidRequest,
+                "the operations must be one transaction, signed with the credential of the token"
+            )
+        })?;
     let event_ids = Vec::from_iter(submissions.iter().map(|item| item.event.compute_id()));
     let mut outcomes = submit_all(&state, client, submissions).await;
     align_transaction_outcomes(&mut outcomes);
@@ -79,7 +84,10 @@ async fn submit_transaction(
         Err((_, Outcome::Unknown(error))) => {
             return Ok(Json(TransactionResponse::Unknown { error }));
         }
-        Err((_, Outcome::Committed(_))) => unreachable!("a receipt is no failure"),
+        Err((_, Outcome::Committed(_))) => {
+            let error = reject!(Internal, "only some operations have a receipt");
+            return Ok(Json(TransactionResponse::Unknown { error }));
+        }
     };
     let Json(operations) = state.encode_response(&realm, operations);
     Ok(Json(TransactionResponse::Committed { id, is_repeated, operations }))
@@ -146,7 +154,8 @@ async fn find_key_use(
     let Some(KeyUse(IdempotencyRecord { fingerprint, expires_at, .. }, events)) = key_use else {
         return Ok(IdempotencyKeyResponse { head, transaction: None });
     };
-    let id = events[0].transaction.as_ref().ok_or_else(|| ApiError::from_lost_realm(&realm))?.id;
+    let link = events.first().and_then(|event| event.transaction.as_ref());
+    let id = link.ok_or_else(|| ApiError::from_lost_realm(&realm))?.id;
     let event_ids = Vec::from_iter(events.iter().map(|event| event.compute_id()));
     // Only the station can certify a commit. An operation without its body only asks for its receipt.
     let submissions = events.into_iter().map(|event| Submission { event, body: None }).collect();

@@ -223,7 +223,7 @@ impl AllRealmsStream {
         self.due_realms.extend(self.idle_realms.take_changed_realms(&hub, BATCH_REALMS));
         let realms = self.idle_realms.rotate_batch(BATCH_REALMS);
         for &realm in &realms {
-            if let Some(progress) = self.realms[&realm].last_progress {
+            if let Some(progress) = self.get_entry(realm).last_progress {
                 let stale_reason = hub.get_stale_reason(&realm);
                 self.send_progress(realm, Progress { stale_reason, ..progress });
             }
@@ -249,8 +249,12 @@ impl AllRealmsStream {
         realms.into_iter().for_each(|realm| self.queue_realm(realm));
     }
 
+    fn get_entry(&mut self, realm: RealmId) -> &mut RealmEntry {
+        self.realms.entry(realm).or_default()
+    }
+
     fn queue_realm(&mut self, realm: RealmId) {
-        if !std::mem::replace(&mut self.realms.entry(realm).or_default().is_active, true) {
+        if !std::mem::replace(&mut self.get_entry(realm).is_active, true) {
             self.due_realms.push_back(realm);
         }
     }
@@ -295,7 +299,7 @@ impl AllRealmsStream {
     }
 
     fn open_subscriber(&mut self, realm: RealmId) {
-        let StreamPosition { after, min_commit } = self.realms[&realm].position;
+        let StreamPosition { after, min_commit } = self.get_entry(realm).position;
         let query = EventQuery { after, min_commit, ..EventQuery::default() };
         let subscriber = Subscriber::open(self.api.clone(), self.reader.clone(), realm, query);
         self.opening.spawn(subscriber.map(move |result| (realm, result)));
@@ -303,14 +307,14 @@ impl AllRealmsStream {
 
     /// Like [`Self::is_selected`], and gives a selected realm that precedes the start marker its position.
     fn prepare_realm(&mut self, realm: RealmId) -> Result<bool> {
-        let is_selected = self.realms[&realm].is_followed || self.is_selected(realm)?;
-        let entry = self.realms.get_mut(&realm).expect("an active realm has an entry");
+        let is_selected = self.get_entry(realm).is_followed || self.is_selected(realm)?;
         if let Some(marker) = self.start_marker
             && is_selected
-            && entry.position.after.is_none()
+            && self.get_entry(realm).position.after.is_none()
         {
             let person = self.reader.bundle.get_identity();
-            entry.position.after = self.api.find_recovered_cursor(realm, &person, marker)?;
+            let cursor = self.api.find_recovered_cursor(realm, &person, marker)?;
+            self.get_entry(realm).position.after = cursor;
         }
         Ok(is_selected)
     }
@@ -344,8 +348,8 @@ impl AllRealmsStream {
         require!(is_member == Some(true), NotRealmMember, "the reader is not in realm {realm}");
         let source = RealmSource::open(&self.api, realm)?;
         source.read_state(|state| Ok(access::select_readable_circles(state, bundle, None)?))?;
-        let entry = &self.realms[&realm];
-        Ok(entry.is_listed || entry.last_progress.is_some() || !source.is_pending(bundle)?)
+        let is_known = |entry: &RealmEntry| entry.is_listed || entry.last_progress.is_some();
+        Ok(self.realms.get(&realm).is_some_and(is_known) || !source.is_pending(bundle)?)
     }
 
     /// Keeps a position, from which the realm continues if the reader returns to it.
@@ -372,7 +376,7 @@ impl AllRealmsStream {
     }
 
     fn resume_subscriber(&mut self, mut subscriber: Box<Subscriber>) {
-        let entry = self.realms.get_mut(&subscriber.realm).expect("an active realm has an entry");
+        let entry = self.get_entry(subscriber.realm);
         (entry.position, entry.is_followed) = (subscriber.get_position(), true);
         let final_counts = subscriber.finish_closed_realm();
         if let Some(progress) = subscriber.take_progress() {
@@ -408,7 +412,7 @@ impl AllRealmsStream {
                 );
             }
         };
-        let entry = self.realms.get_mut(&realm).expect("an active realm has an entry");
+        let entry = self.get_entry(realm);
         let StreamPosition { after: cursor, min_commit } = entry.position;
         // The reader may have returned already, so the realm is judged again.
         let was_followed = entry.is_followed;
@@ -426,7 +430,7 @@ impl AllRealmsStream {
 
     /// An idle realm sends nothing.
     fn send_progress(&mut self, realm: RealmId, progress: Progress) {
-        let entry = self.realms.get_mut(&realm).expect("an active realm has an entry");
+        let entry = self.get_entry(realm);
         if entry.last_progress.replace(Progress { skipped_count: 0, ..progress }) != Some(progress)
         {
             self.output.extend(render_message(

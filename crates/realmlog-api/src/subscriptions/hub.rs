@@ -271,8 +271,8 @@ impl Hub {
     }
 
     /// Waits behind the other streams that have a backlog, and then behind all runnable tasks.
-    pub(super) async fn wait_for_catch_up_turn(&self) -> SemaphorePermit<'_> {
-        let permit = self.catch_up_permits.acquire().await.expect("the semaphore is never closed");
+    pub(super) async fn wait_for_catch_up_turn(&self) -> Option<SemaphorePermit<'_>> {
+        let permit = self.catch_up_permits.acquire().await.ok();
         tokio::task::yield_now().await;
         permit
     }

@@ -40,6 +40,7 @@ pub(super) fn render_message(name: &str, id: Option<Cursor>, data: &impl Seriali
         output.extend_from_slice(text.as_bytes());
     }
     // Compact JSON has no line break, so a body cannot end the message early.
+    #[expect(clippy::expect_used, reason = "it depends only on the type of `data`")]
     serde_json::to_writer(&mut output, data).expect("API types serialize to JSON");
     output.extend_from_slice(b"\n\n");
     output.into()
@@ -47,9 +48,9 @@ pub(super) fn render_message(name: &str, id: Option<Cursor>, data: &impl Seriali
 
 /// Appends a rendered event to `output`, without its id and with the field `realm`.
 pub(super) fn add_realm_field(message: &[u8], realm: &RealmId, output: &mut Vec<u8>) {
-    let start = message.iter().position(|byte| *byte == b'{').expect("an event is a JSON object");
+    let fields = message.splitn(2, |byte| *byte == b'{').nth(1).unwrap_or_default();
     output.extend_from_slice(format!("event: event\ndata: {{\"realm\":\"{realm}\",").as_bytes());
-    output.extend_from_slice(&message[start + 1..]);
+    output.extend_from_slice(fields);
 }
 
 fn render_event(mut event: EventView, generation: Generation) -> Bytes {

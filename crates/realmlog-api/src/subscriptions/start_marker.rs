@@ -5,9 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use realmlog_protocol::{
-    Cursor, Identity, KeyEpoch, RealmId, Role, limits::MAX_ENTRIES_PER_COMMIT,
-};
+use realmlog_protocol::{Cursor, Identity, KeyEpoch, RealmId, limits::MAX_ENTRIES_PER_COMMIT};
 
 use crate::ApiState;
 use crate::error::Result;
@@ -42,7 +40,7 @@ impl ApiState {
         };
         let was_member = RealmSource::open(self, realm)?.read_state(|state| {
             let membership = state.get_membership(&realm.get_root_circle(), person);
-            Ok(membership.is_some_and(|it| it.held_since[Role::Reader as usize] < commit_count))
+            Ok(membership.is_some_and(|it| it.get_join_number() < commit_count))
         })?;
         Ok(was_member.then(|| {
             let entry_index = MAX_ENTRIES_PER_COMMIT as u32 - 1;

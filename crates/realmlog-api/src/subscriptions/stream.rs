@@ -206,6 +206,7 @@ impl Subscriber {
         self.is_woken = !self.has_backlog() && !self.releases.has_changed().unwrap_or(false);
         if self.is_woken {
             self.handle.feed.waiting_stream_count.fetch_add(1, Ordering::Relaxed);
+            #[expect(clippy::expect_used, reason = "no input drops the sender")]
             self.releases.changed().await.expect("the handle keeps the sender alive");
             self.last_current_time = Some(Instant::now());
         }

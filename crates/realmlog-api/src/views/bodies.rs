@@ -45,10 +45,11 @@ impl RealmSource<'_> {
             Ok(body) => body,
             Err(status) => return Ok(Err(status)),
         };
-        let Ok(CircleDescriptor { secret, name }) = decode(&body.content) else {
+        let Ok(CircleDescriptor { secret, mut name }) = decode(&body.content) else {
             return Ok(Err(BodyStatus::Malformed));
         };
-        let name = name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned();
+        name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
+        name.shrink_to_fit();
         let descriptor = Arc::new(CircleDescriptor { secret, name });
         let mut cache = cache.lock();
         // Evicting an arbitrary entry keeps most hits when a list cycles through more realms than fit.

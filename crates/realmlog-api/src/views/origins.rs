@@ -10,7 +10,7 @@ use realmlog_client::{OriginStatus, RecordOrigin, RecordView};
 use realmlog_core::VerifiedBundle;
 use realmlog_ledger::StoredEntry;
 use realmlog_protocol::{
-    Action, CircleDescriptor, CircleId, Cursor, Event, ExpectedVersion, Identity, Role,
+    Action, CircleDescriptor, CircleId, Cursor, Event, ExpectedVersion, Identity,
 };
 
 use crate::error::Result;
@@ -99,7 +99,7 @@ impl RealmSource<'_> {
         let mut original_paths = BTreeMap::new();
         for CitingPut { view, signer, commit_number, is_current } in copies {
             let Some(entry) = get_position(view).and_then(|it| entries.get(&it)) else { continue };
-            let origin = view.origin.as_mut().expect("it has a position");
+            let Some(origin) = view.origin.as_mut() else { continue };
             // A later put could restore a value that a member has deleted from the copy.
             let is_part_of_copy = signer == copier && commit_number < first_join_number;
             let Some(entry) = entry.as_ref().filter(|_| is_part_of_copy) else {
@@ -160,7 +160,7 @@ impl RealmSource<'_> {
         self.read_state(|state| {
             let members = state.get_circle(&circle).into_iter().flat_map(|it| &it.members);
             let others = members.filter(|(member, _)| **member != copier);
-            let join_numbers = others.map(|(_, it)| it.held_since[Role::Reader as usize]);
+            let join_numbers = others.map(|(_, it)| it.get_join_number());
             Ok((copier, join_numbers.min().unwrap_or(u64::MAX)))
         })
     }

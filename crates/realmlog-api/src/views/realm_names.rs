@@ -45,16 +45,18 @@ impl ApiState {
     /// Lists the realms of `person` that have `name`, and possibly a few others.
     pub(crate) async fn list_realms_by_name(&self, person: &Identity, name: &str) -> Vec<RealmId> {
         let mut index = self.views.realm_names.lock().await;
-        for (position, ledger) in
-            [&self.ledgers.governed, &self.ledgers.mirror].into_iter().enumerate()
+        let mut cursors = index.cursors;
+        for (ledger, cursor) in
+            [&self.ledgers.governed, &self.ledgers.mirror].into_iter().zip(&mut cursors)
         {
-            let (heads, cursor) = ledger.list_changes_since(index.cursors[position]);
+            let heads;
+            (heads, *cursor) = ledger.list_changes_since(*cursor);
             for head in heads {
                 consume_budget().await;
                 index.add_realm(&RealmSource { api: self, ledger, realm: head.realm });
             }
-            index.cursors[position] = cursor;
         }
+        index.cursors = cursors;
         let hash = index.hash_name(name);
         let matches = index
             .by_name_hash

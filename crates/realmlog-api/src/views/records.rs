@@ -7,7 +7,7 @@ use realmlog_protocol::{
     Actor, AgentId, CircleId, Cursor, Record, RecordKey, StoredPolicy, TaskState,
 };
 
-use crate::error::Result;
+use crate::error::{ApiError, Result};
 use crate::reader::RealmSource;
 
 /// Everything that one state holds about a record.
@@ -77,10 +77,8 @@ impl RealmSource<'_> {
         let mut entries = Vec::from_iter(entries.into_iter().map(Some));
         let build_view = |record: RecordState| {
             let index = positions.partition_point(|position| *position < record.get_position());
-            let entry = entries[index..]
-                .iter_mut()
-                .find_map(Option::take)
-                .expect("each record has an entry");
+            let entry = entries.iter_mut().skip(index).find_map(Option::take);
+            let entry = entry.ok_or_else(|| ApiError::from_lost_realm(&self.realm))?;
             Ok((self.build_record_view(record, &entry)?, entry))
         };
         records.into_iter().map(build_view).collect()

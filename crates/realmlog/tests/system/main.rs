@@ -1,5 +1,6 @@
 //! Tests of the `realmlog` binary, on federations of real node processes.
 
+mod arbitrary_input;
 mod archive;
 mod audit;
 mod batch_order;

@@ -128,9 +128,8 @@ impl Indexer {
         let mut is_waiting_for_body = false;
         for (positions, keys) in steps.iter().zip(results) {
             let keys = keys?;
-            let unread_positions = &positions[keys.iter().flatten().count()..];
-            unread_versions
-                .extend(unread_positions.iter().map(|cursor| cursor.to_record_version()));
+            let unread_positions = positions.iter().skip(keys.iter().flatten().count());
+            unread_versions.extend(unread_positions.map(|cursor| cursor.to_record_version()));
             is_waiting_for_body |= keys.last() == Some(&None);
             keys.into_iter().flatten().for_each(|key| self.keys.insert_key(key));
         }

@@ -46,7 +46,7 @@ pub(super) struct PageStart {
 }
 
 fn get_prefix(hash: Hash) -> [u8; 4] {
-    *hash.0.first_chunk().expect("a hash has 32 bytes")
+    [hash.0[0], hash.0[1], hash.0[2], hash.0[3]]
 }
 
 /// Returns the hashed key, if `entry` is a put in `circle`.
@@ -79,7 +79,7 @@ impl RealmSource<'_> {
             successor_version,
             successor_key_prefix: get_prefix(successor_key.0),
         });
-        Ok(EventId(Hash(bytes.try_into().expect("a page token has 32 bytes"))))
+        Ok(decode(&bytes)?)
     }
 
     /// Fails with `invalid_cursor` if every key that `after` leads to has been erased.

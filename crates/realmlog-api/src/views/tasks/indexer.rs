@@ -152,7 +152,7 @@ fn queue_puts(
         if body.status == BodyStatus::Unavailable {
             return Ok(false);
         }
-        let (version, key) = puts.pop_front().expect("each entry is one of the puts");
+        let Some((version, key)) = puts.pop_front() else { break };
         if body.key.is_some_and(|text| text.starts_with(prefix)) {
             queue.insert_task(key, version, 0);
         }
