@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use realmlog_protocol::{ExpectedVersion, Hash, PersonId, PublicKey};
+use realmlog_protocol::{ExpectedVersion, Hash, PersonId, PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -32,6 +32,12 @@ pub struct Account {
     pub id: String,
     pub name: String,
     pub state: AccountState,
+    /// While `state` is `Restoring`, the person's revocation count at the reactivation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lifted_revocation_count: Option<u32>,
+    /// When the SCIM request arrived that has last written the account, by the station's clock.
+    #[serde(default)]
+    pub changed_at: Timestamp,
     pub is_workload: bool,
     /// Whether an access server has created `person`, whose hosting key is then unrestricted.
     #[serde(default)]
@@ -78,6 +84,8 @@ impl Account {
             id: String::new(),
             name: "a@example.org".to_owned(),
             state: AccountState::Active,
+            lifted_revocation_count: None,
+            changed_at: 0,
             is_workload: false,
             has_created_person: true,
             subject: None,
@@ -93,6 +101,12 @@ impl Account {
         matches!(self.state, AccountState::Active | AccountState::Restoring)
     }
 
+    /// Returns whether a reactivation in progress lifts the revocation that made the count `revocation_count`.
+    pub fn may_lift_revocation(&self, revocation_count: u32) -> bool {
+        self.state == AccountState::Restoring
+            && self.lifted_revocation_count.is_none_or(|count| count == revocation_count)
+    }
+
     pub fn is_scim_user(&self) -> bool {
         !self.is_workload && self.state != AccountState::Deleted
     }
@@ -102,9 +116,9 @@ impl Account {
     pub fn list_addresses(&self) -> Vec<String> {
         let emails = self.profile.get("emails").and_then(Value::as_array);
         let emails = emails.map_or(&[][..], Vec::as_slice);
-        let primary = emails.iter().find(|email| email["primary"] == true || emails.len() == 1);
-        let names = [Some(&*self.name), primary.and_then(|email| email["value"].as_str())];
-        let addresses = names.into_iter().flatten().filter(|name| name.contains('@'));
+        let primaries = emails.iter().filter(|email| email["primary"] == true || emails.len() == 1);
+        let names = primaries.filter_map(|email| email["value"].as_str());
+        let addresses = [&*self.name].into_iter().chain(names).filter(|name| name.contains('@'));
         let mut addresses = Vec::from_iter(addresses.map(str::to_ascii_lowercase));
         addresses.dedup();
         addresses

@@ -180,7 +180,23 @@ pub async fn link_person(config: &Config, linker: &Linker, name: &str) -> Result
         }
     };
     directory.save_hosting_bundle(account.person, &bundle).await?;
+    unbind_former_issuer(config, &directory, &account.id).await?;
     Ok(account.person)
+}
+
+/// Lets the next sign-in bind the account `id` again, if its subject is of another issuer than `oidc.issuer`.
+async fn unbind_former_issuer(config: &Config, directory: &Directory, id: &str) -> Result<()> {
+    let entry = directory.store.read_account(id).await?;
+    if let (Some(previous), Some(oidc)) = (&entry.value, &config.oidc)
+        && previous.subject.as_ref().is_some_and(|(issuer, _)| *issuer != oidc.issuer)
+    {
+        let account = Account { subject: None, ..previous.clone() };
+        ensure!(
+            directory.store.save_account(&account, Some(previous), entry.version).await?,
+            "the account has changed; repeat the command"
+        );
+    }
+    Ok(())
 }
 
 /// Gives `request` the limits of `grant`.

@@ -12,6 +12,7 @@ use realmlog_tools::offboarding::is_temporary_grant;
 use crate::accounts::{Account, AccountKey, AccountState};
 use crate::error::{AccessError, Result};
 use crate::keys::{KeysFile, Secret, decode_bundle, encode_bundle};
+use crate::roster_cache::RosterCache;
 use crate::store::Store;
 
 /// Of a compare-and-set that concurrent writes keep failing.
@@ -22,6 +23,7 @@ pub struct Directory {
     pub enroller: Client,
     pub secret: Secret,
     pub store: Store,
+    pub roster_cache: RosterCache,
 }
 
 pub fn report_contention() -> AccessError {
@@ -76,6 +78,7 @@ impl Directory {
             secret: Secret::new(enroller.key()),
             enroller: Client::new(connection.clone(), enroller),
             store: Store { client: Client::new(connection.clone(), service), realm },
+            roster_cache: RosterCache::default(),
         })
     }
 
@@ -106,6 +109,8 @@ impl Directory {
             id,
             name: name.to_owned(),
             state: AccountState::Active,
+            lifted_revocation_count: None,
+            changed_at: 0,
             is_workload: false,
             has_created_person: true,
             subject: None,
@@ -162,6 +167,10 @@ impl Directory {
                 account => return Ok(account),
             };
             if status.is_revoked {
+                // An offboarding or a deactivation has followed the reactivation.
+                if !account.may_lift_revocation(status.revocation_count) {
+                    return Ok(Some(account));
+                }
                 self.require_enroller(&account)?;
                 let request =
                     account.request_grant(self.secret.derive_hosting_key(person).public_key());

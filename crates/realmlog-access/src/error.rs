@@ -8,6 +8,12 @@ use realmlog_client::{ClientError, Problem};
 use realmlog_protocol::{ErrorCode, Rejection};
 use serde_json::json;
 
+/// No request causes these. All but the first mean that a recovery has discarded a commit which the server has seen.
+const SERVER_FAULTS: [ErrorCode; 5] = {
+    use ErrorCode::*;
+    [UpgradeRequired, InvalidCursor, StaleBasis, UnknownBasis, WrongBasisDigest]
+};
+
 pub type Result<T, E = AccessError> = std::result::Result<T, E>;
 
 #[derive(Debug)]
@@ -67,7 +73,7 @@ impl From<ClientError> for AccessError {
         let Problem { status, code, .. } = error.to_rejection().into();
         match status {
             _ if is_transient || status >= 500 => Self::unavailable(error),
-            _ if code == ErrorCode::UpgradeRequired => Self::unavailable(error),
+            _ if SERVER_FAULTS.contains(&code) => Self::unavailable(error),
             _ if code == ErrorCode::GrantRevoked => Self::denied(error),
             401 | 403 => Self::denied(error),
             _ => Self::invalid("invalid_request", error),

@@ -4,6 +4,7 @@ mod accounts;
 pub mod administration;
 mod config;
 mod console;
+mod deactivation;
 mod directory;
 mod error;
 #[doc(hidden)]
@@ -19,6 +20,7 @@ mod oauth;
 mod offboarding;
 mod pages;
 mod rate_limit;
+mod roster_cache;
 mod scim;
 mod server;
 mod sessions;

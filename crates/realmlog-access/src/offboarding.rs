@@ -1,18 +1,13 @@
-//! Revokes the person of a deactivated account, and ends their memberships in the background.
-
-use std::collections::BTreeSet;
+//! Completes the deactivation of an account, and ends its person's memberships, in the background.
 
 use futures::{StreamExt, stream};
-use realmlog_client::{Client, Credential, GrantQuery, get_current_time};
-use realmlog_protocol::{
-    ControlAction, ErrorCode, EvidenceBundle, ExpectedVersion, GrantKind, PersonId, SigningKey,
-    Timestamp,
-};
+use realmlog_client::{Client, Credential, get_current_time};
+use realmlog_protocol::{EvidenceBundle, ExpectedVersion, PersonId, SigningKey, Timestamp};
 use realmlog_tools::offboarding::{RealmPlan, carry_out_plan, restrict_request};
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::{Account, AccountKey};
-use crate::directory::{Directory, MAX_WRITE_ATTEMPTS, is_grant_live, report_contention};
+use crate::accounts::Account;
+use crate::directory::{Directory, is_grant_live};
 use crate::error::Result;
 use crate::keys::{decode_bundle, encode_bundle};
 use crate::store::Entry;
@@ -30,7 +25,7 @@ const MAX_CONCURRENT_TASKS: usize = 16;
 pub struct Task {
     pub account_id: String,
     person: PersonId,
-    /// The addresses for which [`Directory::revoke_persons_without_account`] has not succeeded.
+    /// The addresses for which [`Directory::revoke_other_persons`] has not succeeded.
     #[serde(default)]
     pub addresses: Vec<String>,
     created_at: Timestamp,
@@ -66,64 +61,17 @@ impl Directory {
         Ok(self.store.write_value(&key, ExpectedVersion::Any, &task).await.map(drop)?)
     }
 
-    /// Revokes `person` unless their account is active, and returns that inactive account.
-    ///
-    /// `is_fence` also repeats a revocation that is in force, which fails a restoration in progress.
-    pub async fn revoke_inactive_person(
+    /// Calls [`Self::revoke_other_persons`] for `addresses` and those in the task of `account`.
+    pub async fn complete_address_revocations(
         &self,
-        account_id: &str,
-        person: PersonId,
-        is_fence: bool,
-    ) -> Result<Option<Account>> {
-        for _ in 0..MAX_WRITE_ATTEMPTS {
-            // A reactivation after the read of the account follows a revocation with this count,
-            // which makes the one below a repetition without effect.
-            let status = self.enroller.get_person_status(person).await?;
-            let account = self.store.read_account(account_id).await?.value;
-            let account = account.filter(|account| !account.is_active());
-            if account.is_none() || (status.is_revoked && !is_fence) {
-                return Ok(account);
-            }
-            let action =
-                ControlAction::RevokePerson { person, revocation_count: status.revocation_count };
-            match self.enroller.commit_control_action(action).await {
-                Err(error) if error.code() == ErrorCode::VersionConflict => {}
-                result => return Ok(result.map(|_| account)?),
-            }
-        }
-        Err(report_contention())
-    }
-
-    /// Revokes each live person who has no account, and whose name is one of `addresses` or of those
-    /// in the task of `account_id`. An administrator has enrolled such a person beside the user's own.
-    pub async fn revoke_persons_without_account(
-        &self,
-        account_id: &str,
+        account: &Account,
         addresses: &[String],
     ) -> Result<()> {
-        let entry = self.store.read_entry::<Task>(build_task_key(account_id)).await?;
+        let entry = self.store.read_entry::<Task>(build_task_key(&account.id)).await?;
         let mut task = entry.value.filter(|task| !task.addresses.is_empty());
-        let mut addresses = BTreeSet::from_iter(addresses.iter().cloned());
+        let mut addresses = addresses.to_vec();
         addresses.extend(task.iter_mut().flat_map(|task| task.addresses.drain(..)));
-        let mut persons = BTreeSet::new();
-        for address in &addresses {
-            let (kind, name) = (Some(GrantKind::Person), Some(address.clone()));
-            let query = GrantQuery { kind, name, ..GrantQuery::default() };
-            let views = self.enroller.list_grants(query).await?.into_iter();
-            let grants = views.map(|view| view.grant).filter(|it| self.is_foreign_grant(it));
-            persons.extend(grants.map(|grant| grant.person));
-        }
-        for person in persons {
-            if self.store.find_account(AccountKey::Person(person)).await?.is_some() {
-                continue;
-            }
-            let revocation_count = self.enroller.get_person_status(person).await?.revocation_count;
-            let action = ControlAction::RevokePerson { person, revocation_count };
-            self.enroller.commit_control_action(action).await?;
-            tracing::warn!(
-                "person {person} with one of the addresses {addresses:?} is revoked; to end their memberships, run `realmlog person offboard {person} --root-key FILE`"
-            );
-        }
+        self.revoke_other_persons(account, &addresses).await?;
         if let Some(task) = task {
             self.store.write_value(&entry.key, entry.version, &task).await?;
         }
@@ -134,13 +82,11 @@ impl Directory {
     pub async fn complete_revocations(&self) -> Result<()> {
         self.run_due_tasks(|_, task| async move {
             if task.attempt_count == 0
-                && self
-                    .revoke_inactive_person(&task.account_id, task.person, false)
-                    .await?
-                    .is_some()
+                && let Some(account) =
+                    self.revoke_inactive_person(&task.account_id, task.person, false).await?
                 && !task.addresses.is_empty()
             {
-                self.revoke_persons_without_account(&task.account_id, &[]).await?;
+                self.complete_address_revocations(&account, &[]).await?;
             }
             Ok(())
         })
@@ -253,6 +199,13 @@ impl Directory {
             client.revoke_grant(client.credential().grant_id()).await?;
         }
         for outcome in &departure.outcomes {
+            for hold in &outcome.holds.remaining_holds {
+                tracing::warn!(
+                    "{name:?} may still hold records of circle {} in realm {}; an admin there can pass --override-hold",
+                    hold.circle,
+                    outcome.realm
+                );
+            }
             if let Some(error) = &outcome.error {
                 tracing::warn!(
                     "{name:?} is revoked but remains in realm {}: {error}; see `realmlog person offboard {person} --root-key FILE`",

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -191,8 +192,29 @@ async fn check_readiness(server: State) -> (StatusCode, &'static str) {
     }
 }
 
+/// When a request arrived, and whether its client still waits.
+#[derive(Clone)]
+pub struct Arrival {
+    time: Instant,
+    client: Weak<()>,
+}
+
+impl Arrival {
+    pub fn count_elapsed_ms(&self) -> u64 {
+        self.time.elapsed().as_millis() as u64
+    }
+
+    pub fn is_abandoned(&self) -> bool {
+        self.client.strong_count() == 0
+    }
+}
+
 /// The handler continues after a timeout or a disconnect, so that it records each grant that it issues.
-async fn limit_duration(request: Request, next: Next) -> Response {
+async fn limit_duration(mut request: Request, next: Next) -> Response {
+    let client = Arc::new(());
+    request
+        .extensions_mut()
+        .insert(Arrival { time: Instant::now(), client: Arc::downgrade(&client) });
     match tokio::time::timeout(REQUEST_TIMEOUT, tokio::spawn(next.run(request))).await {
         Ok(Ok(response)) => response,
         Ok(Err(error)) => AccessError::unavailable(error).into_response(),

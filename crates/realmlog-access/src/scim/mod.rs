@@ -1,5 +1,6 @@
 //! The SCIM 2.0 endpoints for users (RFC 7644).
 
+mod changes;
 mod discovery;
 pub mod user;
 
@@ -10,16 +11,16 @@ use axum::http::header::{CONTENT_TYPE, LOCATION, WWW_AUTHENTICATE};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
+use self::changes::UserChange;
 use self::user::{Projection, apply_patch, format_user, parse_filter, replace_user};
 use crate::accounts::{Account, AccountKey, AccountState};
-use crate::directory::{MAX_WRITE_ATTEMPTS, report_contention};
 use crate::error::AccessError;
-use crate::keys::{generate_id, is_same_secret};
-use crate::server::{Server, State, find_bearer_token};
+use crate::keys::is_same_secret;
+use crate::server::{Arrival, Server, State, find_bearer_token};
 
 const BASE_PATH: &str = "/scim/v2";
 const MAX_PAGE_USERS: usize = 1_000;
@@ -36,7 +37,11 @@ impl<E: Into<AccessError>> From<E> for ScimError {
 
 impl IntoResponse for ScimError {
     fn into_response(self) -> Response {
-        let AccessError { status, code, message } = self.0;
+        let AccessError { mut status, code, message } = self.0;
+        // The station has refused the server's own request. A provider repeats only after a 5xx.
+        if (status, code) == (StatusCode::BAD_REQUEST, "invalid_request") {
+            status = StatusCode::SERVICE_UNAVAILABLE;
+        }
         let mut body = json!({
             "schemas": ["urn:ietf:params:scim:api:messages:2.0:Error"],
             "status": status.as_str(),
@@ -66,7 +71,7 @@ fn build_list(resources: Vec<Value>, total_count: usize, start_index: usize) -> 
 }
 
 fn report_not_found() -> ScimError {
-    AccessError::new(StatusCode::NOT_FOUND, "not_found", "there is no such resource").into()
+    changes::report_not_found().into()
 }
 
 fn parse_body<T: serde::de::DeserializeOwned>(body: &[u8]) -> Result<T> {
@@ -134,7 +139,7 @@ async fn list_users(
                 }
                 _ => store.read_account(&value).await?.value,
             };
-            Vec::from_iter(account.filter(Account::is_scim_user)).into()
+            Vec::from_iter(server.load_user(account).await?).into()
         }
     };
     let start_index = query.start_index.unwrap_or(1).max(1) as usize;
@@ -153,74 +158,66 @@ async fn get_user(
     Path(id): Path<String>,
     Query(projection): Query<Projection>,
 ) -> Result<Response> {
-    let account =
-        server.directory.store.read_account(&id).await?.value.filter(Account::is_scim_user);
+    let account = server.load_user(server.directory.store.read_account(&id).await?.value).await?;
     Ok(build_response(server.format_user(&account.ok_or_else(report_not_found)?, &projection)))
 }
 
 async fn create_user(
     server: State,
-    Query(projection): Query<Projection>,
-    body: Bytes,
-) -> Result<Response> {
-    let (directory, resource) = (&server.directory, parse_body(&body)?);
-    let mut account = directory.build_account(generate_id(), "");
-    replace_user(&mut account, &resource)?;
-    directory.adopt_enrolled_person(&mut account).await?;
-    let addresses = account.list_addresses();
-    if !account.is_active() {
-        directory.schedule_offboarding(&account, &addresses).await?;
-    }
-    for _ in 0..MAX_WRITE_ATTEMPTS {
-        let version = directory.store.read_account(&account.id).await?.version;
-        if directory.store.save_account(&account, None, version).await? {
-            server.apply_account(&account, true).await?;
-            if !account.is_active() {
-                directory.revoke_persons_without_account(&account.id, &addresses).await?;
-            }
-            let body = build_response(server.format_user(&account, &projection));
-            return Ok((StatusCode::CREATED, [(LOCATION, server.build_user_url(&account))], body)
-                .into_response());
-        }
-    }
-    Err(report_contention().into())
-}
-
-async fn put_user(
-    server: State,
-    Path(id): Path<String>,
+    Extension(arrival): Extension<Arrival>,
     Query(projection): Query<Projection>,
     body: Bytes,
 ) -> Result<Response> {
     let resource = parse_body(&body)?;
-    let account = server.update_user(&id, |account| replace_user(account, &resource)).await?;
+    let account = UserChange::new(&server.directory, arrival).await?.create_user(&resource).await?;
+    let body = build_response(server.format_user(&account, &projection));
+    Ok((StatusCode::CREATED, [(LOCATION, server.build_user_url(&account))], body).into_response())
+}
+
+async fn put_user(
+    server: State,
+    Extension(arrival): Extension<Arrival>,
+    Path(id): Path<String>,
+    Query(projection): Query<Projection>,
+    body: Bytes,
+) -> Result<Response> {
+    let (resource, change) =
+        (parse_body(&body)?, UserChange::new(&server.directory, arrival).await?);
+    let account = change.update_user(&id, |account| replace_user(account, &resource)).await?;
     Ok(build_response(server.format_user(&account, &projection)))
 }
 
 async fn patch_user(
     server: State,
+    Extension(arrival): Extension<Arrival>,
     Path(id): Path<String>,
     Query(projection): Query<Projection>,
     body: Bytes,
 ) -> Result<Response> {
-    let patch = parse_body(&body)?;
-    let account = server.update_user(&id, |account| apply_patch(account, &patch)).await?;
+    let (patch, change) = (parse_body(&body)?, UserChange::new(&server.directory, arrival).await?);
+    let account = change.update_user(&id, |account| apply_patch(account, &patch)).await?;
     Ok(build_response(server.format_user(&account, &projection)))
 }
 
-async fn delete_user(server: State, Path(id): Path<String>) -> Result<StatusCode> {
+async fn delete_user(
+    server: State,
+    Extension(arrival): Extension<Arrival>,
+    Path(id): Path<String>,
+) -> Result<StatusCode> {
+    let change = UserChange::new(&server.directory, arrival).await?;
     // The deactivation needs the addresses that the deletion removes, also when it is repeated.
     let deactivate = |account: &mut Account| {
         account.state = AccountState::Inactive;
         Ok(())
     };
-    server.update_user(&id, deactivate).await?;
+    change.update_user(&id, deactivate).await?;
     let delete = |account: &mut Account| {
         (account.state, account.subject, account.external_id) = (AccountState::Deleted, None, None);
         account.profile.clear();
         Ok(())
     };
-    server.update_user(&id, delete).await.map(|_| StatusCode::NO_CONTENT)
+    change.update_user(&id, delete).await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 impl Server {
@@ -232,69 +229,11 @@ impl Server {
         format_user(account, self.build_user_url(account), projection)
     }
 
-    /// Returns once `change` is stored and the person's grants agree with it.
-    async fn update_user(
-        &self,
-        id: &str,
-        change: impl Fn(&mut Account) -> crate::error::Result<()>,
-    ) -> Result<Account> {
-        let directory = &self.directory;
-        for _ in 0..MAX_WRITE_ATTEMPTS {
-            let entry = directory.store.read_account(id).await?;
-            let previous =
-                entry.value.filter(|account| !account.is_workload).ok_or_else(report_not_found)?;
-            if previous.state == AccountState::Deleted {
-                // A provider takes this answer for the success of a deletion that it has repeated.
-                directory.revoke_inactive_person(id, previous.person, false).await?;
-                return Err(report_not_found());
-            }
-            let mut account = previous.clone();
-            change(&mut account)?;
-            let addresses = [previous.list_addresses(), account.list_addresses()].concat();
-            match (previous.is_active(), account.is_active()) {
-                (true, false) => directory.schedule_offboarding(&account, &addresses).await?,
-                (false, true) => {
-                    // After this, a delayed revocation from the deactivation has no effect.
-                    directory.revoke_inactive_person(id, account.person, false).await?;
-                    account.state = AccountState::Restoring;
-                }
-                _ => {}
-            }
-            if account == previous
-                || directory.store.save_account(&account, Some(&previous), entry.version).await?
-            {
-                self.apply_account(&account, account.name != previous.name).await?;
-                if account.state == AccountState::Inactive {
-                    directory.revoke_persons_without_account(id, &addresses).await?;
-                }
-                return Ok(account);
-            }
-        }
-        Err(report_contention().into())
-    }
-
-    /// Revokes, restores or names the person of the stored `account`.
-    async fn apply_account(&self, account: &Account, has_new_name: bool) -> Result<()> {
-        let directory = &self.directory;
-        if !account.is_active() {
-            directory.revoke_inactive_person(&account.id, account.person, true).await?;
-            tracing::info!(
-                "{:?} is deactivated, and person {} is revoked",
-                account.name,
-                account.person
-            );
-            return Ok(());
-        }
-        if account.state == AccountState::Restoring {
-            directory.load_active_account(&account.id).await?;
-        }
-        if has_new_name && directory.is_enroller_of(account) {
-            match directory.grant_hosting_key(account).await {
-                Err(error) if error.status.is_server_error() => return Err(error.into()),
-                // An administrator has offboarded the person, which a change of name does not undo.
-                _ => {}
-            }
-        }
-        Ok(())
+    /// Returns `account` if it is a SCIM user, and inactive if the station has their deactivation.
+    async fn load_user(&self, account: Option<Account>) -> Result<Option<Account>> {
+        let Some(mut account) = account.filter(Account::is_scim_user) else { return Ok(None) };
+        let status = self.directory.enroller.get_person_status(account.person).await?;
+        self.directory.apply_deactivation(&mut account, status).await?;
+        Ok(Some(account))
     }
 }

@@ -183,7 +183,9 @@ fn apply_operation(
                 .remove(name)
                 .and_then(|list| serde_json::from_value(list).ok())
                 .unwrap_or_default();
+            let previous_emails = Vec::clone(&emails);
             update_emails(&mut emails, operation, rest, value)?;
+            clear_previous_primary(&mut emails, &previous_emails);
             user.insert(name.to_owned(), emails.into());
         }
         ("active", "", Some(value)) => {
@@ -255,7 +257,13 @@ fn update_emails(
         }
     };
     let is_selected = |email: &Value| {
-        filter.as_ref().is_none_or(|(name, expected)| get_field(email, name) == expected)
+        filter.as_ref().is_none_or(|(name, expected)| match get_field(email, name) {
+            Value::Bool(value) => parse_boolean(expected) == Some(*value),
+            Value::String(text) => {
+                expected.as_str().is_some_and(|it| it.eq_ignore_ascii_case(text))
+            }
+            value => value == expected,
+        })
     };
     if value.is_some() && !emails.iter().any(is_selected) {
         let mut email = json!({});
@@ -274,6 +282,16 @@ fn update_emails(
         true
     });
     Ok(())
+}
+
+/// A new primary address ends that status of the earlier one (RFC 7644, section 3.5.2).
+fn clear_previous_primary(emails: &mut [Value], previous_emails: &[Value]) {
+    let is_primary = |email: &Value| email["primary"] == true;
+    if emails.iter().any(|email| is_primary(email) && !previous_emails.contains(email)) {
+        for email in emails.iter_mut().filter(|it| is_primary(it) && previous_emails.contains(it)) {
+            email["primary"] = false.into();
+        }
+    }
 }
 
 /// A user without `active` keeps their state, so that an omission reactivates nobody.
