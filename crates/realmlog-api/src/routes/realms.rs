@@ -84,7 +84,8 @@ async fn list_realms(
         ReplicaBehind,
         "this node is fetching realms again, and `reference` may name one of them; if a realm \
          that `realmlog doctor` reports cannot return, add its id to \
-         `federation.mirror_policy.denied_realms` in node.toml and restart the node"
+         `federation.mirror_policy.denied_realms` in node.toml, and to `kept_realms` to keep its \
+         stored history, and restart the node"
     );
     require!(
         !(realms.is_empty() && is_awaiting_station),

@@ -112,7 +112,9 @@ impl Context {
 
     fn find_abandonment(&self, head: &RealmHead) -> Abandonment {
         let has_left = !self.is_member(&head.realm) && self.is_own_removal(head);
-        Abandonment { is_denied: self.is_denied(head), has_left }
+        // The denial of a station gives up no realm: it is also the remedy for a station that is gone.
+        let is_denied = self.config.mirror_policy.denied_realms.contains(&head.realm);
+        Abandonment { is_denied, has_left }
     }
 
     /// Another organization must not be able to erase this one's copy by removing it.
