@@ -8,6 +8,8 @@ const LIMITS: SpreadLimits =
     SpreadLimits { max_duration: Duration::from_secs(10), min_events_per_second: 100 };
 /// The replacement of an impaired leader takes less, and its backlog leaves at once.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(8);
+/// Clients repeat their events more often. Without a failure for this long, none holds a backlog.
+const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(10);
 /// At this rate, the initial windows of two clients are answered within [`MAX_WAIT`]. A smaller
 /// backlog therefore leaves in a part of the spread, which starts at a random time.
 const MIN_BYTES_PER_SECOND: f64 = 400e3;
@@ -28,6 +30,7 @@ enum State {
     /// The counts are of the events that were answered `unknown`, which their clients will repeat.
     Growing {
         start_time: Instant,
+        last_failure_time: Instant,
         event_count: u64,
         byte_count: usize,
     },
@@ -41,13 +44,26 @@ enum State {
 
 impl SendBacklog {
     /// Counts events that have not reached the station, the first of which arrived at `arrival_time`.
-    pub fn record_failure(&mut self, arrival_time: Instant, new_events: usize, new_bytes: usize) {
+    pub fn record_failure(
+        &mut self,
+        arrival_time: Instant,
+        new_events: usize,
+        new_bytes: usize,
+        now: Instant,
+    ) {
+        self.expire(now);
         match &mut self.0 {
             State::Empty => {
                 let (event_count, byte_count) = (new_events as u64, new_bytes);
-                self.0 = State::Growing { start_time: arrival_time, event_count, byte_count }
+                self.0 = State::Growing {
+                    start_time: arrival_time,
+                    last_failure_time: now,
+                    event_count,
+                    byte_count,
+                }
             }
-            State::Growing { event_count, byte_count, .. } => {
+            State::Growing { last_failure_time, event_count, byte_count, .. } => {
+                *last_failure_time = now;
                 *event_count += new_events as u64;
                 *byte_count += new_bytes;
             }
@@ -73,14 +89,20 @@ impl SendBacklog {
     /// Ends the outage. `total_event_count` is the node's backlog for all stations, and
     /// `random_fraction` is uniform between 0 and 1.
     pub fn start_draining(&mut self, total_event_count: u64, random_fraction: f64, now: Instant) {
-        let State::Growing { start_time, event_count, byte_count } = self.0 else { return };
-        let duration = LIMITS.compute_duration(now - start_time, total_event_count);
+        self.expire(now);
+        let State::Growing { start_time, last_failure_time, event_count, byte_count } = self.0
+        else {
+            return;
+        };
+        // The station may have returned long before this contact.
+        let outage_duration = last_failure_time - start_time;
+        let duration = LIMITS.compute_duration(outage_duration, total_event_count);
         // A shorter spread would gain less than the waits that it causes.
-        if duration < MAX_WAIT || now < start_time + MIN_OUTAGE_DURATION {
+        if duration < MAX_WAIT || outage_duration < MIN_OUTAGE_DURATION {
             return self.0 = State::Empty;
         }
         // The events that arrive during the spread share the rate.
-        let growth = 1.0 + duration.div_duration_f64(now - start_time);
+        let growth = 1.0 + duration.div_duration_f64(outage_duration);
         let expected_bytes = BACKLOG_MARGIN * growth * byte_count as f64;
         let bytes_per_second = MIN_BYTES_PER_SECOND.max(expected_bytes / duration.as_secs_f64());
         let send_duration = Duration::from_secs_f64(expected_bytes / bytes_per_second);
@@ -89,9 +111,14 @@ impl SendBacklog {
         self.0 = State::Draining { event_count, bytes_per_second, next_send_time, end_time };
     }
 
-    /// Removes the limit on the rate once the spread has ended.
+    /// Forgets a backlog whose spread has ended, or whose clients have stopped repeating it.
     pub fn expire(&mut self, now: Instant) {
-        if matches!(self.0, State::Draining { end_time, .. } if now >= end_time) {
+        let end_time = match self.0 {
+            State::Empty => return,
+            State::Growing { last_failure_time, .. } => last_failure_time + MAX_FAILURE_INTERVAL,
+            State::Draining { end_time, .. } => end_time,
+        };
+        if now >= end_time {
             self.0 = State::Empty;
         }
     }
@@ -142,8 +169,8 @@ mod tests {
     fn simulate_drain(outage_seconds: u64, rate: usize, total: u64, fraction: f64) -> Vec<usize> {
         let (mut backlog, start_time) = (SendBacklog::default(), Instant::now());
         let mut waiting_count = outage_seconds as usize * rate;
-        backlog.record_failure(start_time, waiting_count, waiting_count * EVENT_BYTES);
         let mut now = start_time + Duration::from_secs(outage_seconds);
+        backlog.record_failure(start_time, waiting_count, waiting_count * EVENT_BYTES, now);
         backlog.start_draining(total.max(waiting_count as u64), fraction, now);
         let simulate_second = |_| {
             waiting_count += rate;
@@ -180,6 +207,17 @@ mod tests {
         }
         assert!(totals[..10].iter().all(|total| (1_000..1_800).contains(total)), "{totals:?}");
         assert_eq!(totals[10], 200);
+    }
+
+    #[test]
+    fn the_time_after_the_last_failure_is_no_outage() {
+        for (outage_seconds, idle_seconds) in [(5, 5), (60, 10)] {
+            let (mut backlog, start_time) = (SendBacklog::default(), Instant::now());
+            let end_time = start_time + Duration::from_secs(outage_seconds);
+            backlog.record_failure(start_time, 10_000, 10_000 * EVENT_BYTES, end_time);
+            backlog.start_draining(10_000, 0.9, end_time + Duration::from_secs(idle_seconds));
+            assert_eq!(backlog.get_event_count(), 0);
+        }
     }
 
     #[test]

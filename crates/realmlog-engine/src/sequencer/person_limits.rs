@@ -34,14 +34,13 @@ const UNPACED_TARGET_LATENCY: Duration = Duration::from_millis(70);
 /// A window that stays full for this long is replaced, so that a stalled station delays no other.
 const STALL_DURATION: Duration = Duration::from_millis(250);
 
-/// A person, or one of their senders. The person is only claimed, so each sender has its own share.
+/// A sender of a person. The person is only claimed, so each source address has its own share.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct PersonSender(PersonId, Option<Sender>);
+struct PersonSender(PersonId, Sender);
 
 impl Party for PersonSender {
     fn get_group(self) -> Option<Self> {
-        let is_signer = |sender: &Sender| matches!(sender, Sender::Client(_, Some(_)));
-        Some(Self(self.0, Some(self.1?).filter(is_signer).and_then(Party::get_group)))
+        Some(Self(self.0, self.1.get_group()?))
     }
 }
 
@@ -130,7 +129,7 @@ impl PersonLimits {
     }
 
     pub fn hold_request(&mut self, person: PersonId, byte_count: usize, request: Request) {
-        self.waiting.push(PersonSender(person, Some(request.sender)), byte_count, request);
+        self.waiting.push(PersonSender(person, request.sender), byte_count, request);
     }
 
     /// Records how long a request for this station's realms took, without its wait for the window.

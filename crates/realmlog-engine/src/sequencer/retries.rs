@@ -62,7 +62,7 @@ impl RetryQueue {
     ) {
         let (organization, byte_count) = (retry.organization, estimate_job_bytes(&retry.jobs));
         let Some(reservation) = self.budget.try_reserve(organization, byte_count) else {
-            windows.record_failures(organization, &retry.jobs);
+            windows.record_failures(organization, &retry.jobs, now);
             return effects.answers.reject_jobs(retry.jobs, &retry.failure);
         };
         let delay = match retry.needs_connection {
@@ -107,7 +107,7 @@ impl RetryQueue {
                 |job: &mut Job<_>| !is_leader || job.slot.get_age(now) >= self.request_timeout;
             let failed_jobs = Vec::from_iter(jobs.extract_if(.., has_failed));
             if is_leader {
-                windows.record_failures(organization, &failed_jobs);
+                windows.record_failures(organization, &failed_jobs, now);
             }
             effects.answers.reject_jobs(failed_jobs, &failure);
             effects.counters.events_retried += jobs.len();

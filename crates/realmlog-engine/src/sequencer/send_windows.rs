@@ -134,11 +134,16 @@ impl SendWindows {
     }
 
     /// Counts `jobs`, which have not reached `station` in time, as its backlog.
-    pub fn record_failures<Stage>(&mut self, station: OrganizationId, jobs: &[Job<Stage>]) {
+    pub fn record_failures<Stage>(
+        &mut self,
+        station: OrganizationId,
+        jobs: &[Job<Stage>],
+        now: Instant,
+    ) {
         let Some(first) = jobs.first() else { return };
         self.update_window(station, |window, _| {
             let byte_count = estimate_job_bytes(jobs);
-            window.backlog.record_failure(first.slot.arrival_time, jobs.len(), byte_count)
+            window.backlog.record_failure(first.slot.arrival_time, jobs.len(), byte_count, now)
         });
     }
 
@@ -146,6 +151,10 @@ impl SendWindows {
     pub fn record_contact(&mut self, station: OrganizationId, now: Instant) {
         let window = self.window_indexes.get(&station).map(|index| &self.windows[*index]);
         if window.is_some_and(|window| window.backlog.is_growing()) {
+            self.windows
+                .iter_mut()
+                .filter(|it| it.backlog.is_growing())
+                .for_each(|it| it.backlog.expire(now));
             let total_count = self.windows.iter().map(|it| it.backlog.get_event_count()).sum();
             self.update_window(station, |window, _| {
                 window.backlog.start_draining(total_count, rand::random(), now)
