@@ -54,8 +54,6 @@ An independent test found three early expiries.
 | Retention was turned off and on after the backup, and the archive is slow to read | The restored record counts only once the archive is read. Applying it within the next poll let a member's expired body into the archive, so the recovery waits for the policy |
 | Retention was turned off under 0.3.0. Its age marks gave a later setting the old start, and joined nodes turned it on again | A node without a setting whose files show retention writes a record that turns it off |
 
-## What remains
+## What remained
 
-A recovery without an archive and without a current `identity/` has no trusted copy of later changes. Members hold only an unsigned period.
-If retention was turned on after the backup, it starts again, which is late. If it was turned off and on, the first start counts, which is early.
-So does a start under 0.3.0 if retention was off there, and the restart that upgrades the node also turns it on.
+The start and the recoveries above still expired messages early. [One replicated period and start](station-retention.md) replaced them.

@@ -15,4 +15,4 @@ Expiry is not a Raft command: the agreed time gives the same protection with no 
 
 **Tests.** `time_bounds.rs` of `realmlog-consensus`, `retention_frees_old_message_bodies_and_keeps_everything_else` of `realmlog-ledger`, `age_that_a_wrong_clock_recorded_restarts_and_is_never_overestimated` of `realmlog-store`, and the five cases.
 
-**Not fixed.** A majority that starts with clocks far ahead looks like a long downtime, and expires early; so does a station of one node. A commit that a recovery gets from a member comes with the bodies that the member kept, which then stay for one more period. A volume that a recovery supplements expires only after the volumes before it. Nodes with different settings still pass the shorter one on to their siblings.
+**Not fixed.** A commit that a recovery gets from a member comes with the bodies that the member kept, which then stay for one more period. A volume that a recovery supplements expires only after the volumes before it. A start with clocks far ahead and unequal settings were [fixed later](retention-expires-early.md).

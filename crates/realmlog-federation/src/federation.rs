@@ -392,11 +392,6 @@ impl Federation {
         self.0.find_expiry_cutoff(realm)
     }
 
-    /// Returns the `message_retention` that `station` has last announced.
-    pub fn get_station_retention(&self, station: &OrganizationId) -> Option<std::time::Duration> {
-        self.0.get_station_retention(station)
-    }
-
     /// Verifies `resume`, stores it and passes it to the siblings and the realm's members.
     pub fn submit_resume(&self, resume: Signed<Resume>) -> Result<()> {
         self.0.apply_resume(resume)

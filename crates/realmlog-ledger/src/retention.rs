@@ -37,17 +37,30 @@ pub struct RetentionPolicy {
     pub start_time: Timestamp,
     /// The shortest period that any of its nodes has had. It explains bodies that are erased.
     pub min_period_ms: Option<u64>,
+    /// The owner vouches for the policy only until this time, at which expiry stops.
+    pub max_time: Timestamp,
 }
 
 impl RetentionPolicy {
     /// Returns a policy that has always had `period`.
     pub fn from_period(period: Duration) -> Self {
         let period_ms = Some(u64::try_from(period.as_millis()).unwrap_or(u64::MAX));
-        Self { period_ms, start_time: 0, min_period_ms: period_ms }
+        Self { period_ms, start_time: 0, min_period_ms: period_ms, max_time: Timestamp::MAX }
+    }
+
+    /// Returns the policy with the same period, under which nothing expires.
+    pub fn suspend(self) -> Self {
+        Self { start_time: Timestamp::MAX, max_time: 0, ..self }
+    }
+
+    /// Returns whether this is a result of [`Self::suspend`].
+    pub fn is_suspended(self) -> bool {
+        self.start_time == Timestamp::MAX
     }
 
     /// Returns the commit time before which messages have expired at `now`.
     pub fn compute_cutoff(self, now: Timestamp) -> Timestamp {
+        let now = now.min(self.max_time);
         let cutoff =
             self.period_ms.map_or(0, |period| now.saturating_add(1).saturating_sub(period));
         if cutoff > self.start_time { cutoff } else { 0 }
@@ -64,10 +77,7 @@ impl Retention {
     /// Nothing expires until the owner has set the policy's start.
     pub fn new(period: Option<Duration>) -> Self {
         let policy = period.map(RetentionPolicy::from_period).unwrap_or_default();
-        Self {
-            clock: OnceLock::new(),
-            policy: RetentionPolicy { start_time: Timestamp::MAX, ..policy }.into(),
-        }
+        Self { clock: OnceLock::new(), policy: policy.suspend().into() }
     }
 }
 
@@ -124,10 +134,10 @@ impl Ledger {
         *self.shared.retention.policy.lock()
     }
 
-    /// Returns whether the ledger has a period, and its owner has not yet set a policy.
+    /// Returns whether the ledger has a period, under which nothing expires yet.
     pub fn is_retention_start_pending(&self) -> bool {
         let policy = self.get_retention_policy();
-        policy.period_ms.is_some() && policy.start_time == Timestamp::MAX
+        policy.period_ms.is_some() && policy.is_suspended()
     }
 
     /// Returns the policy's period.
@@ -139,22 +149,16 @@ impl Ledger {
     pub fn get_expiry_cutoff(&self) -> Timestamp {
         self.shared.lock_content().expiry_cutoffs.expired.load(Ordering::Relaxed)
     }
-
-    /// Returns a time since which this ledger has had retention, if its files show one.
-    pub fn find_retention_start(&self) -> Option<Timestamp> {
-        self.shared.lock_content().store.find_first_age_time()
-    }
 }
 
 impl Shared {
     pub fn update_expiry_cutoffs(&self, content: &Content) {
         let policy = self.retention.policy.lock();
-        if policy.min_period_ms.is_some()
+        if let Some(min_period_ms) = policy.min_period_ms
             && let Some(now) = self.retention.clock.get().and_then(|clock| clock())
         {
             let ExpiryCutoffs { expired, erasable } = &content.expiry_cutoffs;
-            let shortest =
-                RetentionPolicy { period_ms: policy.min_period_ms, ..Default::default() };
+            let shortest = RetentionPolicy::from_period(Duration::from_millis(min_period_ms));
             erasable.fetch_max(shortest.compute_cutoff(*now.start()), Ordering::Relaxed);
             expired.store(policy.compute_cutoff(*now.start()), Ordering::Relaxed);
         }
@@ -188,9 +192,9 @@ impl Shared {
                 >= Duration::from_millis(period_ms).min(MAX_POSTPONEMENT)
         };
         // Ages from before the policy's start remove nothing during its first period.
-        let now = if cutoff == 0 { 0..=*now.end() } else { now };
+        let min_time = if cutoff == 0 { 0 } else { policy.max_time.min(*now.start()) };
         content.store.expire_message_bodies(
-            now,
+            min_time..=*now.end(),
             is_clock_trusted.then_some(newest_commit_time),
             period_ms,
         )?;

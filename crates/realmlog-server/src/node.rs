@@ -287,7 +287,7 @@ fn open_ledger(
     disk: &Disk,
 ) -> Result<(Arc<Ledger>, Option<String>)> {
     let directory = config.data_directory.join(name);
-    let message_retention = config.storage.message_retention.map(|period| period.0);
+    let message_retention = crate::retention::read_initial_period(config);
     let mut options = LedgerOptions { message_retention, ..LedgerOptions::default() };
     config.storage.fit_ledger_options(&mut options);
     if let Some(seconds) = config.storage.checkpoint_interval_seconds {

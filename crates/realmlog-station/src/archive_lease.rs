@@ -124,7 +124,7 @@ impl Node {
         Ok(self.maintenance.lease_observer.observe_lease(lease, own_holder, Instant::now()))
     }
 
-    fn read_lease_holder(&self) -> Result<KeyEpoch, Rejection> {
+    pub fn read_lease_holder(&self) -> Result<KeyEpoch, Rejection> {
         let state = self.read_state();
         let recovery_epoch = state.recovery.as_ref().and(state.get_key_epoch());
         drop(state);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use realmlog_archive::{Archive, ErasureContext, Round, VolumeSigner};
 use realmlog_consensus::Priority;
-use realmlog_protocol::{ErrorCode, Hash, RealmId, Rejection, decode, reject};
+use realmlog_protocol::{ErrorCode, Hash, KeyEpoch, RealmId, Rejection, decode, reject};
 use realmlog_transport::Link;
 
 use crate::Station;
@@ -57,6 +57,18 @@ impl Station {
         let mut realms = self.node.list_moved_realms();
         realms.retain(|realm, _| self.node.ledgers.governed.get_head(realm).is_none());
         realms
+    }
+
+    /// Returns the key epoch of the station's current or last recovery, or zero without one. Fails while
+    /// the station is halted or the archive may hold annotations that it lacks.
+    pub fn read_recovery_epoch(&self) -> Result<KeyEpoch, Rejection> {
+        let recovery_epoch = self.node.read_lease_holder()?;
+        let state = self.node.read_state();
+        if state.is_halted || state.recovery.is_none() {
+            state.check_operational()?;
+        }
+        drop(state);
+        self.node.require_adopted_archive().map(|()| recovery_epoch)
     }
 
     /// Fails if the station from before this one's recovery still uses `archive`.

@@ -55,6 +55,7 @@ pub(crate) enum LeaderRequest {
     AcceptMemberList(Signed<MemberList>),
     RecordLateTransfer(RealmId, realmlog_ledger::LateTransfer),
     ConfirmLateTransfer(RealmId, Hash),
+    WriteAnnotationInReserve(Annotation),
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
@@ -122,6 +123,9 @@ impl Node {
             }
             LeaderRequest::WriteAnnotations(annotations) => {
                 encode(&self.commit_annotations(annotations).await?)
+            }
+            LeaderRequest::WriteAnnotationInReserve(annotation) => {
+                encode(&self.commit_annotation_in_reserve(annotation).await?)
             }
             LeaderRequest::PushRevocations { timeout_ms } => encode(
                 &self.push_checkpoint_durably(Duration::from_millis(timeout_ms.into())).await?,

@@ -12,6 +12,7 @@
 //! `read_gate` decides which state of a realm this node may serve, and `generations` how
 //! clients name its positions after a recovery.
 
+mod annotation_log;
 mod archive_lease;
 mod archiving;
 mod budget;
@@ -39,6 +40,7 @@ mod status;
 mod submission;
 mod workers;
 
+pub use annotation_log::{AnnotationLog, LogEnd};
 pub use config::StationConfig;
 pub use control::{AuthorityView, ControlReceipt, MAX_CONTROL_EVENTS, RevocationReport};
 pub use counters::StationCounters;

@@ -164,15 +164,6 @@ impl Store {
         self.modify_ranges(BodyLog::Messages, expired_prefix, DiskFile::zero_range)
     }
 
-    /// Returns the time of the oldest note of [`Self::expire_message_bodies`], or 0 once a body has expired.
-    pub fn find_first_age_time(&self) -> Option<u64> {
-        let manifest = self.manifest.lock();
-        match manifest.logs[BodyLog::Messages as usize].start {
-            0 => manifest.age_marks.first().map(|mark| mark.time),
-            _ => Some(0),
-        }
-    }
-
     /// Returns the bytes that the store's files occupy on disk. A span that is being compacted counts
     /// once, or the end of each compaction would look like a release.
     pub fn measure_disk_usage(&self) -> Result<u64> {

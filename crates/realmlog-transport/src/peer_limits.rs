@@ -53,8 +53,8 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         16 => (8 << 20, HandlerQuota),
         // Revocation notices, heads, lookups, floors and left realms.
         19 | 26 | 37 | 47 | 48 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
-        // Checkpoints, round-trip probes, acceptances, dropping summaries, station time and clocks.
-        21 | 22 | 24 | 38 | 40 | 56 => (SMALL_PAYLOAD_BYTES, Immediate),
+        // Checkpoints, round-trip probes, acceptances, dropping summaries, station time, retention and clocks.
+        21 | 22 | 24 | 38 | 40 | 55 | 56 => (SMALL_PAYLOAD_BYTES, Immediate),
         // A realm's last station, which the handler tells only siblings.
         39 => (SMALL_PAYLOAD_BYTES, Immediate),
         // Generations, federation requests and display names.

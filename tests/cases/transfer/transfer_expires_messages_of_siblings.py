@@ -1,6 +1,6 @@
 """After a transfer, the leader's retention erases messages on sibling nodes that have no retention.
 
-storage.md, Retention: "each node has its own setting". Only the new station's leader has `message_retention`.
+Only the new station's leader has `message_retention`. It is a joined node, and the first node keeps all messages.
 `--control` creates the realm at the new station.
 """
 
@@ -17,7 +17,6 @@ from harness import (
     run_case,
     run_json,
     transfer_realm,
-    wait_until,
 )
 
 RETENTION_SECONDS = 20
@@ -28,8 +27,8 @@ MARKER = "KEPT-MARKER"
 def run_scenario():
     create_organization("alpha", tables=TABLE)
     nodes = create_organization("beta", 3, TABLE)
-    nodes[0].restart_server(f'{TABLE}message_retention = "{RETENTION_SECONDS}s"\n')
-    while (leader := find_leader(nodes)) is not nodes[0]:
+    nodes[1].restart_server(f'{TABLE}message_retention = "{RETENTION_SECONDS}s"\n')
+    while (leader := find_leader(nodes)) is not nodes[1]:
         leader.kill_server()
         find_leader(nodes)
         leader.start_server()
@@ -38,13 +37,12 @@ def run_scenario():
     event_id = run_json("post", realm, MARKER, "-c", "beta")["event_id"]
     time.sleep(RETENTION_SECONDS)
     if not IS_CONTROL:
-        transfer_realm(realm, nodes[0], "alpha", "--shorten-retention")
+        transfer_realm(realm, nodes[1], "alpha", "--shorten-retention")
     retry_cli("post", realm, "after the transfer", "-c", "beta")
-    wait_until(lambda: read_body_status(realm, event_id, "beta", nodes[0]) == "gone", 90, "the leader's expiry", 1)
     time.sleep(35)
-    statuses = [read_body_status(realm, event_id, "beta", node) for node in nodes[1:]]
-    file_counts = [len(find_files_with(node.directory, MARKER)) for node in nodes[1:]]
-    return statuses == ["available"] * 2, f"{statuses=}; {file_counts=}"
+    statuses = [read_body_status(realm, event_id, "beta", node) for node in nodes]
+    file_counts = [len(find_files_with(node.directory, MARKER)) for node in nodes]
+    return statuses == ["available"] * 3 and all(file_counts), f"{statuses=}; {file_counts=}"
 
 
-run_case(run_scenario, "the nodes without retention keep the message")
+run_case(run_scenario, "every node keeps the message")

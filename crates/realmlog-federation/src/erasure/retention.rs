@@ -1,6 +1,6 @@
 //! A member keeps the messages that it has, but does not pass on those that their station has expired.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_core::RealmState;
@@ -52,10 +52,6 @@ impl ExpiryFilter {
 }
 
 impl Context {
-    pub fn get_station_retention(&self, station: &OrganizationId) -> Option<Duration> {
-        self.read_station_expiry(station).retention_ms.map(Duration::from_millis)
-    }
-
     /// A message expires with the station that committed it, and with each later one. Nothing is
     /// withheld from the station of the head, which asks only for what it has lost.
     pub fn build_expiry_filter(&self, state: &RealmState, caller: &OrganizationId) -> ExpiryFilter {

@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use futures::future::{join_all, ready};
+use futures::future::ready;
 use futures::{StreamExt, stream};
 use realmlog_federation::{FederationStatus, RealmCondition, RefusedHistory};
 use realmlog_protocol::{GrantKind, KeyStanding, decode, encode, judge_key};
 use realmlog_store::disk::{BudgetLevel, WriteClass};
 use realmlog_transport::{
     BOTH_UNREACHABLE_MESSAGE, Channel, Frame, Link, NodeAddress, NodeId, Priority, Session,
-    UPGRADE_MESSAGE, WITHDRAWAL_REASON, create_call_handler,
+    UPGRADE_MESSAGE, WITHDRAWAL_REASON,
 };
 use tokio::time::timeout;
 
@@ -25,8 +25,6 @@ use crate::node::Node;
 
 /// A response has the node's time, followed by the request's payload. Release 0.3.0 omits the payload.
 pub(crate) const CLOCK_CHANNEL: Channel = Channel::new(56, Priority::High);
-/// An empty request to a sibling, which answers with its `message_retention`.
-const RETENTION_CHANNEL: Channel = Channel::new(55, Priority::Normal);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Lets another member's attempt to dial this node time out.
 const PORT_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,13 +44,6 @@ pub(super) fn register_clock_handler(node: &Node) {
         }
     };
     node.transport.register(CLOCK_CHANNEL, Arc::new(handler));
-}
-
-pub(super) fn register_retention_handler(node: &Arc<Node>) {
-    let handler = create_call_handler(node, |node, _, (), responder| {
-        responder.respond(&encode(&format_retention(node)))
-    });
-    node.transport.register_internal(RETENTION_CHANNEL, handler);
 }
 
 pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>> {
@@ -77,9 +68,9 @@ pub(super) async fn run_diagnostics(State(node): NodeState) -> Json<Vec<Finding>
     findings.extend(check_preserved_files(&node));
     findings.extend(super::archive::check_archive(&node));
     findings.extend(check_realms(&node));
-    let (retention_findings, port_finding, peer_findings) =
-        tokio::join!(check_retention(&node, &status), check_peer_port(&node), check_peers(&node));
-    findings.extend(retention_findings.into_iter().chain(port_finding).chain(peer_findings));
+    findings.extend(super::retention::check_retention(&node));
+    let (port_finding, peer_findings) = tokio::join!(check_peer_port(&node), check_peers(&node));
+    findings.extend(port_finding.into_iter().chain(peer_findings));
     findings.extend(check_unlinked_members(&node));
     // The probes have opened a session with every reachable node.
     findings.extend(super::successions::check_successions(&node));
@@ -351,26 +342,6 @@ fn check_realms(node: &Node) -> Vec<Finding> {
         findings.push(Finding::new("realms", Severity::Ok, message));
     }
     findings
-}
-
-fn format_retention(node: &Node) -> String {
-    let period = node.ledgers.governed.get_message_retention().map(crate::config::Period);
-    period.map_or("unlimited".to_owned(), |period| period.to_string())
-}
-
-/// Reports each connected sibling with another `message_retention`.
-async fn check_retention(node: &Node, status: &NodeStatus) -> Vec<Finding> {
-    let expected = &format_retention(node);
-    let check_sibling = |index| async move {
-        let session = node.transport.get_session(Link::Sibling(index))?;
-        let response = session.call(RETENTION_CHANNEL, &[], PROBE_TIMEOUT).await.ok()?;
-        let actual = decode::<String>(&response).ok().filter(|actual| actual != expected)?;
-        let message =
-            format!("message_retention is {expected} on this node, but {actual} on node {index}");
-        Some(Finding::new("station", Warning, message))
-    };
-    let indexes = Vec::from_iter(status.nodes.iter().map(|address| address.index));
-    join_all(indexes.into_iter().map(check_sibling)).await.into_iter().flatten().collect()
 }
 
 /// Returns whether the directory lists other members, and none of their nodes accepts a connection.

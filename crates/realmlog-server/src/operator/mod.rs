@@ -8,6 +8,7 @@ mod diagnostics;
 mod disk;
 mod feed;
 mod membership;
+mod retention;
 mod routes;
 mod station;
 mod successions;

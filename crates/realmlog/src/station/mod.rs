@@ -71,7 +71,7 @@ pub struct AcceptArguments {
     /// its former station is gone for good. Bodies that no running member holds are lost
     #[arg(long)]
     skip_bodies: bool,
-    /// Accept although this station's message_retention is shorter, and erases the realm's older messages
+    /// Accept although this station's message_retention would erase the realm's messages earlier
     #[arg(long)]
     shorten_retention: bool,
     #[command(flatten)]

@@ -1,0 +1,169 @@
+//! Proposes this node's `message_retention` to its station, and gives the ledgers the station's policy.
+
+mod record;
+mod saved_decision;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use realmlog_ledger::RetentionPolicy;
+use realmlog_protocol::{KeyEpoch, Rejection, Timestamp, decode, encode, reject};
+use realmlog_station::AnnotationLog;
+use realmlog_transport::NodeIndex;
+
+use self::record::{Decision, NodeInput, Origin};
+pub(crate) use self::record::{Proposal, RetentionRecord};
+use self::saved_decision::{read_saved_decision, write_saved_decision};
+use crate::config::{NodeConfig, Period};
+use crate::node::Node;
+
+const RECORD_LOG: AnnotationLog = AnnotationLog("station retention");
+/// Release 0.3.0 wrote [`EarlierRecord`]s to it.
+const EARLIER_RECORD_LOG: AnnotationLog = AnnotationLog("retention");
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Replaces [`POLL_INTERVAL`] while messages expire, since each poll then needs a read barrier.
+const BARRIER_INTERVAL: Duration = Duration::from_secs(1);
+/// How long after a read barrier a node expires messages, since it may not know a later record.
+const MAX_RECORD_AGE_MS: u64 = 3_000;
+
+/// The start, the period of each node, the shortest period so far and the revision.
+type EarlierRecord = (Option<Timestamp>, BTreeMap<NodeIndex, u64>, Option<u64>, Timestamp);
+
+fn build_proposal(config: &NodeConfig) -> Proposal {
+    let convert = |period: Option<Period>| RetentionPolicy::from_period(period?.0).period_ms;
+    match (convert(config.storage.message_retention), convert(config.default_message_retention)) {
+        (Some(period_ms), _) => Proposal::Period(period_ms),
+        (None, Some(period_ms)) => Proposal::Default(period_ms),
+        (None, None) if config.node_index == 0 => Proposal::Unlimited,
+        (None, None) => Proposal::Follow,
+    }
+}
+
+/// Returns the period that the node announces until it has read the record. Nothing expires by it.
+pub(crate) fn read_initial_period(config: &NodeConfig) -> Option<Duration> {
+    match read_saved_decision(&config.identity().get_retention_path()) {
+        Some((decision, _)) => decision.period_ms.map(Duration::from_millis),
+        None => config.storage.message_retention.map(|period| period.0),
+    }
+}
+
+/// Returns the last record that `node` has applied.
+pub(crate) fn read_retention_record(node: &Node) -> Result<Option<RetentionRecord>, Rejection> {
+    node.station.read_log_end(RECORD_LOG)?.last_value.map(|value| decode(&value)).transpose()
+}
+
+pub(crate) fn list_members(node: &Node) -> Vec<NodeIndex> {
+    let members = node.station.get_consensus().get_status().members;
+    members.iter().map(|member| member.node_index).collect()
+}
+
+/// Keeps the record and the ledgers' policy current for as long as the node runs.
+pub(crate) async fn follow_retention(node: Arc<Node>) {
+    let saved = read_saved_decision(&node.config.identity().get_retention_path());
+    let mut follower = RecordFollower { proposal: build_proposal(&node.config), saved, node };
+    loop {
+        // Without a new barrier, expiry stops after `MAX_RECORD_AGE_MS`.
+        let is_expiring = follower.update_policy().await.unwrap_or(false);
+        tokio::time::sleep(if is_expiring { BARRIER_INTERVAL } else { POLL_INTERVAL }).await;
+    }
+}
+
+struct RecordFollower {
+    node: Arc<Node>,
+    proposal: Proposal,
+    saved: Option<(Decision, Origin)>,
+}
+
+impl RecordFollower {
+    /// Publishes this node's input if the record lacks it. Returns whether messages expire.
+    async fn update_policy(&mut self) -> Result<bool, Rejection> {
+        let station = self.node.station.clone();
+        let mut has_barrier = false;
+        loop {
+            let time = self.node.station.get_consensus().compute_time_bounds();
+            let time = time.ok_or_else(|| reject!(AuthorityUnavailable, "no majority answers"))?;
+            if has_barrier {
+                let barrier = station.get_consensus().wait_for_read_barrier().await;
+                barrier.map_err(|error| reject!(AuthorityUnavailable, "{error}"))?;
+            }
+            let recovery_epoch = station.read_recovery_epoch().inspect_err(|_| {
+                self.set_policy(self.node.ledgers.governed.get_retention_policy().suspend())
+            })?;
+            let end = station.read_log_end(RECORD_LOG)?;
+            let record = end
+                .last_value
+                .as_ref()
+                .map_or(Ok(RetentionRecord::create_initial()), |it| decode(it))?;
+            let mut saved = self.saved;
+            if saved.is_none() && record.pending_origin.is_some() {
+                let is_recovered = recovery_epoch != KeyEpoch::default();
+                let origin = if is_recovered { Origin::Copy } else { Origin::EarlierFormat };
+                saved = self.read_earlier_decision(*time.start())?.map(|it| (it, origin));
+            }
+            // A station that has never had retention needs no record.
+            if end.last_value.is_none()
+                && saved.is_none()
+                && self.proposal.get_period_ms().is_none()
+            {
+                return Ok(false);
+            }
+            let next = record.apply_input(&NodeInput {
+                index: self.node.config.node_index,
+                proposal: self.proposal,
+                saved,
+                members: &list_members(&self.node),
+                recovery_epoch,
+                min_time: *time.start(),
+                max_time: *time.end(),
+            });
+            let policy = record.build_policy(time.start() + MAX_RECORD_AGE_MS);
+            let is_expiring = policy.period_ms.is_some() && !policy.is_suspended();
+            if !has_barrier && (is_expiring || next != record) {
+                has_barrier = true;
+            } else if next != record {
+                station.append_to_log(&end, encode(&next)).await?;
+            } else {
+                self.set_policy(policy);
+                if record.pending_origin.is_none() {
+                    self.save_decision(record.decision).await;
+                }
+                return Ok(is_expiring);
+            }
+        }
+    }
+
+    fn read_earlier_decision(&self, time: Timestamp) -> Result<Option<Decision>, Rejection> {
+        let Some(value) = self.node.station.read_log_end(EARLIER_RECORD_LOG)?.last_value else {
+            return Ok(None);
+        };
+        let (start_time, periods_ms, min_period_ms, revision): EarlierRecord = decode(&value)?;
+        Ok(Some(Decision {
+            period_ms: start_time.and(periods_ms.into_values().max().or(min_period_ms)),
+            start_time: start_time.unwrap_or(0),
+            renewal_time: time,
+            min_period_ms,
+            revision,
+        }))
+    }
+
+    /// After a failure, the next call repeats the write.
+    async fn save_decision(&mut self, decision: Decision) {
+        let saved = Some((decision, Origin::Original));
+        if self.saved != saved {
+            let path = self.node.config.identity().get_retention_path();
+            let write = tokio::task::spawn_blocking(move || write_saved_decision(&path, decision));
+            if let Ok(Ok(())) = write.await {
+                self.saved = saved;
+            }
+        }
+    }
+
+    fn set_policy(&self, policy: RetentionPolicy) {
+        for ledger in [&self.node.ledgers.governed, &self.node.ledgers.mirror] {
+            if ledger.get_retention_policy() != policy {
+                ledger.set_retention_policy(policy);
+            }
+        }
+    }
+}

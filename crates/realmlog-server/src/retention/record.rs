@@ -1,0 +1,362 @@
+//! The replicated record that decides the retention of all of a station's nodes.
+//!
+//! A node's configuration only proposes a period. The longest proposal applies, and the start moves to
+//! the present whenever the record cannot show that retention has been in force since then.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_ledger::RetentionPolicy;
+use realmlog_protocol::{KeyEpoch, Timestamp};
+use realmlog_transport::NodeIndex;
+
+/// Bounds on [`Decision::compute_validity_ms`].
+const MIN_VALIDITY_MS: u64 = 30 * 60_000;
+const MAX_VALIDITY_MS: u64 = 24 * 3_600_000;
+
+/// What one node's `node.toml` says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Proposal {
+    /// `storage.message_retention` in milliseconds.
+    Period(u64),
+    /// Only `default_message_retention`, in milliseconds.
+    Default(u64),
+    /// A joined node without either key accepts its siblings' period.
+    Follow,
+    /// The first node without either key keeps all messages.
+    Unlimited,
+}
+
+impl Proposal {
+    pub fn get_period_ms(self) -> Option<u64> {
+        match self {
+            Self::Period(period_ms) | Self::Default(period_ms) => Some(period_ms),
+            Self::Follow | Self::Unlimited => None,
+        }
+    }
+}
+
+/// The station's period and start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Decision {
+    /// `None` while retention is off.
+    pub period_ms: Option<u64>,
+    pub start_time: Timestamp,
+    /// The last time at which a running station has confirmed it.
+    pub renewal_time: Timestamp,
+    /// The shortest period that any node has proposed. It explains bodies that are erased.
+    pub min_period_ms: Option<u64>,
+    /// Orders the decisions of all histories. It is 0 before the first one.
+    pub revision: Timestamp,
+}
+
+impl Decision {
+    /// Returns how long after `renewal_time` the clocks are believed. Beyond that, a downtime cannot be
+    /// told from clocks that are ahead.
+    fn compute_validity_ms(&self) -> u64 {
+        (self.period_ms.unwrap_or(0) / 2).clamp(MIN_VALIDITY_MS, MAX_VALIDITY_MS)
+    }
+
+    fn add_min_period(&mut self, period_ms: Option<u64>) {
+        self.min_period_ms = self.min_period_ms.into_iter().chain(period_ms).min();
+    }
+}
+
+/// Where the decision of a record that still collects proposals comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Origin {
+    /// The station has never had a record.
+    Empty,
+    /// The record of release 0.3.0, which bound only the nodes with a period or a default.
+    EarlierFormat,
+    /// A backup, an archive or a copy of `identity/`, which may lack later changes.
+    Copy,
+    /// A node has held it in its own `identity/` until the recovery.
+    Original,
+}
+
+/// An item of a log of annotations, of which the last counts.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RetentionRecord {
+    pub decision: Decision,
+    pub proposals: BTreeMap<NodeIndex, Proposal>,
+    /// Present until each member has proposed, in the first record and after a recovery. Nothing
+    /// expires meanwhile.
+    pub pending_origin: Option<Origin>,
+    /// The key epoch of the last recovery that the record accounts for.
+    pub recovery_epoch: KeyEpoch,
+}
+
+/// What one node contributes to the record.
+pub(crate) struct NodeInput<'a> {
+    pub index: NodeIndex,
+    pub proposal: Proposal,
+    /// The decision in its identity directory, or else in a record of the earlier format.
+    pub saved: Option<(Decision, Origin)>,
+    pub members: &'a [NodeIndex],
+    pub recovery_epoch: KeyEpoch,
+    /// Bounds on the present time by a majority's clocks.
+    pub min_time: Timestamp,
+    pub max_time: Timestamp,
+}
+
+impl RetentionRecord {
+    /// Returns the predecessor of a station's first record.
+    pub fn create_initial() -> Self {
+        Self {
+            decision: Decision::default(),
+            proposals: BTreeMap::new(),
+            pending_origin: Some(Origin::Empty),
+            recovery_epoch: KeyEpoch::default(),
+        }
+    }
+
+    /// Returns the record that reflects `node`.
+    pub fn apply_input(&self, node: &NodeInput) -> Self {
+        let mut next = self.clone();
+        if next.recovery_epoch != node.recovery_epoch {
+            next.proposals.clear();
+            (next.pending_origin, next.recovery_epoch) = (Some(Origin::Copy), node.recovery_epoch);
+        }
+        if let Some((saved, origin)) = node.saved.filter(|_| next.pending_origin.is_some()) {
+            next.adopt_saved_decision(saved, origin);
+        }
+        next.proposals.retain(|index, _| node.members.contains(index));
+        let previous_proposal = next.proposals.insert(node.index, node.proposal);
+        next.decision.add_min_period(node.proposal.get_period_ms());
+        if next.pending_origin.is_none() || next.list_awaited_nodes(node.members).is_empty() {
+            next.decide(node, previous_proposal != Some(node.proposal));
+        }
+        next
+    }
+
+    fn adopt_saved_decision(&mut self, saved: Decision, origin: Origin) {
+        if saved.revision > self.decision.revision
+            || (saved.revision == self.decision.revision && origin == Origin::Original)
+        {
+            let min_period_ms = std::mem::replace(&mut self.decision, saved).min_period_ms;
+            self.decision.add_min_period(min_period_ms);
+            self.pending_origin = Some(origin);
+        }
+    }
+
+    fn decide(&mut self, node: &NodeInput, is_proposal_new: bool) {
+        let (previous, origin) = (self.decision, self.pending_origin.take());
+        let period_ms = self.select_period_ms(match origin {
+            Some(Origin::Empty) => Some(0),
+            Some(Origin::Copy) => None,
+            _ => previous.period_ms,
+        });
+        let age_ms = node.min_time.saturating_sub(previous.renewal_time);
+        let is_start_known = previous.period_ms.is_some()
+            && age_ms <= previous.compute_validity_ms()
+            && match origin {
+                Some(Origin::Empty | Origin::Copy) => false,
+                Some(Origin::EarlierFormat) => !self.has_proposal(Proposal::Follow),
+                // Only an edited setting shortens the period at once, and no node's removal.
+                Some(Origin::Original) => period_ms >= previous.period_ms,
+                None => {
+                    period_ms >= previous.period_ms
+                        || (is_proposal_new
+                            && period_ms.map(Proposal::Period) == Some(node.proposal))
+                }
+            };
+        let is_renewal_due = period_ms.is_some() && age_ms > previous.compute_validity_ms() / 2;
+        if origin.is_some() || period_ms != previous.period_ms || is_renewal_due {
+            self.decision = Decision {
+                period_ms,
+                start_time: if is_start_known { previous.start_time } else { node.max_time },
+                renewal_time: node.min_time,
+                revision: node.min_time.max(previous.revision + 1),
+                ..previous
+            };
+        }
+    }
+
+    /// Defaults are copies that no operator may have seen, so they only lengthen `previous_period_ms`.
+    fn select_period_ms(&self, previous_period_ms: Option<u64>) -> Option<u64> {
+        let proposals = self.proposals.values();
+        let settings = proposals.clone().filter(|it| matches!(it, Proposal::Period(_)));
+        match settings.filter_map(|it| it.get_period_ms()).max() {
+            _ if self.has_proposal(Proposal::Unlimited) => None,
+            Some(period_ms) => Some(period_ms),
+            None => proposals
+                .into_iter()
+                .try_fold(previous_period_ms?, |max, it| Some(max.max(it.get_period_ms()?))),
+        }
+    }
+
+    fn has_proposal(&self, proposal: Proposal) -> bool {
+        self.proposals.values().any(|it| *it == proposal)
+    }
+
+    /// Lists those of `members` that have no proposal.
+    pub fn list_awaited_nodes(&self, members: &[NodeIndex]) -> Vec<NodeIndex> {
+        members.iter().copied().filter(|index| !self.proposals.contains_key(index)).collect()
+    }
+
+    /// Returns the policy of every node. The node has seen no later record by `max_time`.
+    pub fn build_policy(&self, max_time: Timestamp) -> RetentionPolicy {
+        let Decision { period_ms, start_time, renewal_time, min_period_ms, .. } = self.decision;
+        let max_time = max_time.min(renewal_time + self.decision.compute_validity_ms());
+        let policy = RetentionPolicy { period_ms, start_time, min_period_ms, max_time };
+        if self.pending_origin.is_some() { policy.suspend() } else { policy }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Proposal::{Default, Follow, Period, Unlimited};
+    use super::*;
+
+    const DAY_MS: u64 = 24 * 3_600_000;
+
+    /// A station whose clock advances by 100 ms before each input.
+    struct Station {
+        record: RetentionRecord,
+        members: Vec<NodeIndex>,
+        recovery_epoch: KeyEpoch,
+        saved: Option<(Decision, Origin)>,
+        time: Timestamp,
+    }
+
+    impl Station {
+        fn upgrade(earlier_decision: Option<Decision>, proposals: &[Proposal]) -> Self {
+            let mut station = Self {
+                record: RetentionRecord::create_initial(),
+                members: (0..proposals.len() as NodeIndex).collect(),
+                recovery_epoch: KeyEpoch::default(),
+                saved: earlier_decision.map(|decision| (decision, Origin::EarlierFormat)),
+                time: 0,
+            };
+            for (index, proposal) in (0..).zip(proposals) {
+                assert_eq!(station.record.build_policy(u64::MAX).compute_cutoff(u64::MAX), 0);
+                station.propose(index, *proposal);
+            }
+            station
+        }
+
+        fn start(proposals: &[Proposal]) -> Self {
+            Self::upgrade(None, proposals)
+        }
+
+        fn propose(&mut self, index: NodeIndex, proposal: Proposal) -> Option<(u64, Timestamp)> {
+            self.time += 100;
+            let Self { recovery_epoch, saved, time, ref members, .. } = *self;
+            let (min_time, max_time) = (time, time);
+            let input =
+                NodeInput { index, proposal, saved, members, recovery_epoch, min_time, max_time };
+            self.record = self.record.apply_input(&input);
+            assert_eq!(
+                self.record.apply_input(&input),
+                self.record,
+                "a repetition changes nothing"
+            );
+            self.get_period_and_start()
+        }
+
+        fn get_period_and_start(&self) -> Option<(u64, Timestamp)> {
+            let policy = self.record.build_policy(u64::MAX);
+            Some((policy.period_ms?, policy.start_time)).filter(|_| !policy.is_suspended())
+        }
+    }
+
+    #[test]
+    fn longest_proposal_applies_to_all_nodes() {
+        for (proposals, expected) in [
+            (&[Period(5), Period(90)][..], Some((90, 200))),
+            (&[Period(5), Follow, Default(90)], Some((5, 300))),
+            (&[Unlimited, Period(5)], None),
+            (&[Unlimited, Default(5)], None),
+            (&[Default(5), Default(9)], Some((9, 200))),
+            (&[Default(5), Follow], None),
+        ] {
+            assert_eq!(Station::start(proposals).get_period_and_start(), expected, "{proposals:?}");
+        }
+    }
+
+    #[test]
+    fn edited_period_keeps_the_start_until_retention_is_turned_off() {
+        let mut station = Station::start(&[Period(30), Period(30)]);
+        assert_eq!(station.propose(0, Period(5)), Some((30, 200)));
+        assert_eq!(station.propose(1, Period(5)), Some((5, 200)));
+        assert_eq!(station.propose(1, Period(90)), Some((90, 200)));
+        assert_eq!(station.propose(0, Unlimited), None);
+        assert_eq!(station.propose(0, Period(90)), Some((90, 700)));
+    }
+
+    #[test]
+    fn removal_of_a_node_expires_nothing_early() {
+        let mut station = Station::start(&[Period(90), Default(5)]);
+        station.members = vec![1];
+        assert_eq!(station.propose(1, Default(5)), Some((90, 200)));
+        assert_eq!(station.propose(1, Default(95)), Some((95, 200)));
+
+        let mut station = Station::start(&[Period(90), Period(5)]);
+        station.members = vec![1];
+        assert_eq!(station.propose(1, Period(5)), Some((5, 300)));
+
+        let mut station = Station::start(&[Period(90), Period(5)]);
+        assert_eq!(station.propose(0, Default(90)), Some((5, 300)), "node 0 is replaced");
+
+        let mut station = Station::start(&[Unlimited, Default(5)]);
+        station.members = vec![1];
+        assert_eq!(station.propose(1, Default(5)), None);
+    }
+
+    #[test]
+    fn recovery_keeps_the_start_only_with_an_original_identity_directory() {
+        let backup = Station::start(&[Period(30), Default(30)]).record;
+        let later = Decision { start_time: 900, revision: 900, ..backup.decision };
+        let earlier = Decision { revision: 1, ..backup.decision };
+        for (saved, expected_start) in [
+            (None, 1200),
+            (Some((backup.decision, Origin::Copy)), 1200),
+            (Some((later, Origin::Copy)), 1200),
+            (Some((earlier, Origin::Original)), 1200),
+            (Some((backup.decision, Origin::Original)), 200),
+            (Some((later, Origin::Original)), 900),
+        ] {
+            let mut station = Station::start(&[Period(30), Default(30)]);
+            (station.recovery_epoch.counter, station.time, station.saved) = (2, 1000, saved);
+            assert_eq!(station.propose(1, Default(30)), None, "node 0 has not proposed");
+            station.saved = None;
+            assert_eq!(station.propose(0, Period(90)), Some((90, expected_start)), "{saved:?}");
+        }
+    }
+
+    #[test]
+    fn recovery_from_copies_applies_no_default() {
+        let mut station = Station::start(&[Period(30), Default(30)]);
+        (station.recovery_epoch.counter, station.members) = (2, vec![1]);
+        assert_eq!(station.propose(1, Default(30)), None);
+        assert_eq!(station.record.pending_origin, None);
+    }
+
+    #[test]
+    fn upgrade_keeps_the_start_only_if_it_has_bound_every_node() {
+        let earlier = Some(Decision {
+            period_ms: Some(30),
+            start_time: 7,
+            revision: 7,
+            ..Decision::default()
+        });
+        let upgrade = |proposals| Station::upgrade(earlier, proposals).get_period_and_start();
+        assert_eq!(upgrade(&[Period(30), Default(30)]), Some((30, 7)));
+        assert_eq!(upgrade(&[Period(30), Follow]), Some((30, 200)));
+    }
+
+    #[test]
+    fn time_beyond_the_validity_expires_nothing_and_moves_the_start() {
+        let period = Period(90 * DAY_MS);
+        let mut station = Station::start(&[period]);
+        for _ in 0..200 {
+            station.time += DAY_MS * 3 / 5;
+            assert_eq!(station.propose(0, period), Some((90 * DAY_MS, 100)));
+        }
+        let policy = station.record.build_policy(u64::MAX);
+        assert_eq!(policy.compute_cutoff(u64::MAX), policy.compute_cutoff(station.time + DAY_MS));
+        station.time += DAY_MS;
+        assert_eq!(station.propose(0, period), Some((90 * DAY_MS, station.time)));
+    }
+}
