@@ -18,6 +18,8 @@ struct Pin {
 }
 
 /// The pin of each target that this leader is sending a snapshot to, or has sent one.
+///
+/// Raft's steps take this lock under their own, so no callback runs while it is held.
 #[derive(Default)]
 pub(crate) struct LogPins(Mutex<BTreeMap<RaftId, Pin>>);
 
@@ -36,7 +38,12 @@ impl LogPins {
 
     /// Ends the pins of the targets that have left the station.
     pub fn retain_members(&self, is_member: impl Fn(&RaftId) -> bool) {
-        self.0.lock().retain(|target, _| is_member(target));
+        let former_members = self.list_targets().into_iter().filter(|target| !is_member(target));
+        former_members.for_each(|target| self.remove_pin(target));
+    }
+
+    fn list_targets(&self) -> Vec<RaftId> {
+        self.0.lock().keys().copied().collect()
     }
 
     /// Advances each pin past the entries that its target has stored, and ends those whose target
@@ -46,9 +53,13 @@ impl LogPins {
         expired_end: u64,
         get_matched_index: impl Fn(RaftId) -> Option<u64>,
     ) -> Option<u64> {
+        let targets = self.list_targets();
+        let matched_indexes =
+            BTreeMap::from_iter(targets.iter().map(|id| (*id, get_matched_index(*id))));
         let mut pins = self.0.lock();
         pins.retain(|target, pin| {
-            let next_index = get_matched_index(*target).map_or(0, |index| index + 1);
+            let next_index =
+                matched_indexes.get(target).copied().flatten().map_or(0, |index| index + 1);
             if next_index > pin.first_index {
                 *pin = Pin { first_index: next_index, progress_time: Instant::now() };
             }
@@ -56,5 +67,25 @@ impl LogPins {
                 && pin.progress_time.elapsed() < PIN_IDLE_TIMEOUT
         });
         pins.values().map(|pin| pin.first_index).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn callbacks_run_without_the_lock_and_a_concurrent_pin_is_kept() {
+        let pins = LogPins::default();
+        pins.pin_entries(1, 10);
+
+        pins.retain_members(|_| !pins.0.is_locked());
+        let pinned_index = pins.advance_pins(100, |_| {
+            assert!(!pins.0.is_locked(), "a Raft step that starts a snapshot would deadlock");
+            pins.pin_entries(2, 15);
+            Some(19)
+        });
+
+        assert_eq!((pinned_index, pins.list_targets()), (Some(15), vec![1, 2]));
     }
 }
