@@ -296,12 +296,14 @@ impl FollowerLink {
     }
 
     /// A silent follower gets no requests, so that it replaces a leader that can send but not receive.
+    /// Without a quorum no follower gets any, because its lease would block the majority's election.
     fn send_heartbeat(&mut self, replica: &Replica, leader: &LeaderState) -> Option<LinkEvent> {
         if replica.peers.has_sent_since(self.target, self.last_heartbeat_at.into_std()) {
             self.unanswered_count = 0;
         }
         if self.unanswered_count == MAX_UNANSWERED_HEARTBEATS
             || !replica.peers.is_reachable(self.target)
+            || !replica.has_reachable_quorum()
         {
             return None;
         }

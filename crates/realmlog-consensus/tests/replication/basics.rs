@@ -168,6 +168,22 @@ async fn leader_that_cannot_receive_is_replaced() {
 }
 
 #[tokio::test]
+async fn leader_with_one_follower_of_four_does_not_block_an_election() {
+    let station = Station::start(5).await;
+    let leader = station.wait_for_leader().await;
+    let [stopped, connected] = [1, 2].map(|offset| (leader + offset) % 5);
+    station.kill_node(stopped).await;
+
+    station.isolate_node(leader);
+    station.reconnect_nodes(leader, connected);
+
+    station
+        .wait_until("a new leader", || station.find_leader().is_some_and(|it| it != leader))
+        .await;
+    station.commit_payload("by the majority").await;
+}
+
+#[tokio::test]
 async fn heartbeats_continue_after_a_lost_one() {
     let station =
         Station::start_with(3, |config| config.leader_timeout = Duration::from_secs(600)).await;
