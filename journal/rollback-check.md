@@ -32,6 +32,27 @@ revocation log, so a dishonest member can cost the 3 s of the timeout and nothin
 
 An ordinary failover costs nothing: the dead leader was heard after its siblings had started. A barrier takes one more uncontended lock.
 
+## Comparing logs after a start
+
+The counters [missed a rollback](bugs/running-voter-misses-rollback.md) although A was running. These options were considered:
+
+| Option | Result |
+|---|---|
+| Store a sibling's counter before confirming a commit | A second fsync in every commit |
+| Have the leader relay counters to C | C can lag or lose power too |
+| **After a start, vote only for a log as long as every voter's** | Chosen. It costs nothing while all voters run, and nothing in an ordinary failover |
+
+Claim: no commit is lost if only B is rolled back, and a holder of each commit reports to B before B's timeouts end.
+
+1. Let E be an entry that B acknowledged and lost, and that is committed. Another voter A of that majority has E, so A's log ends at or after E.
+2. An election quorum shares a voter with that majority. If that is an intact one, Raft's argument applies. If it is B, B has granted only a log that ends at or after A's.
+   Such a log has E: it either continues A's last ballot, or ends in a later ballot, whose leader had E by induction.
+3. B may also have lost a vote, and could then acknowledge a deposed leader. If the later leader committed anything, an intact voter's log ends in its ballot or a later one. B adopts that ballot before it takes part in Raft.
+4. The restriction ends when B has an entry of the current leader, and so every commit of earlier ballots. If that leader has itself counted a lost acknowledgement, it still has the counter in memory and exposes B.
+
+The timeouts are where the two runs above cannot be told apart. B waits 1 s for reports before it follows a leader, since a running sibling redials within 0.5 s. It waits 3 s for a disconnected voter before it votes, which covers the restart of a process.
+It waits up to 20 s for a connected one, which may be replaying its log. Without that bound, a node with a hung disk, or one that reaches only B, would stop the station after any restart.
+
 ## What remains
 
 The position is reused if no organization that answers within 3 s holds the commit: in a realm without another member, if the commit had not left the station, or while its holders are down.

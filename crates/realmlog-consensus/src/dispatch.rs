@@ -21,6 +21,10 @@ pub(crate) fn dispatch_message(node: &Arc<Node>, sender: NodeIndex, bytes: &[u8]
         Body::Report { report, needs_reply } => {
             // A recovering node offers a new Raft id, and may be a removed node or a copy.
             if !report.is_recovering || node.network.is_at_published_address(sender) {
+                if let Some(running) = node.get_running() {
+                    running.replica.record_sibling_log(sender, &report);
+                    running.replica.update_confirmation();
+                }
                 node.record_report(sender, *report);
             }
             if needs_reply {

@@ -6,6 +6,7 @@
 
 mod apply_queue;
 mod barrier;
+mod catch_up_guard;
 mod clock;
 mod clock_jumps;
 mod commands;

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 
 use crate::apply_queue::{ApplyQueue, run_apply_loop};
 use crate::barrier::{self, BarrierQueue};
+use crate::catch_up_guard::CatchUpGuard;
 use crate::clock_jumps::get_uptime_ms;
 use crate::damage_handovers::HandoverCounts;
 use crate::disk_room::UnappliedRoom;
@@ -65,9 +66,10 @@ pub(crate) struct Replica {
     pub state_verification: Mutex<StateVerification>,
     pub damage_check: Mutex<DamageCheck>,
     pub rollback_check: CheckProgress,
+    pub catch_up_guard: CatchUpGuard,
     /// Once set, the replica sends, accepts and applies nothing.
     pub is_halted: AtomicBool,
-    /// Set once a majority has had the chance to show that this disk is stale.
+    /// Set once a majority, and every voter that runs, has had the chance to show that this disk is stale.
     is_confirmed: AtomicBool,
     /// The first log index that this run of the replica appended.
     first_new_index: u64,
@@ -117,6 +119,7 @@ impl Replica {
             state_verification: Mutex::default(),
             damage_check: Mutex::default(),
             rollback_check: CheckProgress::default(),
+            catch_up_guard: CatchUpGuard::default(),
             is_halted: AtomicBool::new(false),
             is_confirmed: AtomicBool::new(false),
             leader_contact: Mutex::new(None),
@@ -167,9 +170,14 @@ impl Replica {
         self.is_confirmed.load(Ordering::SeqCst)
     }
 
-    fn update_confirmation(&self) {
+    pub fn update_confirmation(&self) {
+        if self.is_confirmed() {
+            return;
+        }
         let voter_count = self.get_membership().voter_sets.iter().map(|voters| voters.len()).min();
-        if self.peers.count_contacted() >= voter_count.unwrap_or(0) / 2 {
+        if self.peers.count_contacted() >= voter_count.unwrap_or(0) / 2
+            && self.has_awaited_reports()
+        {
             self.is_confirmed.store(true, Ordering::SeqCst);
             self.node.supervisor_wakeup.notify_one();
         }
@@ -195,9 +203,7 @@ impl Replica {
         if !self.peers.record_message(header) {
             return false;
         }
-        if !self.is_confirmed() {
-            self.update_confirmation();
-        }
+        self.update_confirmation();
         true
     }
 

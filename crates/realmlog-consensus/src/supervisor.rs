@@ -336,6 +336,7 @@ impl Monitor {
             self.remove_init_marker_after_commit();
             if is_tick {
                 node.measure_disk_space(replica.wal.is_out_of_space());
+                replica.update_confirmation();
                 request_reports(&replica, health);
                 check_sole_voter(&replica);
                 recovery::request_state_verdicts(&replica);

@@ -103,7 +103,7 @@ impl RaftCore {
     }
 
     /// Becomes a follower without a leader, if `ballot` is higher than this replica's.
-    pub(super) fn adopt_ballot(&mut self, replica: &Replica, ballot: Ballot) {
+    pub fn adopt_ballot(&mut self, replica: &Replica, ballot: Ballot) {
         if Some(ballot) > self.get_ballot() {
             self.raft.become_follower(encode_term(ballot), INVALID_ID);
             self.record_state(replica, Some(ballot));

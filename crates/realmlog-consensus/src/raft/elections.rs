@@ -123,6 +123,7 @@ impl RaftCore {
         self.leadership.is_none()
             && self.writes.is_durable(Dependency::WholeLog)
             && (self.membership.is_voter(own_id) || was_voter())
+            && replica.may_vote_for(own_id, replica.wal.get_last_id())
     }
 
     /// Starts a pre-vote, unless a leader is known to be alive.
@@ -200,8 +201,10 @@ impl RaftCore {
         }
         self.raft.election_elapsed =
             if self.has_lease(replica) { 0 } else { self.raft.election_timeout() };
-        self.step_with_ballot(replica, message, ballot);
-        let is_granted = self.raft.msgs.pop().is_some_and(|response| !response.reject);
+        let is_granted = replica.may_vote_for(ballot.leader, last) && {
+            self.step_with_ballot(replica, message, ballot);
+            self.raft.msgs.pop().is_some_and(|response| !response.reject)
+        };
         let vote = self.vote.unwrap_or(Vote::NONE);
         let response = Response::Vote { vote, last: replica.wal.get_last_id(), is_granted };
         self.send_response(replica, Dependency::Vote, candidate, response);

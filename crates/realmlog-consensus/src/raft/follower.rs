@@ -65,6 +65,11 @@ impl RaftCore {
                 (dependency, Response::Appended(last))
             }
         };
+        if !matches!(response, Response::HigherVote(_)) {
+            let has_leader_entry =
+                || replica.wal.get_last_id().is_some_and(|it| it.ballot == ballot);
+            replica.catch_up_guard.record_leader_contact(has_leader_entry);
+        }
         self.send_response(replica, dependency, leader, response);
     }
 

@@ -68,6 +68,7 @@ impl RaftCore {
         self.leadership =
             Some(Leadership { vote, links, appended_bytes: 0, transfer_deadline: None });
         replica.log_pins.retain_members(|_| false);
+        replica.catch_up_guard.record_catch_up();
         self.update_links(replica);
         let log_id = LogId { ballot: vote.ballot, index: self.raft.raft_log.last_index() - 1 };
         self.store_entries(replica, vec![Entry { log_id, content: EntryContent::Blank }], None);

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use realmlog_consensus::{ConsensusConfig, NodeIndex, RecoveryReason, Role};
+use realmlog_store::disk::DiskFaults;
 
 use crate::station::{DiskImage, Station};
 
@@ -100,6 +101,56 @@ async fn node_with_a_commit_that_the_station_lost_halts_and_keeps_it() {
     }
 
     assert!(has_text(&station.read_disk(leader), "raft", "confirmed"));
+}
+
+/// Returns the nodes of [`roll_back_unseen_commit`], after a power loss has left the first one with
+/// the commit but without the counter of the acknowledgement.
+async fn roll_back_without_counter(station: &Station) -> [NodeIndex; 3] {
+    let [leader, restored, absent] = station.wait_for_roles().await;
+    station.kill_node(absent).await;
+    let image = station.read_disk(restored);
+    station.commit_payload("confirmed").await;
+    station.cut_power(&[leader, restored]).await;
+    station.roll_back_disk(restored, &image);
+    [leader, restored, absent]
+}
+
+#[tokio::test]
+async fn rolled_back_node_votes_for_no_log_that_is_behind_a_running_voter() {
+    let station = Station::start(3).await;
+    let [holder, restored, absent] = roll_back_without_counter(&station).await;
+
+    // The other two nodes reach their election timeouts long before this one.
+    station
+        .start_node_with(holder, |config| {
+            config.heartbeat_interval = Duration::from_secs(5);
+            config.leader_timeout = Duration::from_secs(11);
+        })
+        .await;
+    station.start_node(restored).await;
+    station.start_node(absent).await;
+
+    assert_eq!(station.commit_payload("later").await, 1);
+}
+
+#[tokio::test]
+async fn rolled_back_node_waits_for_a_voter_that_is_starting() {
+    let station = Station::start(3).await;
+    let [holder, restored, absent] = roll_back_without_counter(&station).await;
+
+    // Opening the log takes several fsyncs, and so longer than the wait for a disconnected voter.
+    station
+        .start_node_with(holder, |config| {
+            config.disk.set_faults(DiskFaults { sync_delay_ms: 1_000, ..DiskFaults::default() })
+        })
+        .await;
+    station.start_node(restored).await;
+    station.start_node(absent).await;
+    station.wait_until("the log's opening", || station.get_status(holder).fsync_count > 0).await;
+    station.get_node(holder).disk.set_faults(DiskFaults::default());
+
+    assert_eq!(station.commit_payload("later").await, 1);
+    station.wait_until_converged().await;
 }
 
 /// Gives node `index` a check that takes 300 ms and then returns "halt".
