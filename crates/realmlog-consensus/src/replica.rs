@@ -372,6 +372,7 @@ impl Replica {
             StateMachineError::LostCommit(_) => {
                 self.node.report_doubt(Doubt::LostCommit, &error.to_string())
             }
+            StateMachineError::InvalidSnapshot(_) => tracing::error!(%error, "refused a snapshot"),
             StateMachineError::Io(_) => self.node.report_failure(error.to_string()),
         }
         io::Error::other(error)

@@ -24,6 +24,7 @@ use crate::node::run_blocking;
 use crate::records::{LogId, RaftId, Vote, get_next_index, get_node_index};
 use crate::recovery::{collect_damaged_items, remove_directory};
 use crate::replica::{Replica, Requester};
+use crate::state_machine::INVALID_SNAPSHOT_PREFIX;
 use crate::{ConsensusConfig, MessageClass, SnapshotFile, StateMachineError};
 
 const CHUNK_BYTES: u64 = 512 << 10;
@@ -77,9 +78,16 @@ pub(crate) async fn send_snapshot(
         result => result.map_err(|error| sender.handle_read_error(io::Error::other(error)))?,
     }
     let last = AppliedState::decode(&snapshot.metadata).map_err(io::Error::other)?.last;
-    match sender.send_step(SnapshotStep::Install { vote, metadata: snapshot.metadata }).await? {
-        Response::SnapshotInstalled(vote) => Ok((vote, last)),
-        _ => Err(io::Error::other("unexpected response to a snapshot installation")),
+    match sender.send_step(SnapshotStep::Install { vote, metadata: snapshot.metadata }).await {
+        Ok(Response::SnapshotInstalled(vote)) => Ok((vote, last)),
+        Ok(_) => Err(io::Error::other("unexpected response to a snapshot installation")),
+        Err(error) if error.to_string().starts_with(INVALID_SNAPSHOT_PREFIX) => {
+            let error = sender.handle_read_error(error);
+            // Each attempt reads and sends the whole checkpoint.
+            sleep(RESEND_INTERVAL).await;
+            Err(error)
+        }
+        Err(error) => Err(error),
     }
 }
 
@@ -116,7 +124,7 @@ impl Sender<'_> {
         }
     }
 
-    /// Lets another voter lead, because this node cannot read its checkpoint. Returns `error`.
+    /// Lets another voter lead, because this node's checkpoint is unreadable. Returns `error`.
     fn handle_read_error(&self, error: io::Error) -> io::Error {
         tracing::error!(%error, "cannot read this node's snapshot");
         if has_untried_voter(self.replica, self.target) {
@@ -308,14 +316,12 @@ impl Receiver {
         let (replica, directory) =
             (&self.replica, get_incoming_directory(&self.replica.node.config));
         let acceptance = replica.step_raft(|core| core.accept_snapshot(replica, vote.ballot));
-        let own_vote = match acceptance.ok_or_else(|| io::Error::other("the replica has halted"))? {
-            Ok(()) => {
-                install_state(replica, directory.clone(), state).await?;
-                vote
-            }
-            Err(higher_vote) => higher_vote,
+        let result = match acceptance.ok_or_else(|| io::Error::other("the replica has halted"))? {
+            Ok(()) => install_state(replica, directory.clone(), state).await.map(|()| vote),
+            Err(higher_vote) => Ok(higher_vote),
         };
         run_blocking(move || remove_directory(&directory)).await?;
+        let own_vote = result?;
         replica.wal.sync().await?;
         Ok(Response::SnapshotInstalled(own_vote))
     }

@@ -7,6 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+/// The start of the description by which a leader recognizes [`StateMachineError::InvalidSnapshot`].
+pub(crate) const INVALID_SNAPSHOT_PREFIX: &str = "the leader's snapshot cannot be loaded";
+
 /// Application state that is a pure function of the log.
 ///
 /// After a restart the state must be exactly that of the last durable checkpoint: the replica
@@ -47,7 +50,8 @@ pub trait StateMachine: Send + 'static {
     fn export_snapshot(&mut self) -> Result<Snapshot, StateMachineError>;
 
     /// Durably replaces the state with another replica's exported snapshot. Its files are in
-    /// `directory`, synced, and may be moved. Called on a blocking thread.
+    /// `directory`, synced, and may be moved. Fails with [`StateMachineError::InvalidSnapshot`] before
+    /// any change, if it cannot load them. Called on a blocking thread.
     fn install_snapshot(&mut self, directory: &Path) -> Result<(), StateMachineError>;
 
     /// Durably discards all state and checkpoints. Called on a blocking thread.
@@ -120,4 +124,7 @@ pub enum StateMachineError {
     /// A snapshot lacks a commit of the state that it would replace. The replica halts and keeps its files.
     #[error("the leader's snapshot lacks {0}")]
     LostCommit(String),
+    /// A snapshot cannot be loaded, and the state is unchanged. The replica refuses the snapshot.
+    #[error("{INVALID_SNAPSHOT_PREFIX}: {0}")]
+    InvalidSnapshot(String),
 }

@@ -62,8 +62,11 @@ pub(crate) async fn supervise_node(node: Arc<Node>, inspection: Inspection) {
                 tracing::warn!(%error, "the replica waits for disk space");
                 tokio::time::sleep(FULL_DISK_RETRY_INTERVAL).await;
             }
-            Err(StateMachineError::Io(error)) => {
-                node.report_failure(error.to_string());
+            Err(error) => {
+                node.report_failure(match error {
+                    StateMachineError::Io(error) => error.to_string(),
+                    error => error.to_string(),
+                });
                 break;
             }
         }

@@ -24,6 +24,9 @@ pub const QUOTA_MARKER_NAME: &str = "over-quota";
 /// A file of this name beside the checkpoint makes each snapshot's verification take 5 s.
 pub const SLOW_VERIFICATION_MARKER_NAME: &str = "slow-verification";
 
+/// A file of this name beside the checkpoint makes each exported snapshot lack its last byte.
+pub const TRUNCATION_MARKER_NAME: &str = "truncated";
+
 /// This payload is not applied while [`APPLY_GATE`] is locked.
 pub const GATED_PAYLOAD: &str = "gated";
 pub static APPLY_GATE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
@@ -42,14 +45,12 @@ pub struct RecordingMachine {
     pub oracle: Arc<Mutex<Oracle>>,
 }
 
-impl RecordingMachine {
-    fn read_checkpoint(&self) -> Result<(Bytes, History)> {
-        match fs::read(&self.path)?.split_last_chunk() {
-            Some((content, checksum)) if crc32fast::hash(content).to_le_bytes() == *checksum => {
-                Ok(borsh::from_slice(content)?)
-            }
-            _ => Err(StateMachineError::Corrupt("checksum mismatch".to_owned())),
+fn read_checkpoint(path: &Path) -> Result<(Bytes, History)> {
+    match fs::read(path)?.split_last_chunk() {
+        Some((content, checksum)) if crc32fast::hash(content).to_le_bytes() == *checksum => {
+            Ok(borsh::from_slice(content)?)
         }
+        _ => Err(StateMachineError::Corrupt("checksum mismatch".to_owned())),
     }
 }
 
@@ -62,7 +63,7 @@ impl StateMachine for RecordingMachine {
         if !self.path.exists() {
             return Ok(None);
         }
-        let (metadata, history) = self.read_checkpoint()?;
+        let (metadata, history) = read_checkpoint(&self.path)?;
         *self.history.lock() = history;
         Ok(Some(metadata))
     }
@@ -99,8 +100,9 @@ impl StateMachine for RecordingMachine {
     }
 
     fn export_snapshot(&mut self) -> Result<Snapshot> {
-        let (metadata, _) = self.read_checkpoint()?;
+        let (metadata, _) = read_checkpoint(&self.path)?;
         let file = File::open(&self.path)?;
+        let is_truncated = self.path.with_file_name(TRUNCATION_MARKER_NAME).exists();
         let files = vec![
             SnapshotFile {
                 relative_path: "empty".to_owned(),
@@ -109,7 +111,7 @@ impl StateMachine for RecordingMachine {
             },
             SnapshotFile {
                 relative_path: SNAPSHOT_PATH.to_owned(),
-                byte_count: file.metadata()?.len(),
+                byte_count: file.metadata()?.len() - u64::from(is_truncated),
                 file,
             },
         ];
@@ -131,6 +133,11 @@ impl StateMachine for RecordingMachine {
 
     fn install_snapshot(&mut self, directory: &Path) -> Result<()> {
         assert_eq!(fs::read(directory.join("empty"))?, b"");
+        if let Err(StateMachineError::Corrupt(reason)) =
+            read_checkpoint(&directory.join(SNAPSHOT_PATH))
+        {
+            return Err(StateMachineError::InvalidSnapshot(reason));
+        }
         self.disk.rename(&directory.join(SNAPSHOT_PATH), &self.path)?;
         self.get_checkpoint_metadata().map(drop)
     }

@@ -40,6 +40,21 @@ async fn files_of_an_abandoned_transfer_are_removed() {
 }
 
 #[tokio::test]
+async fn follower_keeps_its_state_until_another_leader_sends_a_valid_snapshot() {
+    let station = Station::start(3).await;
+    let list_raft_ids = || Vec::from_iter(station.list_statuses().iter().map(|it| it.raft_id));
+    let expected_ids = list_raft_ids();
+    let follower = outdate_follower(&station, 1).await;
+    let leader = station.wait_for_leader().await;
+    std::fs::write(station.get_directory(leader).join(TRUNCATION_MARKER_NAME), "").unwrap();
+
+    station.start_node(follower).await;
+
+    station.wait_until_converged().await;
+    assert_eq!(list_raft_ids(), expected_ids);
+}
+
+#[tokio::test]
 async fn log_end_is_never_below_the_applied_index_during_an_installation() {
     let station = Station::start(3).await;
     let follower = outdate_follower(&station, 2).await;

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use realmlog_consensus::StateMachineError;
 use realmlog_ledger::{Ledger, LedgerError, RealmHead};
-use realmlog_protocol::{CommitHeader, decode};
+use realmlog_protocol::{CommitHeader, EvidenceId, decode};
 
 use super::{Machine, RecordKey, StationState, convert_storage_error};
 
@@ -18,10 +18,26 @@ impl Machine {
         &self,
         directory: &Path,
     ) -> Result<Vec<RealmHead>, StateMachineError> {
+        // The comparison reads only the snapshot's files, so this ledger is not the corrupt one.
+        self.compare_snapshot(directory).map_err(|error| match error {
+            StateMachineError::Corrupt(reason) => StateMachineError::InvalidSnapshot(reason),
+            error => error,
+        })
+    }
+
+    fn compare_snapshot(&self, directory: &Path) -> Result<Vec<RealmHead>, StateMachineError> {
         let snapshot = Ledger::open_export(directory).map_err(convert_storage_error)?;
         let blob = snapshot.get_checkpoint_blob().map_err(convert_storage_error)?;
         let (_, state) = decode::<(Bytes, StationState)>(&blob.unwrap_or_default())
             .map_err(|rejection| StateMachineError::Corrupt(rejection.message))?;
+        let checkpoint = state.control.get_checkpoint();
+        for id in [checkpoint.station_certificate, checkpoint.revocation_hash] {
+            if id != EvidenceId::ZERO
+                && !snapshot.load_evidence(&id).map_err(convert_storage_error)?
+            {
+                return Err(convert_storage_error(LedgerError::MissingEvidence(id)));
+            }
+        }
         let report_loss = |commit: String| Err(StateMachineError::LostCommit(commit));
         let control_head = self.shared.state.read().control.get_head().map(|head| head.header);
         if let Some(header) = control_head
