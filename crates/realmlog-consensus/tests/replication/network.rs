@@ -32,6 +32,8 @@ pub struct Links {
     pub fault_generator: Option<StdRng>,
     /// While set, the bandwidth of each link for entries and snapshots.
     pub bytes_per_second: Option<u64>,
+    /// While set, only the links to this node have that limit.
+    pub limited_target: Option<NodeIndex>,
     /// The bytes that were sent under that limit.
     pub limited_bytes: usize,
     /// When each link will have delivered those bytes.
@@ -60,7 +62,9 @@ impl Network for Endpoint {
             _ => {}
         }
         let delivery = (self.node_index, message);
-        if let Some(rate) = links.bytes_per_second.filter(|_| class != MessageClass::Control) {
+        let is_limited =
+            class != MessageClass::Control && links.limited_target.is_none_or(|it| it == target);
+        if let Some(rate) = links.bytes_per_second.filter(|_| is_limited) {
             let (now, byte_count) = (Instant::now(), delivery.1.len());
             links.limited_bytes += byte_count;
             let idle_time = links.idle_times.entry((self.node_index, target)).or_insert(now);

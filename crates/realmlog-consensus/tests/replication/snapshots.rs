@@ -5,8 +5,11 @@ use std::time::Duration;
 use realmlog_consensus::NodeIndex;
 use realmlog_store::disk::DiskFaults;
 
-use crate::machine::SLOW_VERIFICATION_MARKER_NAME;
+use crate::machine::{SLOW_VERIFICATION_MARKER_NAME, TRUNCATION_MARKER_NAME};
 use crate::station::Station;
+
+/// The most payloads by which [`assert_catch_up_without_snapshot`] lets the follower fall behind.
+const MAX_LAG: usize = 24;
 
 /// Returns a stopped follower that only a snapshot of `mebibyte_count` MiB can bring up to date.
 pub async fn outdate_follower(station: &Station, mebibyte_count: u8) -> NodeIndex {
@@ -122,6 +125,41 @@ async fn transfer_that_outlasts_the_logs_age_limit_is_not_repeated() {
     };
     station.wait_for("the follower's catch-up", is_following).await;
     assert_eq!(station.links.lock().limited_bytes >> 20, 4);
+}
+
+/// Commits `count` payloads of 256 KiB faster than a follower's link carries them, and checks that
+/// the follower gets them all from the leader's log.
+async fn assert_catch_up_without_snapshot(station: &Station, count: usize, bytes_per_second: u64) {
+    let [_, _, follower] = station.wait_for_roles().await;
+    {
+        let mut links = station.links.lock();
+        (links.bytes_per_second, links.limited_target) = (Some(bytes_per_second), Some(follower));
+        links.snapshot_message_limit = Some(0);
+    }
+    for index in 0..count {
+        let has_bounded_lag = || station.get_node(follower).history.lock().len() + MAX_LAG >= index;
+        station.wait_until("the follower's progress", has_bounded_lag).await;
+        station.commit_payload(vec![1; 256 << 10]).await;
+    }
+    station.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn entries_that_a_reachable_follower_lacks_outlive_a_short_age_limit() {
+    let station =
+        Station::start_with(3, |config| config.checkpoint_interval = Duration::from_millis(500))
+            .await;
+
+    assert_catch_up_without_snapshot(&station, MAX_LAG, 1 << 20).await;
+}
+
+#[tokio::test]
+async fn leader_without_space_keeps_the_entries_for_a_follower_with_a_bounded_lag() {
+    let station = Station::start_with(3, |config| config.checkpoint_log_bytes = 1 << 20).await;
+    station.list_nodes().iter().for_each(|node| node.disk.get_budget().set_usage(85, 100));
+
+    // The follower stays 3 s behind for 16 s.
+    assert_catch_up_without_snapshot(&station, 128, 2 << 20).await;
 }
 
 #[tokio::test]
