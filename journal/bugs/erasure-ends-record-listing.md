@@ -8,4 +8,4 @@
 
 **Test.** Both cases, and the behaviour case "a listing continues after the erasure of a page's last key, or fails".
 
-**Cost.** `next` has a new format of the same size. Nodes accept the old one, and issue it after a record with a key until all of them are upgraded. A listing that resumes at the successor omits a record created between the two keys since the previous page.
+**Cost.** `next` has a new format of the same size. Nodes accept the old one, and issue it after a record with a key until all of them are upgraded. [result-spans-commits.md](result-spans-commits.md) covers a record that is created between the two keys.

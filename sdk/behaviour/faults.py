@@ -25,8 +25,8 @@ OVERLOADED_STREAM = (
     f"event: heartbeat\ndata: {{}}\n\nevent: close\ndata: {json.dumps(OVERLOADED_PROBLEM)}\n\n"
 )
 
-# Per path, the faults of the next requests.
-FaultQueues = dict[str, deque[str]]
+# Per path, the faults of the next requests. A function runs before its request is forwarded.
+FaultQueues = dict[str, deque[str | Callable[[], None]]]
 
 
 @contextmanager
@@ -57,6 +57,8 @@ def run_fault_proxy(
             with stall_lock:
                 queue = faults.get(self.path) or faults.get(self.path.partition("?")[0])
                 fault = queue.popleft() if queue else None
+            if callable(fault):
+                fault()
             self.close_connection = fault in ("drop_request", "drop_response", "delay_request")
             names = ("authorization", "content-type")
             headers = {name: self.headers[name] for name in names if name in self.headers}

@@ -12,7 +12,7 @@ import threading
 import time
 import tomllib
 from collections import deque
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +40,13 @@ def run_cli(arguments: list[str]) -> Fields:
         return {"result": json.loads(process.stdout)}
     failure: Fields = json.loads(process.stderr)
     return failure
+
+
+def run_commands(commands: list[list[str]]) -> None:
+    """Run each list of arguments as Alice, without a proxy."""
+    for arguments in commands:
+        response = run_cli([*arguments, "--context", "alice@alpha"])
+        assert "result" in response, f"{arguments} returned {response}"
 
 
 @cache
@@ -184,7 +191,10 @@ class CaseRun:
             kill_nodes(step["organization"])
             return {"result": None}
         if step["call"] == "inject_faults":
-            self.faults[step["path"]] = deque(step["faults"])
+            self.faults[step["path"]] = deque(
+                fault if isinstance(fault, str) else partial(run_commands, fault)
+                for fault in step["faults"]
+            )
             return {"result": None}
         if step["call"] == "edit_credential":
             edit_credential(step)

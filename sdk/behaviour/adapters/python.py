@@ -197,6 +197,14 @@ async def increment_counter(_: Client, circle: Circle, count: int, **options: An
 
 
 @register_operation
+async def count_records(_: Client, circle: Circle, keys: list[str]) -> Any:
+    async def count_existing(transaction: Transaction) -> int:
+        return sum([await transaction.get_record(key) is not None for key in keys])
+
+    return (await circle.run_transaction(count_existing)).value
+
+
+@register_operation
 async def read_transaction(_: Client, circle: Circle, after: str) -> Any:
     texts = []
     async with aclosing(circle.subscribe(after)) as subscription:

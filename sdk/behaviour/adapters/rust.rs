@@ -271,6 +271,17 @@ async fn call_circle(
         }
         "commit_transaction" => commit_transaction(client, realm, circle, arguments).await?,
         "increment_counter" => increment_counter(client, realm, circle, arguments).await?,
+        "count_records" => {
+            let keys: Vec<String> = arguments.parse("keys")?;
+            let count_existing = async |transaction: &mut Transaction| -> Result<usize> {
+                let mut count = 0;
+                for key in &keys {
+                    count += usize::from(transaction.get_record(circle, key).await?.is_some());
+                }
+                Ok(count)
+            };
+            json!(client.run_transaction(realm, None, count_existing).await?.value)
+        }
         "read_transaction" => {
             let query = json!({ "circle": circle, "after": arguments.0["after"] });
             let query: EventQuery = serde_json::from_value(query).expect("`after` is a cursor");

@@ -197,6 +197,15 @@ const OPERATIONS: Record<string, Operation> = {
     return results.map(({ value }) => value ?? 0).sort((left, right) => left - right);
   },
 
+  count_records: async ({ circle, keys }) => {
+    const countExisting = async (transaction: Transaction) => {
+      let count = 0;
+      for (const key of keys) if (await transaction.getRecord(key)) count++;
+      return count;
+    };
+    return (await circle.runTransaction(countExisting)).value;
+  },
+
   read_transaction: async ({ circle, after }) => {
     const texts = [];
     for await (const { text, transaction } of circle.subscribe({ after })) {

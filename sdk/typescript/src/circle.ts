@@ -251,7 +251,10 @@ export class Circle {
     return (await this.listRecordPage(prefix, { limit: Infinity })).records;
   }
 
-  /** Like `listRecords`, for the first `limit` records after another page's `next`. */
+  /**
+   * Like `listRecords`, for the first `limit` records after another page's `next`. A page is of one
+   * commit, so a concurrent write can make it longer or shorter.
+   */
   async listRecordPage(
     prefix = "",
     { limit = DEFAULT_PAGE_ITEMS, after }: { limit?: number; after?: string | null } = {},

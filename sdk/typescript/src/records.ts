@@ -1,7 +1,6 @@
 /** Record reads: proven lookups, listings and list-then-watch. */
 
 import { decode, encode } from "./borsh.js";
-import type { Query } from "./connection.js";
 import { convertParseErrors, InvalidResponseError } from "./errors.js";
 import { computeCursor, decodeVersion, encodeCommit } from "./generation.js";
 import { MAX_PAGE_ITEMS } from "./pages.js";
@@ -58,6 +57,7 @@ export interface RecordPageView {
 
 interface RecordChangePage {
   changes: { hashed_key: string; record: RecordView | null }[];
+  is_extended?: boolean;
   next: string | null;
 }
 
@@ -119,7 +119,7 @@ export async function fetchRecord(
 /**
  * Joins pages until there are `limit` records or no more. Returns the records by hashed key in key
  * order, the cursor at the end of the commit of the first record's page, and the next token. In
- * a realm with transactions, a complete listing reflects exactly the commit of that cursor.
+ * a realm with transactions, the records reflect exactly the commit of the returned cursor.
  */
 export async function fetchRecords(
   session: RealmSession,
@@ -129,58 +129,66 @@ export async function fetchRecords(
   after?: string | null,
 ) {
   const records = new Map<string, RealmRecord>();
+  const addRecord = (view: RecordView) => {
+    if (view.key === null) return;
+    records.set(view.hashed_key, parseRecord(view.key, view));
+    session.seenVersions.observeRead(circle + view.key);
+  };
   const path = `/circles/${circle}/records`;
-  const query: Query = { prefix, after };
-  let cursor: string | undefined;
-  let isAtStart = true;
-  for (;;) {
-    query.limit = Math.min(limit - records.size, MAX_PAGE_ITEMS);
+  let next = after ?? null;
+  let [cursor, lastCursor] = ["", ""];
+  let [isAtStart, hasTransactions] = [true, false];
+  do {
+    const query = { prefix, after: next, limit: Math.min(limit - records.size, MAX_PAGE_ITEMS) };
     const page = await session.fetchJson<RecordPageView>(path, query);
-    const { head, records: views, next } = page;
     session.seenVersions.observeListing(circle + prefix);
+    const pageCursor = computeCursor(page.head);
+    hasTransactions ||= page.has_transactions === true;
     // An empty page repeats its position. A page of records without keys has passed all keys.
-    if (isAtStart) cursor = computeCursor(head);
-    isAtStart &&= views.length === 0;
-    for (const view of views) {
-      if (view.key === null) continue;
-      records.set(view.hashed_key, parseRecord(view.key, view));
-      session.seenVersions.observeRead(circle + view.key);
+    if (isAtStart) cursor = pageCursor;
+    else if (hasTransactions && after) {
+      // A token hides its key, so no change can be assigned to either side of it.
+      const { changes } = await fetchChanges(session, circle, prefix, lastCursor, pageCursor);
+      if (changes.size > 0) break;
     }
-    const through = computeCursor(head);
-    if (!after && next === null && page.has_transactions && through !== cursor) {
-      const changeQuery = { prefix, after: cursor, through };
-      return {
-        records: await applyChanges(session, circle, records, changeQuery),
-        cursor: through,
-        next,
-      };
-    }
-    if (next === null || records.size >= limit) return { records, cursor, next };
-    query.after = next;
-  }
-}
+    isAtStart &&= page.records.length === 0;
+    page.records.forEach(addRecord);
+    [next, lastCursor] = [page.next, pageCursor];
+  } while (next !== null && records.size < limit);
+  if (!hasTransactions || after || lastCursor === cursor) return { records, cursor, next };
 
-/** Returns `records` in key order after the writes that `query` selects. */
-async function applyChanges(
-  session: RealmSession,
-  circle: string,
-  records: Map<string, RealmRecord>,
-  query: Query,
-): Promise<Map<string, RealmRecord>> {
-  const path = `/circles/${circle}/record-changes`;
-  while (query.after) {
-    const { changes, next } = await session.fetchJson<RecordChangePage>(path, query);
-    for (const { hashed_key, record } of changes) {
-      records.delete(hashed_key);
-      if (record === null || record.key === null) continue;
-      records.set(hashed_key, parseRecord(record.key, record));
-      session.seenVersions.observeRead(circle + record.key);
-    }
-    query.after = next;
+  const lastKey = next === null ? null : Buffer.from([...records.values()].at(-1)?.key ?? "");
+  const { changes, through } = await fetchChanges(session, circle, prefix, cursor, lastCursor);
+  for (const [hashedKey, view] of changes) {
+    records.delete(hashedKey);
+    if (view && (!lastKey || Buffer.from(view.key ?? "").compare(lastKey) <= 0)) addRecord(view);
   }
   const items = [...records].map((item) => ({ item, bytes: Buffer.from(item[1].key) }));
   items.sort((left, right) => left.bytes.compare(right.bytes));
-  return new Map(items.map(({ item }) => item));
+  return { records: new Map(items.map(({ item }) => item)), cursor: through, next };
+}
+
+/**
+ * Returns the last write of each hashed key between two cursors, and the end of that range. A
+ * deletion is null, and matches every `prefix`. The node can extend the range.
+ */
+export async function fetchChanges(
+  session: RealmSession,
+  circle: string,
+  prefix: string,
+  after: string,
+  through: string,
+) {
+  const changes = new Map<string, RecordView | null>();
+  const path = `/circles/${circle}/record-changes`;
+  const query = { prefix, after: after === through ? null : after, through };
+  while (query.after !== null) {
+    const page = await session.fetchJson<RecordChangePage>(path, query);
+    for (const { hashed_key, record } of page.changes) changes.set(hashed_key, record);
+    if (page.is_extended) query.through = computeCursor(page.head);
+    query.after = page.next;
+  }
+  return { changes, through: query.through };
 }
 
 export async function* followRecords(

@@ -9,6 +9,7 @@ import {
 import { encode } from "./borsh.js";
 import type { Circle, DeleteOptions } from "./circle.js";
 import { hasCode, nameOperation, RealmlogError } from "./errors.js";
+import { computeCursor } from "./generation.js";
 import {
   buildIdempotency,
   buildUpgradeError,
@@ -20,10 +21,12 @@ import {
   ACTION,
   type ExpectedVersion,
   type Idempotency,
+  MAX_ENTRIES_PER_COMMIT,
   type OperationDescription,
   RECORD_BODY,
   ZERO_HASH,
 } from "./protocol.js";
+import { fetchChanges } from "./records.js";
 import { countDraftBytes, type Draft } from "./submission.js";
 import {
   type Committed,
@@ -373,11 +376,26 @@ export class Transaction {
     return [...operations, ...this.#posts];
   }
 
-  /** Returns whether every record that has been read still has its version at the station. */
+  /** Returns whether every record that has been read has its version at one current commit. */
   async hasCurrentReads(): Promise<boolean> {
-    if (this.#reads.size > 0) await this.#committer.writer.session.getStationHead();
-    for (const { circle, key, record } of this.#reads.values()) {
+    if (this.#reads.size === 0) return true;
+    const { session } = this.#committer.writer;
+    const cursor = computeCursor(await session.getStationHead());
+    const absentReads = new Map<string, RecordAccess[]>();
+    for (const read of this.#reads.values()) {
+      const { circle, key, record } = read;
       if (getVersion(await circle.getRecord(key)) !== getVersion(record)) return false;
+      if (record === null && this.#reads.size > 1) {
+        absentReads.set(circle.id, [...(absentReads.get(circle.id) ?? []), read]);
+      }
+    }
+    // No version returns, but a record that is absent again can have existed at `cursor`.
+    const through = `${session.minCommit}.${MAX_ENTRIES_PER_COMMIT - 1}`;
+    for (const [circleId, reads] of absentReads) {
+      const { changes } = await fetchChanges(session, circleId, reads[0].key, cursor, through);
+      for (const { circle, key } of reads) {
+        if (changes.has(await circle.hashRecordKey(key))) return false;
+      }
     }
     return true;
   }

@@ -6,6 +6,7 @@ use axum::Json;
 use realmlog_client::{
     BodyStatus, DEFAULT_PAGE_ITEMS, EventQuery, RecordChange, RecordChangePage, RecordChangeQuery,
 };
+use realmlog_core::VerifiedBundle;
 use realmlog_ledger::{SearchRange, StoredEntry};
 use realmlog_protocol::{Action, CircleId, Cursor, Hold, RealmId, Record};
 use utoipa_axum::routes;
@@ -18,6 +19,9 @@ use crate::read_pool::INDEXING_TIMEOUT;
 use crate::reader::{Reader, RealmSource};
 use crate::scan::find_start;
 use crate::views::{RecordState, build_head};
+
+/// One page covers the requested range and its first extension.
+const MAX_SEARCHES: usize = 2;
 
 pub(super) fn list_routes() -> Routes {
     Routes::new().routes(routes!(list_record_changes))
@@ -36,31 +40,8 @@ async fn list_record_changes(
     find_start(Some(after)).and(find_start(Some(through)))?;
     let (bundle, prefix) = (reader.bundle.clone(), prefix.unwrap_or_default());
     let read = move |source: &RealmSource<'_>, query: EventQuery| {
-        let (circles, head) = source.read_state(|state| {
-            Ok((access::select_readable_circles(state, &bundle, Some(circle))?, build_head(state)?))
-        })?;
         let last = query.min_commit.map(|commit_number| Cursor { commit_number, ..through });
-        let range = SearchRange {
-            positions: find_start(query.after)?..find_start(last.max(query.after))?,
-            is_descending: false,
-            max_entries: DEFAULT_PAGE_ITEMS,
-            max_bytes: MAX_PAGE_BYTES,
-            deadline: Instant::now() + INDEXING_TIMEOUT,
-        };
-        let page = source.search_range(&range, &circles, &EventQuery::default())?;
-        let mut changes = Vec::new();
-        for entry in &page.entries {
-            let Some(change) = source.build_record_change(entry)? else { continue };
-            match &change.record {
-                Some(record) if record.body_status == BodyStatus::Unavailable => return Ok(None),
-                Some(record)
-                    if record.key.as_ref().is_some_and(|key| !key.starts_with(&prefix)) => {}
-                _ => changes.push(change),
-            }
-        }
-        source.verify_origins(&bundle, circle, changes.iter_mut().flat_map(|it| &mut it.record));
-        let next = page.entries.last().map(|entry| entry.position).or(query.after);
-        Ok(Some(RecordChangePage { head, changes, next: next.filter(|_| !page.is_complete) }))
+        source.read_record_changes(&bundle, circle, &prefix, query.after, last)
     };
     let (after, min_commit) = (Some(after), Some(through.commit_number));
     reader
@@ -69,6 +50,63 @@ async fn list_record_changes(
 }
 
 impl RealmSource<'_> {
+    /// Returns `None` if a body is in transit. No state can be rebuilt from an erased value that has
+    /// been replaced, so such a value extends the range to the head, which covers its replacement.
+    fn read_record_changes(
+        &self,
+        bundle: &VerifiedBundle,
+        circle: CircleId,
+        prefix: &str,
+        mut after: Option<Cursor>,
+        mut through: Option<Cursor>,
+    ) -> Result<Option<RecordChangePage>> {
+        let read_head = || {
+            self.read_state(|state| {
+                Ok((
+                    access::select_readable_circles(state, bundle, Some(circle))?,
+                    build_head(state)?,
+                ))
+            })
+        };
+        let (circles, head) = read_head()?;
+        let mut page =
+            RecordChangePage { head, changes: Vec::new(), is_extended: false, next: None };
+        for _ in 0..MAX_SEARCHES {
+            let range = SearchRange {
+                positions: find_start(after)?..find_start(through.max(after))?,
+                is_descending: false,
+                max_entries: DEFAULT_PAGE_ITEMS,
+                max_bytes: MAX_PAGE_BYTES,
+                deadline: Instant::now() + INDEXING_TIMEOUT,
+            };
+            let search = self.search_range(&range, &circles, &EventQuery::default())?;
+            let mut has_erased_version = false;
+            for entry in &search.entries {
+                let Some(change) = self.build_record_change(entry)? else { continue };
+                if let Some(record) = &change.record {
+                    if record.body_status == BodyStatus::Unavailable {
+                        return Ok(None);
+                    } else if record.key.as_ref().is_some_and(|key| !key.starts_with(prefix)) {
+                        continue;
+                    }
+                    has_erased_version |= self.is_erased_version(circle, record)?;
+                }
+                page.changes.push(change);
+            }
+            after = search.entries.last().map(|entry| entry.position).or(after);
+            page.next = after.filter(|_| has_erased_version || !search.is_complete);
+            if has_erased_version {
+                (page.head, page.is_extended) = (read_head()?.1, true);
+                through = Some(page.head.get_cursor());
+            }
+            if !(has_erased_version && search.is_complete) {
+                break;
+            }
+        }
+        self.verify_origins(bundle, circle, page.changes.iter_mut().flat_map(|it| &mut it.record));
+        Ok(Some(page))
+    }
+
     fn build_record_change(&self, entry: &StoredEntry) -> Result<Option<RecordChange>> {
         let event = &entry.entry.event;
         Ok(match (&event.action, event.body) {

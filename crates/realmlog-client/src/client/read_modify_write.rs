@@ -116,17 +116,30 @@ impl Transaction {
         checks.chain(writes).chain(self.posts.iter().cloned()).collect()
     }
 
-    /// Returns whether every record that has been read still has its version at the station.
+    /// Returns whether every record that has been read has its version at one current commit.
     async fn has_current_reads(&self) -> Result<bool> {
-        if !self.reads.is_empty() {
-            self.client.get_station_head(self.realm).await?;
+        let Self { client, realm, reads, .. } = self;
+        if reads.is_empty() {
+            return Ok(true);
         }
-        for ((circle, key), (expected, _)) in &self.reads {
-            let record = self.client.get_record(self.realm, *circle, key).await?;
-            if *expected
-                != record.map_or(ExpectedVersion::Absent, |it| ExpectedVersion::Exact(it.version))
-            {
+        let cursor = client.get_station_head(*realm).await?.get_cursor();
+        let mut absent_keys = BTreeMap::<CircleId, Vec<&str>>::new();
+        for ((circle, key), (expected, _)) in reads {
+            let record = client.get_record(*realm, *circle, key).await?;
+            let version = record.map(|it| ExpectedVersion::Exact(it.version));
+            if *expected != version.unwrap_or(ExpectedVersion::Absent) {
                 return Ok(false);
+            } else if version.is_none() && reads.len() > 1 {
+                absent_keys.entry(*circle).or_default().push(key);
+            }
+        }
+        // No version returns, but a record that is absent again can have existed at `cursor`.
+        for (circle, keys) in absent_keys {
+            let changed_keys = client.list_changed_keys(*realm, circle, keys[0], cursor).await?;
+            for key in keys {
+                if changed_keys.contains(&client.hash_record_key(*realm, circle, key).await?) {
+                    return Ok(false);
+                }
             }
         }
         Ok(true)

@@ -21,6 +21,9 @@ pub struct RecordListing<'a> {
     record_count: usize,
     /// The joined page so far, without its records, and the head of the last page.
     summary: Option<(RecordPage, Head)>,
+    last_record: Option<RecordView>,
+    /// Whether the listing has ended before a page of another state.
+    is_truncated: bool,
 }
 
 /// The writes between the first and the last page of a [`RecordListing`].
@@ -40,7 +43,17 @@ impl Client {
         query: &'a RecordListQuery,
         limit: usize,
     ) -> RecordListing<'a> {
-        RecordListing { client: self, realm, circle, query, limit, record_count: 0, summary: None }
+        RecordListing {
+            client: self,
+            realm,
+            circle,
+            query,
+            limit,
+            record_count: 0,
+            summary: None,
+            last_record: None,
+            is_truncated: false,
+        }
     }
 
     /// Returns whether record `key` is absent, and has not been written after `cursor`.
@@ -54,27 +67,47 @@ impl Client {
         if self.get_record(realm, circle, key).await?.is_some() {
             return Ok(false);
         }
-        let commit_number = self.get_min_commit(realm).unwrap_or(0).max(cursor.commit_number);
-        let through = Cursor { commit_number, entry_index: MAX_ENTRIES_PER_COMMIT as u32 - 1 };
-        let prefix = Some(key.to_owned());
-        let query = RecordChangeQuery { prefix, after: cursor, through, min_commit: None };
         let hashed_key = self.hash_record_key(realm, circle, key).await?;
-        Ok(!self.collect_record_changes(realm, circle, query).await?.contains_key(&hashed_key))
+        Ok(!self.list_changed_keys(realm, circle, key, cursor).await?.contains(&hashed_key))
     }
 
-    /// Returns the last write of each key in the range of `query`, which is `None` for a deletion.
+    /// Lists the keys that are deleted, or written under `prefix`, after `cursor` and through the
+    /// newest commit that this client has seen.
+    pub(super) async fn list_changed_keys(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        prefix: &str,
+        cursor: Cursor,
+    ) -> Result<HashSet<RecordKey>> {
+        let commit_number = self.get_min_commit(realm).unwrap_or(0);
+        let through = Cursor { commit_number, entry_index: MAX_ENTRIES_PER_COMMIT as u32 - 1 };
+        if through <= cursor {
+            return Ok(HashSet::default());
+        }
+        let prefix = Some(prefix.to_owned());
+        let query = RecordChangeQuery { prefix, after: cursor, through, min_commit: None };
+        Ok(self.collect_record_changes(realm, circle, query).await?.0.into_keys().collect())
+    }
+
+    /// Returns the last write of each key in the range of `query`, which is `None` for a deletion,
+    /// and the head to which the node has extended that range.
     async fn collect_record_changes(
         &self,
         realm: RealmId,
         circle: CircleId,
         mut query: RecordChangeQuery,
-    ) -> Result<HashMap<RecordKey, Option<RecordView>>> {
+    ) -> Result<(HashMap<RecordKey, Option<RecordView>>, Option<Head>)> {
         let path = format!("/v1/realms/{realm}/circles/{circle}/record-changes");
-        let mut changes = HashMap::default();
+        let (mut changes, mut extended_head) = (HashMap::default(), None);
         loop {
             let page: RecordChangePage = self.get_json(&path, &query).await?;
             changes.extend(page.changes.into_iter().map(|it| (it.hashed_key, it.record)));
-            let Some(next) = page.next else { return Ok(changes) };
+            if page.is_extended {
+                self.observe_head(realm, &page.head);
+                (query.through, extended_head) = (page.head.get_cursor(), Some(page.head));
+            }
+            let Some(next) = page.next else { return Ok((changes, extended_head)) };
             query.after = next;
         }
     }
@@ -86,48 +119,72 @@ impl RecordListing<'_> {
         let Self { client, realm, circle, query, limit, record_count, .. } = *self;
         let after = match &self.summary {
             None => query.after,
+            Some(_) if self.is_truncated => return Ok(None),
             Some((summary, _)) if summary.next.is_some() && record_count < limit => summary.next,
             Some(_) => return Ok(None),
         };
-        let query = RecordListQuery {
+        let page_query = RecordListQuery {
             prefix: query.prefix.clone(),
             after,
             limit: Some((limit - record_count).min(MAX_PAGE_ITEMS)),
             min_commit: query.min_commit.max(client.get_min_commit(realm)),
         };
         let path = format!("/v1/realms/{realm}/circles/{circle}/records");
-        let mut page: RecordPage = client.get_json(&path, &query).await?;
+        let mut page: RecordPage = client.get_json(&path, &page_query).await?;
         client.observe_head(realm, &page.head);
         let (records, last_head) = (std::mem::take(&mut page.records), page.head);
-        if let Some((summary, _)) = &self.summary {
+        if let Some((summary, previous_head)) = &self.summary {
             page.has_transactions |= summary.has_transactions;
             if record_count > 0 {
                 page.head = summary.head;
+                // A token hides its key, so no change can be assigned to either side of it.
+                if query.after.is_some() && page.has_transactions && *previous_head != last_head {
+                    let (changes, _) = self.collect_changes(previous_head, &last_head).await?;
+                    if !changes.is_empty() {
+                        self.is_truncated = true;
+                        return Ok(None);
+                    }
+                }
             }
         }
         self.record_count += records.len();
+        self.last_record = records.last().cloned().or(self.last_record.take());
         self.summary = Some((page, last_head));
         Ok(Some(records))
     }
 
     /// Returns the joined page without its records, and the changes to apply to the pages, so that
     /// they show no transaction in part. Panics unless [`Self::read_page`] has returned a page.
-    pub async fn finish_listing(self) -> Result<(RecordPage, ListingChanges)> {
-        let Self { client, realm, circle, query, summary, .. } = self;
-        let (mut summary, last_head) = summary.expect("`read_page` has returned a page");
-        let is_complete = query.after.is_none() && summary.next.is_none();
-        if !summary.has_transactions || !is_complete || last_head == summary.head {
+    pub async fn finish_listing(mut self) -> Result<(RecordPage, ListingChanges)> {
+        let (mut summary, last_head) =
+            self.summary.take().expect("`read_page` has returned a page");
+        if !summary.has_transactions || self.query.after.is_some() || last_head == summary.head {
             return Ok((summary, ListingChanges::default()));
         }
-        let (after, through) = (summary.head.get_cursor(), last_head.get_cursor());
-        let query =
-            RecordChangeQuery { prefix: query.prefix.clone(), after, through, min_commit: None };
-        let changes = client.collect_record_changes(realm, circle, query).await?;
+        let (changes, extended_head) = self.collect_changes(&summary.head, &last_head).await?;
         let changed_keys = changes.keys().copied().collect();
         let mut records = Vec::from_iter(changes.into_values().flatten());
+        if let Some(last_record) = self.last_record.filter(|_| summary.next.is_some()) {
+            records.retain(|record| get_sort_key(record) <= get_sort_key(&last_record));
+        }
         sort_records(&mut records);
-        summary.head = last_head;
+        summary.head = extended_head.unwrap_or(last_head);
         Ok((summary, ListingChanges { changed_keys, records: records.into() }))
+    }
+
+    async fn collect_changes(
+        &self,
+        first_head: &Head,
+        last_head: &Head,
+    ) -> Result<(HashMap<RecordKey, Option<RecordView>>, Option<Head>)> {
+        let (after, through) = (first_head.get_cursor(), last_head.get_cursor());
+        let query = RecordChangeQuery {
+            prefix: self.query.prefix.clone(),
+            after,
+            through,
+            min_commit: None,
+        };
+        self.client.collect_record_changes(self.realm, self.circle, query).await
     }
 }
 

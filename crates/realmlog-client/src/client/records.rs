@@ -256,7 +256,8 @@ impl Client {
 
     /// Joins pages, in key order, until there are `limit` records or no more match. It ignores
     /// `query.limit`. The result's `head` is that of its first record's page, and later pages can
-    /// reflect later commits. In a realm with transactions, a complete listing reflects only `head`.
+    /// reflect later commits. In a realm with transactions, the result reflects only `head`. A
+    /// concurrent write can then make it exceed `limit`, or end earlier with a `next`.
     pub async fn collect_records(
         &self,
         realm: RealmId,

@@ -193,6 +193,10 @@ pub struct RecordChange {
 pub struct RecordChangePage {
     pub head: Head,
     pub changes: Vec<RecordChange>,
+    /// Whether the range now ends with the commit of `head`, because a later write has replaced a
+    /// value of the range and that value is erased. Pass that end as `through` from now on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_extended: bool,
     /// The `after` value for the next page, or null on the last page.
     #[serde(with = "optional_cursor")]
     #[schema(value_type = Option<String>)]

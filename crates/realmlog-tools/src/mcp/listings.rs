@@ -1,16 +1,15 @@
 //! The tools' pages of circles, records and events. Each ends where its budget does.
 
 use anyhow::Result;
-use realmlog_client::{EventQuery, EventView, RealmList, RecordListQuery, RecordView, StaleReason};
+use realmlog_client::{
+    EventQuery, EventView, RealmList, RecordListQuery, RecordPage, RecordView, StaleReason,
+};
 use realmlog_protocol::{CircleId, Cursor, ErrorCode, RealmId, reject};
 use serde_json::{Value, json};
 
 use super::AgentTools;
 use super::budget::Body;
 use crate::results::list_paths;
-
-/// Records in one request. Their values can be far larger than a result.
-const RECORDS_PER_REQUEST: usize = 16;
 
 pub fn select_content(event: &EventView) -> Body<'_> {
     Body { field: "content", content: event.content.as_ref(), event_id: Some(event.event_id) }
@@ -77,41 +76,40 @@ impl AgentTools {
         Ok(result)
     }
 
+    /// The result is one page of the node, which is of one commit and has about 2 MiB at most.
     pub(super) async fn list_records(
         &self,
         path: &str,
-        mut query: RecordListQuery,
+        query: RecordListQuery,
         mut limit: usize,
     ) -> Result<Value> {
-        let (access, is_first_page) = (self.open_records(path).await?, query.after.is_none());
-        let (mut list, mut cursor, mut views) = (self.budget.start_list(), None, Vec::new());
+        let access = self.open_records(path).await?;
         loop {
-            let record_count = RECORDS_PER_REQUEST.min(limit - list.items.len());
-            let page = self
-                .client
-                .collect_records(access.realm, access.circle, &query, record_count)
-                .await?;
-            let cursor = *cursor.get_or_insert(page.head.get_cursor());
-            let mut extended_list = list.clone();
-            let fits = |view: &&RecordView| extended_list.push_item(view, Some(select_value(view)));
-            let fitting_count = page.records.iter().take_while(fits).count();
-            let is_full = fitting_count < page.records.len();
-            if is_full {
+            let mut listing =
+                self.client.begin_record_listing(access.realm, access.circle, &query, limit);
+            let mut views = Vec::new();
+            while views.is_empty()
+                && let Some(page) = listing.read_page().await?
+            {
+                views = page;
+            }
+            let mut list = self.budget.start_list();
+            let fits = |view: &&RecordView| list.push_item(view, Some(select_value(view)));
+            let fitting_count = views.iter().take_while(fits).count();
+            if fitting_count < views.len() {
                 // Only the node can create a token, so the shorter page is requested again.
-                limit = extended_list.items.len();
-            } else {
-                (list, query.after) = (extended_list, page.next);
-                views.extend(page.records);
+                limit = fitting_count;
+                continue;
             }
-            if (!is_full && query.after.is_none()) || list.items.len() == limit {
-                access.observe_records(&views, query.prefix.as_deref(), cursor)?;
-                if is_first_page && !is_full && query.after.is_none() {
-                    access.observe_complete_listing(query.prefix.as_deref(), cursor)?;
-                }
-                return Ok(
-                    json!({ "records": list.items, "next": query.after, "cursor": cursor.to_string() }),
-                );
+            let (RecordPage { head, next, .. }, _) = listing.finish_listing().await?;
+            let (prefix, cursor) = (query.prefix.as_deref(), head.get_cursor());
+            access.observe_records(&views, prefix, cursor)?;
+            if query.after.is_none() && next.is_none() {
+                access.observe_complete_listing(prefix, cursor)?;
             }
+            return Ok(
+                json!({ "records": list.items, "next": next, "cursor": cursor.to_string() }),
+            );
         }
     }
 

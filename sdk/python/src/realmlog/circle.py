@@ -239,7 +239,10 @@ class Circle:
     async def list_record_page(
         self, prefix: str = "", *, limit: int = 1000, after: str | None = None
     ) -> RecordPage:
-        """Like `list_records`, for the first `limit` records after another page's `next`."""
+        """Like `list_records`, for the first `limit` records after another page's `next`.
+
+        A page is of one commit, so a concurrent write can make it longer or shorter.
+        """
         records, _, token = await fetch_records(self._session, self.id, prefix, limit, after)
         return RecordPage(list(records.values()), token)
 

@@ -80,44 +80,67 @@ async def fetch_records(
     """Join pages until there are `limit` records or no more.
 
     Return the records by hashed key in key order, the cursor at the end of the commit of the first
-    record's page, and the token that continues the listing. In a realm with transactions, a
-    complete listing reflects exactly the commit of that cursor.
+    record's page, and the token that continues the listing. In a realm with transactions, the
+    records reflect exactly the commit of the returned cursor.
     """
     records: dict[str, Record] = {}
-    is_at_start, has_start = True, after is None
+    is_at_start, has_start, cursor, previous_cursor = True, after is None, "", ""
     while True:
         page_limit = min(limit - len(records), MAX_PAGE_ITEMS)
         path = f"/circles/{circle}/records"
         page = await session.fetch_json(path, prefix=prefix, after=after, limit=page_limit)
         session.seen_versions.observe_listing(circle, prefix)
+        page_cursor, has_transactions = compute_cursor(page["head"]), page.get("has_transactions")
         # An empty page repeats its position. A page of records without keys has passed all keys.
         if is_at_start:
-            cursor, is_at_start = compute_cursor(page["head"]), not page["records"]
+            cursor = previous_cursor = page_cursor
+            is_at_start = not page["records"]
+        elif has_transactions and not has_start:
+            # A token hides its key, so no change can be assigned to either side of it.
+            if (await fetch_changes(session, circle, prefix, previous_cursor, page_cursor))[0]:
+                return records, cursor, after
+            previous_cursor = page_cursor
         for view in page["records"]:
-            if view["key"] is not None:
-                records[view["hashed_key"]] = parse_record(view["key"], view)
-                session.seen_versions.observe_read((circle, view["key"]))
-        after, last_cursor = page["next"], compute_cursor(page["head"])
-        if has_start and after is None and page.get("has_transactions") and last_cursor != cursor:
-            query = {"prefix": prefix, "after": cursor, "through": last_cursor}
-            return await apply_changes(session, circle, records, query), last_cursor, None
+            add_record(session, circle, records, view)
+        after = page["next"]
         if after is None or len(records) >= limit:
-            return records, cursor, after
+            break
+    if not (has_transactions and has_start) or page_cursor == cursor:
+        return records, cursor, after
+    last_key = None if after is None else next(reversed(records.values())).key
+    changes, cursor = await fetch_changes(session, circle, prefix, cursor, page_cursor)
+    for hashed_key, view in changes.items():
+        records.pop(hashed_key, None)
+        if view and (last_key is None or (view["key"] or "") <= last_key):
+            add_record(session, circle, records, view)
+    return dict(sorted(records.items(), key=lambda item: item[1].key)), cursor, after
 
 
-async def apply_changes(
-    session: RealmSession, circle: str, records: dict[str, Record], query: Fields
-) -> dict[str, Record]:
-    """Return `records` in key order after the writes that `query` selects."""
-    while query["after"] is not None:
-        page = await session.fetch_json(f"/circles/{circle}/record-changes", **query)
-        for change in page["changes"]:
-            records.pop(change["hashed_key"], None)
-            if (view := change["record"]) and view["key"] is not None:
-                records[change["hashed_key"]] = parse_record(view["key"], view)
-                session.seen_versions.observe_read((circle, view["key"]))
-        query["after"] = page["next"]
-    return dict(sorted(records.items(), key=lambda item: item[1].key))
+def add_record(
+    session: RealmSession, circle: str, records: dict[str, Record], view: Fields
+) -> None:
+    if view["key"] is not None:
+        records[view["hashed_key"]] = parse_record(view["key"], view)
+        session.seen_versions.observe_read((circle, view["key"]))
+
+
+async def fetch_changes(
+    session: RealmSession, circle: str, prefix: str, after: str, through: str
+) -> tuple[dict[str, Fields | None], str]:
+    """Return the last write of each hashed key between two cursors, and the end of that range.
+
+    A deletion is `None`, and matches every `prefix`. The node can extend the range.
+    """
+    changes: dict[str, Fields | None] = {}
+    position = None if after == through else after
+    while position is not None:
+        path = f"/circles/{circle}/record-changes"
+        page = await session.fetch_json(path, prefix=prefix, after=position, through=through)
+        changes |= {change["hashed_key"]: change["record"] for change in page["changes"]}
+        if page.get("is_extended"):
+            through = compute_cursor(page["head"])
+        position = page["next"]
+    return changes, through
 
 
 async def follow_records(

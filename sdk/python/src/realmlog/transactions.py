@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, Generic, TypeVar
 
 from .errors import RealmlogError, name_operation
+from .generation import compute_cursor
 from .idempotency import (
     build_idempotency,
     build_upgrade_error,
@@ -23,7 +24,8 @@ from .operations import (
     Put,
     convert_operation,
 )
-from .protocol import ACTION, RECORD_BODY, ZERO_HASH, Fields
+from .protocol import ACTION, MAX_ENTRIES_PER_COMMIT, RECORD_BODY, ZERO_HASH, Fields
+from .records import fetch_changes
 from .session import RealmSession
 from .submission import Draft
 from .types import (
@@ -322,12 +324,24 @@ class Transaction:
         return [*operations, *self._posts]
 
     async def has_current_reads(self) -> bool:
-        """Return whether every record that has been read still has its version at the station."""
-        if self._reads:
-            await self._committer.session.get_station_head()
+        """Return whether every record that has been read has its version at one current commit."""
+        if not self._reads:
+            return True
+        session = self._committer.session
+        cursor = compute_cursor(await session.get_station_head())
+        absent_keys: dict[str, list[str]] = {}
         for (circle_id, key), record in list(self._reads.items()):
             if get_version(await self._circles[circle_id].get_record(key)) != get_version(record):
                 return False
+            if record is None and len(self._reads) > 1:
+                absent_keys.setdefault(circle_id, []).append(key)
+        # No version returns, but a record that is absent again can have existed at `cursor`.
+        through = f"{session.min_commit}.{MAX_ENTRIES_PER_COMMIT - 1}"
+        for circle_id, keys in absent_keys.items():
+            changes, _ = await fetch_changes(session, circle_id, keys[0], cursor, through)
+            for key in keys:
+                if await self._circles[circle_id].hash_record_key(key) in changes:
+                    return False
         return True
 
     def _name_record(self, key: str, circle: "Circle | None") -> tuple[str, str]:

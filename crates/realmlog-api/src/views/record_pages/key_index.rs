@@ -88,6 +88,27 @@ impl KeyIndex {
         }
     }
 
+    /// Returns the last plaintext key before `before` that starts with `prefix`.
+    pub fn find_previous_key(&self, prefix: &str, before: &SortKey) -> NextKey {
+        let end = match before {
+            SortKey::Text(key) if key.starts_with(prefix) => Some(key.to_string()),
+            _ => find_prefix_end(prefix),
+        };
+        if self
+            .end
+            .as_ref()
+            .is_some_and(|covered| end.as_deref().is_none_or(|end| **covered < *end))
+        {
+            return NextKey::Uncovered;
+        }
+        let end = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+        match self.texts.range::<str, _>((Bound::Unbounded, end)).next_back() {
+            Some(key) if key.starts_with(prefix) => NextKey::Key(SortKey::Text(key.clone())),
+            None if *prefix < *self.start => NextKey::Uncovered,
+            _ => NextKey::End,
+        }
+    }
+
     /// Returns the first key after `after` that starts with `prefix` or is unknown.
     pub fn find_next_key(&self, prefix: &str, after: Option<&SortKey>) -> NextKey {
         let mut unknown_start = Bound::Unbounded;
@@ -113,6 +134,14 @@ impl KeyIndex {
         let key = self.unknown_keys.range((unknown_start, Bound::Unbounded)).next();
         key.map_or(NextKey::End, |key| NextKey::Key(SortKey::Unknown(*key)))
     }
+}
+
+/// Returns the least text that follows all texts with `prefix`.
+fn find_prefix_end(prefix: &str) -> Option<String> {
+    let mut end = prefix.trim_end_matches(char::MAX).to_owned();
+    let last = end.pop()?;
+    end.push((last..=char::MAX).nth(1)?);
+    Some(end)
 }
 
 /// Returns the `start` of an index in which a listing of `prefix` can continue after `after`.
@@ -144,6 +173,25 @@ mod tests {
                 NextKey::Uncovered => index = build_index(select_first_text(prefix, listed.last())),
                 NextKey::End => return listed,
             }
+        }
+    }
+
+    #[test]
+    fn previous_key_has_the_prefix_or_is_reported_as_uncovered() {
+        let create_key = |text: &str| SortKey::Text(text.into());
+        let keyless = SortKey::Unknown(RecordKey(Hash::ZERO));
+        let mut index = KeyIndex::new("a", 3 * (KEY_OVERHEAD_BYTES + 2));
+        ["b1", "b2", "c1", "d1"].into_iter().for_each(|text| index.insert_key(create_key(text)));
+        for (prefix, before, expected) in [
+            ("", create_key("c1"), NextKey::Key(create_key("b2"))),
+            ("b", keyless.clone(), NextKey::Key(create_key("b2"))),
+            ("b", create_key("c1"), NextKey::Key(create_key("b2"))),
+            ("c", create_key("c1"), NextKey::End),
+            ("b", create_key("b1"), NextKey::End),
+            ("", create_key("b1"), NextKey::Uncovered),
+            ("d", keyless, NextKey::Uncovered),
+        ] {
+            assert_eq!(index.find_previous_key(prefix, &before), expected, "{prefix:?} {before:?}");
         }
     }
 

@@ -15,7 +15,7 @@ use realmlog_protocol::{CircleId, CircleSecret, EventId, RecordKey, require};
 
 use self::indexer::{IndexStatus, Indexer, MAX_KEY_BYTES};
 use self::key_index::{KeyIndex, NextKey, SortKey, select_first_text};
-use self::token::PageStart;
+use self::token::{PageStart, reject_erased_token};
 use crate::error::{ApiError, Result};
 use crate::extract::MAX_PAGE_BYTES;
 use crate::read_pool::INDEXING_TIMEOUT;
@@ -158,6 +158,11 @@ impl RealmSource<'_> {
                 };
                 RecordState::read(state, request.circle, hashed_key)
             };
+            if let Some(start) = start
+                && !check_erased_start(&mut indexer.keys, &request.prefix, start, find_record)?
+            {
+                return Ok(Attempt::Incomplete);
+            }
             Ok(select_records(&mut indexer.keys, request, start, head, find_record))
         })
     }
@@ -194,13 +199,38 @@ impl RealmSource<'_> {
             last_put = Some((entry, view.key.is_some()));
             views.push(view);
         }
-        let create_token = |(put, has_key)| self.create_token(&put, has_key, successor.as_deref());
+        let create_token = |(put, has_key)| {
+            self.create_token(&put, has_key, successor.as_deref(), head.commit_number)
+        };
         let next = last_put.filter(|_| has_more).map(create_token).transpose()?;
         let has_transactions = self.read_state(|state| {
             Ok(state.get_settings().is_some_and(|settings| settings.rules_version > 1))
         })?;
         Ok(is_valid.then_some(RecordPage { head, records: views, next, has_transactions }))
     }
+}
+
+/// Fails if a record may lie between the previous page's erased last key and `start`. None does if
+/// the record before `start` is unchanged since that page. Returns `false` if it has to be called again.
+fn check_erased_start(
+    keys: &mut KeyIndex,
+    prefix: &str,
+    start: &PageStart,
+    find_record: impl Fn(&SortKey) -> Option<RecordState>,
+) -> Result<bool> {
+    let Some(previous_commit) = start.previous_commit else { return Ok(true) };
+    for _ in 0..MAX_LOOKUPS {
+        match keys.find_previous_key(prefix, &start.key) {
+            NextKey::End => return Ok(true),
+            NextKey::Uncovered => return Err(reject_erased_token()),
+            NextKey::Key(key) => match find_record(&key) {
+                None => keys.remove_key(&key),
+                Some(it) if it.get_position().commit_number <= previous_commit => return Ok(true),
+                Some(_) => return Err(reject_erased_token()),
+            },
+        }
+    }
+    Ok(false)
 }
 
 /// Looks up the keys from `start`, and removes those of deleted records from the index.
@@ -213,7 +243,8 @@ fn select_records(
 ) -> Attempt {
     let (mut records, mut byte_count) = (Vec::<(SortKey, _)>::new(), 0);
     let (after, mut successor) = (start.map(|start| &start.key), None);
-    let mut included_key = start.filter(|start| start.is_included).map(|start| start.key.clone());
+    let mut included_key =
+        start.filter(|start| start.previous_commit.is_some()).map(|start| start.key.clone());
     included_key
         .take_if(|key| matches!(key, SortKey::Text(text) if !text.starts_with(&request.prefix)));
     for _ in 0..MAX_LOOKUPS {

@@ -1,7 +1,8 @@
 //! The `next` value of a page of records. It names puts and not keys, which can be too long for a URL.
 //!
 //! A put's key is in its body, which can be erased between two pages. So a token names the page's
-//! last record and also the one after it.
+//! last record and also the one after it, and the page's commit, which tells whether a record can have
+//! been created between the two since.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::StoredEntry;
@@ -16,6 +17,8 @@ use crate::views::RecordState;
 
 /// Tells a [`PageToken`] from the id of a put, which earlier releases issue.
 const MARKER: [u8; 7] = [0; 7];
+/// Leaves the 50 bits of any valid commit token.
+const VERSION_BITS: u32 = 46;
 
 /// Its encoding has the size of an event id.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -25,9 +28,24 @@ struct PageToken {
     last_version: u64,
     /// After lost history, another event can have that version.
     last_id_prefix: [u8; 4],
-    /// The version of the record after the last one, or 0.
-    successor_version: u64,
-    successor_key_prefix: [u8; 4],
+    /// The token of the page's commit, above [`VERSION_BITS`] with the version of the record after the
+    /// last one, or 0. Earlier releases read a version and a check value here, and reject these.
+    packed_fields: [u8; 12],
+}
+
+impl PageToken {
+    fn pack_fields(commit_token: u64, successor_version: u64) -> [u8; 12] {
+        let version = Some(successor_version).filter(|version| version >> VERSION_BITS == 0);
+        let fields = u128::from(commit_token) << VERSION_BITS | u128::from(version.unwrap_or(0));
+        let [bytes @ .., _, _, _, _] = fields.to_le_bytes();
+        bytes
+    }
+
+    /// The inverse of [`Self::pack_fields`].
+    fn unpack_fields(&self) -> (u64, u64) {
+        let fields = self.packed_fields.iter().rfold(0, |high, byte| high << 8 | u128::from(*byte));
+        ((fields >> VERSION_BITS) as u64, fields as u64 % (1 << VERSION_BITS))
+    }
 }
 
 /// Where a page ends. The records without a key come last.
@@ -41,8 +59,17 @@ enum Boundary {
 /// Where a listing continues.
 pub(super) struct PageStart {
     pub key: SortKey,
-    /// Whether the record of `key` is still to be listed.
-    pub is_included: bool,
+    /// Set if the previous page's last key is erased. `key` is then the one that followed it at this
+    /// commit, and is still to be listed.
+    pub previous_commit: Option<u64>,
+}
+
+pub(super) fn reject_erased_token() -> ApiError {
+    reject!(
+        InvalidCursor,
+        "the key of `after` has been erased since; list the records from the start"
+    )
+    .into()
 }
 
 fn get_prefix(hash: Hash) -> [u8; 4] {
@@ -59,14 +86,17 @@ fn find_put_key(entry: &StoredEntry, circle: CircleId) -> Option<RecordKey> {
 
 impl RealmSource<'_> {
     /// `successor` is the record after that of `last_put`, which was listed with its key if `has_key`.
+    /// `commit_number` is that of the page.
     pub(super) fn create_token(
         &self,
         last_put: &StoredEntry,
         has_key: bool,
         successor: Option<&(SortKey, RecordState)>,
+        commit_number: u64,
     ) -> Result<EventId> {
-        let (successor_key, successor_version) = successor
-            .map_or((RecordKey::ZERO, 0), |(_, state)| (state.hashed_key, state.record.version));
+        let successor_version = successor.map_or(0, |(_, state)| state.record.version);
+        let commit_token =
+            self.api.station.get_generation(&self.realm).encode_commit(commit_number);
         let bytes = encode(&PageToken {
             marker: MARKER,
             boundary: match successor {
@@ -76,8 +106,7 @@ impl RealmSource<'_> {
             },
             last_version: last_put.position.to_record_version(),
             last_id_prefix: get_prefix(last_put.event_id.0),
-            successor_version,
-            successor_key_prefix: get_prefix(successor_key.0),
+            packed_fields: PageToken::pack_fields(commit_token, successor_version),
         });
         Ok(decode(&bytes)?)
     }
@@ -108,27 +137,30 @@ impl RealmSource<'_> {
         })?;
         let boundary = token.as_ref().map_or(Boundary::BetweenKeys, |token| token.boundary);
         if boundary == Boundary::AfterKeylessRecord {
-            return Ok(PageStart { key: SortKey::Unknown(hashed_key), is_included: false });
+            return Ok(PageStart { key: SortKey::Unknown(hashed_key), previous_commit: None });
         }
         if let Some(key) = self.recover_key(circle, &put)? {
-            return Ok(PageStart { key, is_included: false });
+            return Ok(PageStart { key, previous_commit: None });
         }
-        if boundary == Boundary::AfterLastKey {
-            return Ok(PageStart { key: SortKey::Unknown(RecordKey::ZERO), is_included: true });
-        }
-        if let Some(token) = token
-            && let Some(successor) = self.read_version(token.successor_version)?
-            && find_put_key(&successor, circle).map(|key| get_prefix(key.0))
-                == Some(token.successor_key_prefix)
-            && let Some(key) = self.recover_key(circle, &successor)?
-        {
-            return Ok(PageStart { key, is_included: true });
-        }
-        Err(reject!(
-            InvalidCursor,
-            "`after` is {after}, whose key has been erased since; list the records from the start"
-        )
-        .into())
+        let (commit_token, successor_version) =
+            token.ok_or_else(reject_erased_token)?.unpack_fields();
+        // After lost history, other records can have the versions through that commit.
+        let commit_number =
+            self.api.station.get_generation(&self.realm).decode_commit(commit_token)?;
+        let key = match boundary {
+            _ if commit_number >= self.ledger.get_commit_count(&self.realm) => None,
+            Boundary::AfterLastKey => Some(SortKey::Unknown(RecordKey::ZERO)),
+            _ => match self.read_version(successor_version)? {
+                Some(put) if find_put_key(&put, circle).is_some() => {
+                    self.recover_key(circle, &put)?
+                }
+                _ => None,
+            },
+        };
+        Ok(PageStart {
+            key: key.ok_or_else(reject_erased_token)?,
+            previous_commit: Some(commit_number),
+        })
     }
 
     fn read_version(&self, version: u64) -> Result<Option<StoredEntry>> {
