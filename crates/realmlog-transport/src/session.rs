@@ -400,7 +400,7 @@ impl Session {
             _ if state.has_prompt_frame => SegmentContent::PromptFrames,
             _ => SegmentContent::LazyFrames,
         };
-        if content == SegmentContent::LazyFrames && self.protocol_version() >= ProtocolVersion::V3 {
+        if content == SegmentContent::LazyFrames && self.protocol_version() >= ProtocolVersion::V4 {
             state.encoder.drain_passive_chunks(output, byte_limit);
         } else {
             state.encoder.drain_chunks(output, byte_limit);

@@ -32,17 +32,22 @@ pub(crate) use crate::tls_stream::TlsStream;
 pub enum ProtocolVersion {
     /// `realmlog/2`: the peer runs release 0.3.0.
     V2,
-    /// `realmlog/3`.
+    /// `realmlog/3`: the peer runs commit 6391ee76.
     V3,
+    /// `realmlog/4`.
+    V4,
 }
 
 impl ProtocolVersion {
-    pub(crate) const LATEST: Self = Self::V3;
+    pub(crate) const LATEST: Self = Self::V4;
 }
 
 /// In the order of preference.
-const ALPN_PROTOCOLS: [(ProtocolVersion, &[u8]); 2] =
-    [(ProtocolVersion::V3, b"realmlog/3"), (ProtocolVersion::V2, b"realmlog/2")];
+const ALPN_PROTOCOLS: [(ProtocolVersion, &[u8]); 3] = [
+    (ProtocolVersion::V4, b"realmlog/4"),
+    (ProtocolVersion::V3, b"realmlog/3"),
+    (ProtocolVersion::V2, b"realmlog/2"),
+];
 
 /// A node's TLS key. It is generated at start and never stored.
 pub(crate) struct TlsEndpoint {
@@ -111,7 +116,7 @@ async fn run_handshake(socket: TcpStream, tls: TlsSession) -> io::Result<TlsStre
 pub(crate) fn get_protocol_version(stream: &TlsStream) -> io::Result<ProtocolVersion> {
     let selected_name = stream.tls.get_state().alpn_protocol();
     let protocol = ALPN_PROTOCOLS.iter().find(|(_, name)| Some(*name) == selected_name);
-    let error = || io::Error::other("the peer named no ALPN protocol; expected realmlog/3");
+    let error = || io::Error::other("the peer named no ALPN protocol; expected realmlog/4");
     protocol.map(|(version, _)| *version).ok_or_else(error)
 }
 

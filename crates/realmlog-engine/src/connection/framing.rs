@@ -24,7 +24,7 @@ const MAX_CHUNK_BYTES: usize = (1 << 14) - 1;
 /// Chunk headers without content: a sign of life, and a request for one.
 const KEEPALIVE_HEADER: u16 = 0xC000;
 const PING_HEADER: u16 = 0xC001;
-/// Marks the next chunk as passive: its sender waits for no keepalive. Release 0.3.0 refuses it.
+/// Marks the next chunk as passive: its sender waits for no keepalive. Only `realmlog/4` has it.
 const PASSIVE_HEADER: u16 = 0xC002;
 /// This many passive bytes need a keepalive too, because on a slow link they delay other chunks.
 const MAX_PASSIVE_BYTES: usize = 8 << 10;

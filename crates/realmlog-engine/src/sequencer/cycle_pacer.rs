@@ -14,6 +14,8 @@ const MIN_SATURATED_CYCLE_BYTES: usize = 256 << 10;
 const TARGET_APPLY_DURATION: Duration = Duration::from_millis(7);
 /// Cycles that hold only urgent requests may exceed the limit on content by this many.
 const URGENT_CYCLE_COUNT: usize = 2;
+/// Content that has had no cycle for this long joins the next urgent one.
+const MAX_CONTENT_PAUSE: Duration = Duration::from_millis(100);
 /// After this long without a new cycle, the running ones count as stalled, as by a slow fsync.
 const STALL_DURATION: Duration = Duration::from_millis(25);
 const MAX_STALLED_CYCLES: usize = 64;
@@ -54,12 +56,19 @@ pub(super) struct CyclePacer {
     max_content_cycles: usize,
     cycle_bytes: usize,
     last_start_time: Instant,
+    /// When a cycle last took content, or none was waiting.
+    last_content_time: Instant,
 }
 
 impl CyclePacer {
     pub fn new(worker_count: usize, now: Instant) -> Self {
         let max_content_cycles = (3 * worker_count - 2).min(8);
-        Self { max_content_cycles, cycle_bytes: MIN_CYCLE_BYTES, last_start_time: now }
+        Self {
+            max_content_cycles,
+            cycle_bytes: MIN_CYCLE_BYTES,
+            last_start_time: now,
+            last_content_time: now,
+        }
     }
 
     /// Returns the size of a full cycle.
@@ -103,9 +112,13 @@ impl CyclePacer {
             running.shared_count < max_count
                 || stall_time.is_some_and(|time| may_exceed_limit || now >= time)
         };
-        let has_content = content_bytes > 0 && may_start(self.max_content_cycles);
         let has_urgent =
             lanes.has_urgent_request() && may_start(self.max_content_cycles + URGENT_CYCLE_COUNT);
+        let is_starved = has_urgent && now >= self.last_content_time + MAX_CONTENT_PAUSE;
+        let has_content = content_bytes > 0 && (is_starved || may_start(self.max_content_cycles));
+        if content_bytes == 0 {
+            self.last_content_time = now;
+        }
         if !has_content && !has_urgent {
             return Decision::Wait(stall_time.map_or(Wait::Input, Wait::Until));
         }
@@ -120,6 +133,9 @@ impl CyclePacer {
             }
         }
         self.last_start_time = now;
+        if has_content {
+            self.last_content_time = now;
+        }
         let batch = lanes.take_batch(self.cycle_bytes, has_content, now);
         Decision::Start { batch, is_isolated: false }
     }

@@ -134,10 +134,12 @@ impl Lanes {
     }
 
     /// Takes up to `max_bytes` of requests, or a single larger one. The direct events can add as
-    /// much again.
+    /// much again. Urgent requests leave half of `max_bytes` to content.
     pub fn take_batch(&mut self, max_bytes: usize, includes_content: bool, now: Instant) -> Batch {
         let mut batch = Batch::default();
-        self.urgent.pop_batch(max_bytes, &mut batch.byte_count, &mut batch.requests);
+        let has_content = includes_content && self.get_content_bytes() > 0;
+        let urgent_bytes = if has_content { max_bytes / 2 } else { max_bytes };
+        self.urgent.pop_batch(urgent_bytes, &mut batch.byte_count, &mut batch.requests);
         if !includes_content {
             return batch;
         }

@@ -322,11 +322,12 @@ mod tests {
     async fn keepalive_follows_only_an_unanswered_frame_whose_sender_may_await_it() {
         let (prompt, lazy) = (Duration::ZERO, UNTIL_NEXT_TICK);
         for (version, delays, reply_delay, expects_keepalive) in [
-            (ProtocolVersion::V3, &[prompt][..], None, true),
-            (ProtocolVersion::V3, &[lazy], None, false),
-            (ProtocolVersion::V3, &[lazy, prompt], None, true),
-            (ProtocolVersion::V3, &[prompt, lazy], None, true),
-            (ProtocolVersion::V3, &[prompt], Some(lazy), false),
+            (ProtocolVersion::V4, &[prompt][..], None, true),
+            (ProtocolVersion::V4, &[lazy], None, false),
+            (ProtocolVersion::V4, &[lazy, prompt], None, true),
+            (ProtocolVersion::V4, &[prompt, lazy], None, true),
+            (ProtocolVersion::V4, &[prompt], Some(lazy), false),
+            (ProtocolVersion::V3, &[lazy], None, true),
             (ProtocolVersion::V2, &[lazy], None, true),
         ] {
             let [sender, receiver] = [version; 2].map(create_paced_session);

@@ -51,7 +51,7 @@ async fn release_before_0_3_0_is_refused_until_it_is_upgraded() {
         let upgraded = network.recreate(&old);
         start_nodes(&network, std::slice::from_ref(&upgraded));
         let session = connect_stable(&current, get_link(&current, &upgraded)).await;
-        assert_eq!(session.protocol_version(), ProtocolVersion::V3);
+        assert_eq!(session.protocol_version(), ProtocolVersion::V4);
         assert!(!current.needs_upgrade(old.local_node()));
     }
 }

@@ -181,6 +181,19 @@ fn an_urgent_request_passes_full_cycles() {
 }
 
 #[test]
+fn content_that_has_waited_joins_an_urgent_cycle() {
+    let mut harness = Harness::new(TickState::Unpaced);
+    (0..4).for_each(|reply| harness.submit_post(reply, 1 << 20));
+    harness.end_barriers(0);
+    harness.submit_peer_post(4);
+    harness.advance_time(100 * MILLISECOND);
+    assert_eq!(harness.drafts.len(), 4);
+    let event = harness.sign_event(EventAction::MemberLeave);
+    harness.submit_entries(5, &[event]);
+    assert_eq!(harness.finish_proposals(), [1, 1, 1, 1, 2]);
+}
+
+#[test]
 fn a_batch_stays_undecided_until_its_last_event_is_answered() {
     let mut harness = Harness::new(TickState::Unpaced);
     let events =
