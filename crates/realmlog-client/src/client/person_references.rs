@@ -1,8 +1,10 @@
 //! Resolves what a user has typed to a person.
 
-use realmlog_protocol::{GrantKind, Identity, OrganizationId, PersonId};
+use std::collections::BTreeSet;
 
-use crate::{Client, ClientError, GrantQuery, GrantView, Result, select_by_name};
+use realmlog_protocol::{ErrorCode, GrantKind, Identity, OrganizationId, PersonId};
+
+use crate::{AddressStatus, Client, ClientError, GrantQuery, GrantView, Result, select_by_name};
 
 impl Client {
     /// Resolves `PERSON@ORGANIZATION`, or `PERSON` in this client's organization. A person of
@@ -27,17 +29,17 @@ impl Client {
             false => self.resolve_label(reference, person, organization).await,
         };
         if person == reference {
-            return by_prefix;
+            return self.refuse_former_name(reference, by_prefix?, &views).await;
         }
         // A revoked person is not listed, and their address must not then select someone else.
-        let suffix = &reference[person.len()..];
-        let is_email_domain = organization == own_organization
+        let suffix = reference[person.len()..].to_lowercase();
+        let has_suffix = |name: &String| name.to_lowercase().ends_with(&suffix);
+        let may_be_address = organization == own_organization
             && !person.contains('@')
-            && views
-                .iter()
-                .any(|view| view.name.as_ref().is_some_and(|name| name.ends_with(suffix)));
-        match (by_prefix, select_person(reference, &views)) {
-            (Ok(identity), Err(ClientError::NotFound(_))) if is_email_domain => {
+            && (views.iter().any(|view| view.name.as_ref().is_some_and(has_suffix))
+                || self.find_address_status(reference).await?.person.is_some());
+        let identity = match (by_prefix, select_person(reference, &views)) {
+            (Ok(identity), Err(ClientError::NotFound(_))) if may_be_address => {
                 Err(ClientError::InvalidInput(format!(
                     "person {reference:?} is ambiguous, because it can be an email address; for the person {person:?}, use {identity}"
                 )))
@@ -49,7 +51,42 @@ impl Client {
                 "person {reference:?} is ambiguous; use one of these ids: {first}, {second}"
             ))),
             (first, second) => first.and(second),
+        };
+        self.refuse_former_name(reference, identity?, &views).await
+    }
+
+    /// Returns an empty status unless this client is an administrator's, and the station keeps one.
+    async fn find_address_status(&self, address: &str) -> Result<AddressStatus> {
+        if self.credential().grant().kind != GrantKind::Administrator {
+            return Ok(AddressStatus::default());
         }
+        match self.list_address_statuses(&[address.to_owned()]).await {
+            Err(error)
+                if matches!(error.code(), ErrorCode::UpgradeRequired | ErrorCode::NotFound) =>
+            {
+                Ok(AddressStatus::default())
+            }
+            result => Ok(result?.pop().unwrap_or_default()),
+        }
+    }
+
+    /// Returns `identity`, unless `reference` is one of several names of theirs and a person of that
+    /// name has been revoked. It can then be an address that they have handed on.
+    async fn refuse_former_name(
+        &self,
+        reference: &str,
+        identity: Identity,
+        views: &[GrantView],
+    ) -> Result<Identity> {
+        let views =
+            views.iter().filter(|it| it.grant.get_identity() == identity && it.name.is_some());
+        let matches = BTreeSet::from_iter(views.map(|view| has_name(view, reference)));
+        if matches.len() > 1 && self.find_address_status(reference).await?.is_revoked {
+            return Err(ClientError::InvalidInput(format!(
+                "person {reference:?} is ambiguous, because a person of that name has been revoked; for the person who also has another name, use {identity}"
+            )));
+        }
+        Ok(identity)
     }
 
     /// Like [`Self::resolve_person`], for a person who is to get a role. An id without
@@ -98,16 +135,16 @@ impl Client {
     }
 }
 
+/// An email address matches in any letter case.
+fn has_name(view: &GrantView, reference: &str) -> bool {
+    view.name.as_deref().is_some_and(|name| match reference.contains('@') {
+        true => name.to_lowercase() == reference.to_lowercase(),
+        false => name == reference,
+    })
+}
+
 fn select_person(reference: &str, views: &[GrantView]) -> Result<Identity> {
-    let select = |reference: &str| {
-        select_by_name("person", reference, views, |view| (view.grant.person, view.name.as_deref()))
-            .map(|view| view.grant.get_identity())
-    };
-    match select(reference) {
-        // An import converts each address to lower case.
-        Err(ClientError::NotFound(_)) if reference.contains('@') => {
-            select(&reference.to_lowercase())
-        }
-        result => result,
-    }
+    let items = views.iter().map(|view| (view, has_name(view, reference).then_some(reference)));
+    select_by_name("person", reference, items, |(view, name)| (view.grant.person, *name))
+        .map(|(view, _)| view.grant.get_identity())
 }

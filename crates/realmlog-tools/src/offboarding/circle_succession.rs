@@ -1,7 +1,7 @@
 //! Keeps an offboarding from leaving a circle whose members nobody can manage.
 
-use realmlog_client::{Client, ClientError, MemberView, Result};
-use realmlog_protocol::{Action, ErrorCode, Identity, RealmId, Role, reject};
+use realmlog_client::{Client, ClientError, EventQuery, MemberView, Result};
+use realmlog_protocol::{Action, Cursor, ErrorCode, Identity, Permission, RealmId, Role, reject};
 
 use super::is_temporary_grant;
 
@@ -19,6 +19,7 @@ pub async fn hand_over_circles(
         if view.parent.is_none() {
             if view.role == Role::Owner {
                 let members = person.list_members(realm, view.id).await?.members;
+                undo_interrupted_appointments(person, realm, &members).await?;
                 if !has_other_key_holder(person, &members, Role::Owner).await? {
                     match new_owner {
                         Some(member) => appoint_owner(person, realm, member).await?,
@@ -77,12 +78,58 @@ async fn appoint_owner(person: &Client, realm: RealmId, member: Identity) -> Res
     // The offboarding of `member` may have left the realm before that commit.
     let result = require_owner_key(person, member).await;
     if !was_member && result.as_ref().is_err_and(|error| error.code() == ErrorCode::LastOwner) {
-        match person.send(realm, circle, Action::MemberRemove { member }, "").await {
-            Err(error) if error.code() != ErrorCode::UnknownMember => return Err(error),
-            _ => {}
-        }
+        remove_member(person, realm, member).await?;
     }
     result
+}
+
+async fn remove_member(person: &Client, realm: RealmId, member: Identity) -> Result<()> {
+    match person.send(realm, realm.get_root_circle(), Action::MemberRemove { member }, "").await {
+        Err(error) if error.code() == ErrorCode::UnknownMember => Ok(()),
+        result => result.map(drop),
+    }
+}
+
+/// Removes each owner without a key whom an earlier offboarding of `person` has added, as
+/// [`appoint_owner`] would have done.
+async fn undo_interrupted_appointments(
+    person: &Client,
+    realm: RealmId,
+    members: &[MemberView],
+) -> Result<()> {
+    let own_identity = person.credential().identity();
+    for view in members.iter().filter(|view| view.role == Role::Owner) {
+        let member = view.member.get_identity();
+        if member != own_identity
+            && !has_key(person, member).await?
+            && is_added_by_offboarding(person, realm, view).await?
+        {
+            remove_member(person, realm, member).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn is_added_by_offboarding(
+    person: &Client,
+    realm: RealmId,
+    view: &MemberView,
+) -> Result<bool> {
+    let first_version = Cursor { commit_number: view.since, entry_index: 0 }.to_record_version();
+    let query = EventQuery {
+        circle: Some(realm.get_root_circle()),
+        author: Some(person.credential().identity()),
+        action: Some(Permission::MemberAdd),
+        after: first_version.checked_sub(1).map(Cursor::from_record_version),
+        limit: Some(1),
+        ..EventQuery::default()
+    };
+    let action = Action::MemberAdd { member: view.member.get_identity(), role: Role::Owner };
+    let mut events = person.list_events(realm, &query).await?.events.into_iter();
+    let event = events.find(|it| it.cursor.commit_number == view.since && it.action == action);
+    let Some(event) = event else { return Ok(false) };
+    let chain = person.get_event(realm, event.event_id).await?.chain;
+    Ok(chain.last().is_some_and(|view| is_temporary_grant(&view.grant)))
 }
 
 async fn require_owner_key(person: &Client, new_owner: Identity) -> Result<()> {
