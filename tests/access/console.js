@@ -42,16 +42,25 @@ describe("console", { skip: !executablePath }, () => {
   });
 
   async function signIn(url, subject, viewport = { width: 1400, height: 900 }) {
-    const page = await (await browser.newContext({ viewport })).newPage();
+    const page = await openPage(await browser.newContext({ viewport }), url);
+    await submitSignIn(page, subject);
+    return page;
+  }
+
+  async function openPage(context, url) {
+    const page = await context.newPage();
     page.setDefaultTimeout(TIMEOUT_MS);
     page.on("pageerror", (error) => pageErrors.push(error.stack));
     page.on("dialog", (dialog) => dialog.accept());
     await page.goto(url);
+    return page;
+  }
+
+  async function submitSignIn(page, subject) {
     await page.getByText("Sign in with your organization").click();
     await page.fill("[name=subject]", subject);
     await page.getByText("Continue").click();
     await waitForText(page, "#identity", `${subject}@example.org`);
-    return page;
   }
 
   const waitForText = (page, selector, text) =>
@@ -155,6 +164,66 @@ describe("console", { skip: !executablePath }, () => {
     });
     assert.match(response.text, /grant_revoked/);
     await runAs("kept.json", "post", "lena/tasks", "after the sign-out");
+    await page.close();
+  });
+
+  test("a sign-out leaves no tab's key live, and a tab never uses another session's cookie", async () => {
+    const context = await browser.newContext();
+    const [first, second] = [await openPage(context, devUrl), await openPage(context, devUrl)];
+    await second.getByText("Sign in with your organization").waitFor();
+    const forgetProviderSession = () => context.clearCookies({ name: /^_session/ });
+    const getOwnKey = (page) =>
+      page.evaluate(async () => (await import("./session.js")).getSigner().grant.subject_key);
+    const isKeyLive = async (key) =>
+      JSON.stringify(await runAs("admin@alpha", "grant", "list")).includes(key);
+    await submitSignIn(first, "rhea");
+    const keys = [await getOwnKey(first)];
+    assert.equal(await isKeyLive(keys[0]), true);
+    // A tab in the background does not refresh.
+    const setHidden = (value) =>
+      Object.defineProperty(document, "hidden", { value, configurable: true });
+    await first.evaluate(setHidden, true);
+    await forgetProviderSession();
+    await submitSignIn(second, "rhea");
+    keys.push(await getOwnKey(second));
+    await pressButton(second, "Sign out");
+    await second.getByText("Sign in with your organization").waitFor();
+    assert.deepEqual(await Promise.all(keys.map(isKeyLive)), [false, false]);
+
+    await forgetProviderSession();
+    await submitSignIn(second, "saul");
+    const signOut = async () =>
+      (await import("./session.js")).endSession().catch((error) => error.code);
+    assert.equal(await first.evaluate(signOut), "invalid_token");
+    assert.equal(await isKeyLive(await getOwnKey(second)), true);
+    await first.evaluate(setHidden, false);
+    await waitForText(first, "#error", "Your session has ended");
+    await context.close();
+  });
+
+  test("the write box names every action that it grants", async () => {
+    const member = await createMember(devUrl, "wim");
+    const page = await signIn(devUrl, "wim");
+    await pressButton(page, "tasks");
+    await pressButton(page, "New agent");
+    const readLabel = (page) => page.locator("label:has([name=can_write])").textContent();
+    const labels = [await readLabel(page)];
+    await page.fill("#agent-form [name=name]", "writer");
+    const [download] = await Promise.all([
+      page.waitForEvent("download"),
+      pressButton(page, "Issue and download"),
+    ]);
+    await download.saveAs(join(directory, "writer.json"));
+    await page.goto(buildAuthorization(devUrl, await registerClient(devUrl)).page);
+    labels.push(await readLabel(page));
+    const { grant } = (await runAs("writer.json", "whoami")).chain.at(-1);
+    assert.equal(grant.person, member.person);
+    const actions = JSON.stringify(grant.scope.actions).match(/\w+\.\w+/g);
+    assert.ok(actions.includes("message.redact"));
+    for (const action of actions) {
+      const [noun, verb] = action.replace("put", "write").split(".");
+      for (const label of labels) assert.match(label, new RegExp(`${verb}.*${noun}`), action);
+    }
     await page.close();
   });
 

@@ -207,15 +207,17 @@ describe("remote MCP", () => {
         client_id: first.clientId,
         refresh_token,
       });
-    const third = await refresh(await refresh(first));
-    assert.equal((await callTool(devUrl, third.access_token, "list")).status, 200);
+    // The last 16 tokens work again for 60 s.
+    let latest = first;
+    for (let count = 0; count < 17; count++) latest = await refresh(latest);
+    assert.equal((await callTool(devUrl, latest.access_token, "list")).status, 200);
     assert.deepEqual(
-      [(await refresh(first)).error, (await refresh(third)).error],
+      [(await refresh(first)).error, (await refresh(latest)).error],
       ["invalid_grant", "invalid_grant"],
     );
     const { access_token: token } = await connectAgent(devUrl, member);
     await postForm(`${scimUrl}/revoke`, { token });
-    for (const ended of [token, third.access_token])
+    for (const ended of [token, latest.access_token])
       assert.equal((await callTool(devUrl, ended, "list")).status, 401);
   });
 

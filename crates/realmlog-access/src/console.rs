@@ -12,7 +12,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use realmlog_client::{GrantQuery, GrantRequest};
+use realmlog_client::GrantRequest;
 use realmlog_protocol::{CircleId, GrantId, PublicKey, RealmId};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -64,6 +64,8 @@ async fn describe_session(server: State, headers: HeaderMap) -> Result<Json<Valu
 
 #[derive(Deserialize)]
 struct KeyRequest {
+    /// The session whose key the browser discards.
+    replaced_session_id: Option<String>,
     public_key: PublicKey,
 }
 
@@ -74,6 +76,10 @@ async fn grant_key(
 ) -> Result<Json<Value>> {
     let person = server.authenticate_person(&headers).await?;
     let bundle = server.grant_session_key(&person, request.public_key).await?;
+    // Two tabs that sign in at once do not send each other's cookie.
+    if let Some(id) = request.replaced_session_id {
+        server.revoke_session(&id, Some(person.account.person)).await?;
+    }
     Ok(Json(json!({ "bundle": encode_bundle(&bundle) })))
 }
 
@@ -132,10 +138,7 @@ async fn revoke_grant(
     Json(request): Json<Revocation>,
 ) -> Result<Json<Value>> {
     let person = server.authenticate_person(&headers).await?;
-    let views = person
-        .host
-        .list_grants(GrantQuery { person: Some(person.account.person), ..Default::default() })
-        .await?;
+    let views = server.list_live_grants(person.account.person).await?;
     let hosting_key = person.host.credential().key().public_key();
     if !views.iter().any(|view| {
         view.id == request.grant
@@ -175,7 +178,7 @@ async fn forward_request(
             "the console has no such route",
         ));
     }
-    let account_id = server.verify_session_cookie(&headers)?.account_id;
+    let account_id = server.verify_session_cookie(&headers)?.sign_in.account_id;
     let (body, _reservation) = server.upload_budget.read_body(account_id, body).await?;
     let (endpoints, first_index) =
         (&server.config.endpoints, server.node_index.load(Ordering::Relaxed));

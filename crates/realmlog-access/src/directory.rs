@@ -56,6 +56,16 @@ pub async fn issue_grant(issuer: &Client, request: GrantRequest) -> Result<Evide
     Ok(issuer.issue_grants(vec![request]).await?.swap_remove(0))
 }
 
+/// Issues a grant for a device or agent, unless the grants of the person of `host` have ended.
+pub async fn issue_hosted_grant(
+    issuer: &Client,
+    host: &Client,
+    request: GrantRequest,
+) -> Result<EvidenceBundle> {
+    let check_host = || async { host.get_own_chain().await.map(drop) };
+    Ok(issuer.issue_checked_grant(request, check_host).await?)
+}
+
 impl Account {
     fn adopt_person(&mut self, grant: &Grant) {
         (self.person, self.enrolling_key) = (grant.person, grant.enrolling_key);

@@ -11,6 +11,7 @@ mod error;
 pub mod fuzzing;
 mod http_client;
 mod issuer;
+mod jwt;
 mod key_replacement;
 mod keys;
 mod listener;

@@ -16,6 +16,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use realmlog_client::Connection;
+use realmlog_protocol::Timestamp;
 
 use crate::accounts::UserListing;
 use crate::config::Config;
@@ -27,6 +28,7 @@ use crate::keys::KEYS_FILE_NAME;
 use crate::mcp::HostedAgents;
 use crate::rate_limit::{RateLimiter, limit_requests};
 use crate::sign_in::{self, Provider};
+use crate::store::Store;
 use crate::uploads::UploadBudget;
 use crate::{console, listener, mcp, oauth, scim, workload};
 
@@ -202,6 +204,11 @@ pub struct Arrival {
 impl Arrival {
     pub fn count_elapsed_ms(&self) -> u64 {
         self.time.elapsed().as_millis() as u64
+    }
+
+    /// Returns the time of the arrival by the station's clock.
+    pub async fn fetch_station_time(&self, store: &Store) -> crate::error::Result<Timestamp> {
+        Ok(store.fetch_station_time().await?.saturating_sub(self.count_elapsed_ms()))
     }
 
     pub fn is_abandoned(&self) -> bool {

@@ -4,28 +4,39 @@ use std::time::Duration;
 
 use axum::http::header::{COOKIE, ORIGIN, SET_COOKIE};
 use axum::http::{HeaderMap, HeaderName};
-use realmlog_client::Client;
+use realmlog_client::{Client, GrantQuery, GrantView};
 use realmlog_protocol::{
-    ErrorCode, EvidenceBundle, ExpectedVersion, Grant, GrantId, GrantKind, PublicKey, Timestamp,
+    ErrorCode, EvidenceBundle, ExpectedVersion, Grant, GrantId, PersonId, PublicKey, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::accounts::Account;
-use crate::directory::{MAX_WRITE_ATTEMPTS, issue_grant, report_contention};
+use crate::directory::issue_hosted_grant;
 use crate::error::{AccessError, Result};
 use crate::keys::Claims;
 use crate::server::Server;
 use crate::store::build_temporary_key;
 
 pub const SESSION_COOKIE: &str = "realmlog-session";
+const SESSION_ID_HEADER: &str = "realmlog-session-id";
 pub const LOGIN_COOKIE: &str = "realmlog-login";
+
+/// The state of a person at their sign-in. A session or a consent ends when that state does.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SignIn {
+    pub account_id: String,
+    /// A restoration therefore does not revive the session.
+    pub revocation_count: u32,
+    /// It ends with the person's other keys. Earlier releases omit it, and `person`.
+    pub hosting_grant: Option<GrantId>,
+    pub person: Option<PersonId>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Session {
     pub id: String,
-    pub account_id: String,
-    /// The person's, at the sign-in. A restoration therefore does not revive the session.
-    pub revocation_count: u32,
+    #[serde(flatten)]
+    pub sign_in: SignIn,
     pub expires_at: Timestamp,
 }
 
@@ -64,6 +75,7 @@ enum SessionRecord {
     Pending,
     /// The session lasts as long as this grant.
     Granted(GrantId),
+    /// Earlier releases write it. Now the revocation of a marker ends a session.
     Ended,
 }
 
@@ -129,7 +141,7 @@ impl Server {
 
     async fn load_signed_in_person(&self, session: Session) -> Result<SignedInPerson> {
         let (account, host) = self
-            .load_unrevoked_host(&session.account_id, session.revocation_count)
+            .load_unrevoked_host(&session.sign_in)
             .await
             .map_err(|error| error.convert_refusal(AccessError::unauthenticated))?;
         Ok(SignedInPerson { session, account, host })
@@ -143,46 +155,65 @@ impl Server {
             .ok_or_else(|| AccessError::denied("the Origin header is not public_url"))
     }
 
-    /// Checks only the cookie, not whether the session has been ended.
+    /// Checks only the cookie, not whether the session has been ended. It refuses a page whose cookie
+    /// a sign-in in another tab has replaced.
     pub fn verify_session_cookie(&self, headers: &HeaderMap) -> Result<Session> {
-        self.verify_cookie(headers, SESSION_COOKIE).ok_or_else(report_ended_session)
+        let session = self.verify_cookie::<Session>(headers, SESSION_COOKIE);
+        session
+            .filter(|session| headers.get(SESSION_ID_HEADER).is_none_or(|id| *id == *session.id))
+            .ok_or_else(report_ended_session)
     }
 
     pub async fn authenticate_person(&self, headers: &HeaderMap) -> Result<SignedInPerson> {
         let person = self.load_signed_in_person(self.verify_session_cookie(headers)?).await?;
-        let (SignedInPerson { session, account, host }, directory) = (&person, &self.directory);
-        let is_live = match directory.store.read_entry(session.build_record_key()).await?.value {
+        let (SignedInPerson { session, account, .. }, store) = (&person, &self.directory.store);
+        let is_live = match store.read_entry(session.build_record_key()).await?.value {
             None | Some(SessionRecord::Pending) => true,
             Some(SessionRecord::Granted(id)) => {
-                let kind = if directory.is_enroller_of(account) {
-                    GrantKind::Person
-                } else {
-                    GrantKind::Agent
-                };
-                let query = realmlog_client::GrantQuery {
-                    kind: Some(kind),
-                    person: Some(account.person),
-                    ..Default::default()
-                };
-                host.list_grants(query).await?.iter().any(|view| view.id == id)
+                self.list_live_grants(account.person).await?.iter().any(|view| view.id == id)
             }
             Some(SessionRecord::Ended) => false,
         };
+        let is_live = is_live && !self.is_signed_out(&session.id).await?;
         is_live.then_some(person).ok_or_else(report_ended_session)
     }
 
-    /// Fails if the person has been revoked since they had `revocation_count` revocations.
-    pub async fn load_unrevoked_host(
-        &self,
-        account_id: &str,
-        revocation_count: u32,
-    ) -> Result<(Account, Client)> {
-        let account = self.directory.load_active_account(account_id).await?;
-        let status = self.directory.enroller.get_person_status(account.person).await?;
-        if status.is_revoked || status.revocation_count != revocation_count {
-            return Err(AccessError::denied("the person has been revoked since the sign-in"));
+    /// Returns the grants of `person` and of their agents.
+    pub async fn list_live_grants(&self, person: PersonId) -> Result<Vec<GrantView>> {
+        let query = GrantQuery { person: Some(person), ..GrantQuery::default() };
+        Ok(self.directory.enroller.list_grants(query).await?)
+    }
+
+    fn derive_sign_out_marker(&self, session_id: &str) -> PersonId {
+        self.directory.derive_marker("sign-out marker", session_id)
+    }
+
+    async fn is_signed_out(&self, session_id: &str) -> Result<bool> {
+        self.directory.is_subject_revoked(self.derive_sign_out_marker(session_id)).await
+    }
+
+    /// Returns the nonce by which the grant of a session's key is found without a record.
+    fn derive_key_nonce(&self, session_id: &str) -> [u8; 16] {
+        self.directory.secret.derive_nonce("session key nonce", session_id)
+    }
+
+    /// Fails if the person has been revoked, or their keys replaced, since `sign_in`.
+    pub async fn load_unrevoked_host(&self, sign_in: &SignIn) -> Result<(Account, Client)> {
+        let (directory, enroller) = (&self.directory, &self.directory.enroller);
+        let account = directory.load_active_account(&sign_in.account_id).await?;
+        // The checks follow, so that whatever fails them later also revokes this grant.
+        let host = directory.load_host(&account).await?;
+        let status = enroller.get_person_status(account.person).await?;
+        let mut is_current = status.revocation_count == sign_in.revocation_count;
+        if let Some(id) = sign_in.hosting_grant.filter(|id| *id != host.credential().grant_id()) {
+            let views = enroller.list_person_grants(Some(account.person)).await?;
+            is_current &= views.iter().any(|view| view.id == id);
         }
-        let host = self.directory.load_host(&account).await?;
+        if status.is_revoked || !is_current {
+            return Err(AccessError::denied(
+                "the person's keys have been revoked since the sign-in",
+            ));
+        }
         Ok((account, host))
     }
 
@@ -201,15 +232,17 @@ impl Server {
                 "the session already has a key; sign in again",
             ));
         }
-        let (issuer, request) =
+        let (issuer, mut request) =
             self.directory.request_device_grant(account, host, "console", key, session.expires_at);
-        let bundle = issue_grant(&issuer, request).await?;
+        request.terms.nonce = self.derive_key_nonce(&session.id);
+        let bundle = issue_hosted_grant(&issuer, host, request).await?;
         let grant_id = get_last_grant(&bundle)?.compute_id();
         let entry = store.read_entry(record_key).await?;
         if matches!(entry.value, Some(SessionRecord::Pending))
             && store
                 .write_value(&entry.key, entry.version, &SessionRecord::Granted(grant_id))
                 .await?
+            && !self.is_signed_out(&session.id).await?
         {
             return Ok(bundle);
         }
@@ -217,19 +250,26 @@ impl Server {
         Err(report_ended_session())
     }
 
-    /// Revokes the session's key, and makes copies of its cookie useless.
+    /// Revokes the session's key, and makes copies of its cookie useless. It writes no record, so it
+    /// succeeds on a full station.
     pub async fn end_session(&self, session: &Session) -> Result<()> {
-        let store = &self.directory.store;
-        for _ in 0..MAX_WRITE_ATTEMPTS {
-            let entry = store.read_entry(session.build_record_key()).await?;
-            if let Some(SessionRecord::Granted(grant_id)) = entry.value {
-                self.revoke_grant(grant_id).await?;
-            }
-            if store.write_value(&entry.key, entry.version, &SessionRecord::Ended).await? {
-                return Ok(());
-            }
+        self.revoke_session(&session.id, session.sign_in.person).await?;
+        match self.directory.store.read_entry(session.build_record_key()).await?.value {
+            Some(SessionRecord::Granted(grant_id)) => self.revoke_grant(grant_id).await,
+            _ => Ok(()),
         }
-        Err(report_contention())
+    }
+
+    /// Ends the session `session_id`, and revokes its key if that is one of `person`.
+    pub async fn revoke_session(&self, session_id: &str, person: Option<PersonId>) -> Result<()> {
+        self.directory.revoke_subject(self.derive_sign_out_marker(session_id)).await?;
+        let Some(person) = person else { return Ok(()) };
+        let (views, nonce) =
+            (self.list_live_grants(person).await?, self.derive_key_nonce(session_id));
+        for view in views.iter().filter(|view| view.grant.nonce == nonce) {
+            self.revoke_grant(view.id).await?;
+        }
+        Ok(())
     }
 
     /// Succeeds also if the grant has ended with its issuer.

@@ -4,16 +4,12 @@ use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::extract::Query;
-use axum::http::{self, HeaderMap};
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
-use openidconnect::core::{CoreAuthenticationFlow, CoreClient, CoreJsonWebKeySet};
-use openidconnect::{
-    AuthUrl, AuthorizationCode, ClientId, ClientSecret, CsrfToken, Nonce, OAuth2TokenResponse,
-    PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RequestTokenError, Scope, TokenResponse,
-    TokenUrl,
-};
 use realmlog_client::get_time_after;
 use realmlog_protocol::Timestamp;
+use reqwest::Url;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -23,11 +19,12 @@ use crate::directory::{MAX_WRITE_ATTEMPTS, check_name, report_contention};
 use crate::error::{AccessError, Result};
 use crate::http_client::read_body;
 use crate::issuer::{Issuer, MAX_ISSUER_RESPONSE_BYTES};
-use crate::keys::{Claims, generate_id};
+use crate::keys::{Claims, generate_id, hash_text};
 use crate::pages::PageError;
 use crate::rate_limit::ClientAddress;
+use crate::scim::user::parse_boolean;
 use crate::server::{Server, State};
-use crate::sessions::{LOGIN_COOKIE, LoginSession, SESSION_COOKIE, Session};
+use crate::sessions::{LOGIN_COOKIE, LoginSession, SESSION_COOKIE, Session, SignIn};
 
 pub const CALLBACK_PATH: &str = "/callback";
 const CONSOLE_PATH: &str = "/console/";
@@ -126,15 +123,22 @@ pub async fn finish_sign_in(
     if status.is_revoked {
         return Err(AccessError::denied(format!("{} has been offboarded", account.name)).into());
     }
-    server.directory.load_host(&account).await?;
+    let hosting_grant = server.directory.load_host(&account).await?.credential().grant_id();
+    // The browser could no longer sign out of the session whose cookie this one replaces.
+    if let Some(replaced) =
+        server.verify_session_cookie(&headers).ok().filter(|_| !attempt.is_for_login)
+    {
+        server.end_session(&replaced).await?;
+    }
     tracing::info!("{:?} signed in as person {}", account.name, account.person);
     let lifetime = if attempt.is_for_login { ATTEMPT_LIFETIME } else { config.session_lifetime };
-    let session = Session {
-        id: generate_id(),
+    let sign_in = SignIn {
         account_id,
         revocation_count: status.revocation_count,
-        expires_at: get_time_after(lifetime),
+        hosting_grant: Some(hosting_grant),
+        person: Some(account.person),
     };
+    let session = Session { id: generate_id(), sign_in, expires_at: get_time_after(lifetime) };
     let secret = &server.directory.secret;
     let (name, token) = match attempt.is_for_login {
         true => (LOGIN_COOKIE, secret.sign_token(&LoginSession(session))),
@@ -157,25 +161,8 @@ impl Server {
         hex::encode(self.directory.secret.derive_bytes(purpose, attempt_id))
     }
 
-    fn derive_pkce_verifier(&self, attempt_id: &str) -> PkceCodeVerifier {
-        PkceCodeVerifier::new(self.derive_attempt_secret("PKCE verifier", attempt_id))
-    }
-
-    fn create_oidc_client(&self) -> Result<CoreClient> {
-        let (config, Provider { issuer, client_secret }) = self.get_provider()?;
-        let redirect_url = RedirectUrl::new(self.config.build_url(CALLBACK_PATH))
-            .map_err(report_provider_failure)?;
-        // `Issuer` verifies the ID token, so this client needs no keys.
-        let client = CoreClient::new(
-            ClientId::new(config.client_id.clone()),
-            issuer.url.clone(),
-            CoreJsonWebKeySet::default(),
-        );
-        let client = client.set_redirect_uri(redirect_url);
-        Ok(match client_secret {
-            Some(secret) => client.set_client_secret(ClientSecret::new(secret.clone())),
-            None => client,
-        })
+    fn derive_pkce_verifier(&self, attempt_id: &str) -> String {
+        self.derive_attempt_secret("PKCE verifier", attempt_id)
     }
 
     /// Redirects to the provider, which returns the browser to `target`, a path of this server.
@@ -191,29 +178,26 @@ impl Server {
                 format!("the URL exceeds {MAX_TARGET_BYTES} bytes"),
             ));
         }
-        let metadata = self.get_provider()?.1.issuer.get_metadata().await?;
-        let endpoint = AuthUrl::new(metadata.authorization_endpoint.clone().unwrap_or_default());
+        let (config, provider) = self.get_provider()?;
+        let metadata = provider.issuer.get_metadata().await?;
+        let endpoint = metadata.authorization_endpoint.as_deref().unwrap_or_default();
+        let mut url = Url::parse(endpoint).map_err(report_provider_failure)?;
         let attempt = Attempt {
             id: generate_id(),
             target: target.to_owned(),
             is_for_login,
             expires_at: get_time_after(ATTEMPT_LIFETIME),
         };
-        let (state, nonce) = (attempt.id.clone(), self.derive_attempt_secret("nonce", &attempt.id));
-        let (url, ..) = self
-            .create_oidc_client()?
-            .set_auth_uri(endpoint.map_err(report_provider_failure)?)
-            .authorize_url(
-                CoreAuthenticationFlow::AuthorizationCode,
-                || CsrfToken::new(state),
-                || Nonce::new(nonce),
-            )
-            .add_scope(Scope::new("email".to_owned()))
-            .add_scope(Scope::new("profile".to_owned()))
-            .set_pkce_challenge(PkceCodeChallenge::from_code_verifier_sha256(
-                &self.derive_pkce_verifier(&attempt.id),
-            ))
-            .url();
+        url.query_pairs_mut().extend_pairs([
+            ("response_type", "code"),
+            ("client_id", &config.client_id),
+            ("redirect_uri", &self.config.build_url(CALLBACK_PATH)),
+            ("scope", "openid email profile"),
+            ("state", &attempt.id),
+            ("nonce", &self.derive_attempt_secret("nonce", &attempt.id)),
+            ("code_challenge", &hash_text(&self.derive_pkce_verifier(&attempt.id))),
+            ("code_challenge_method", "S256"),
+        ]);
         let token = self.directory.secret.sign_token(&attempt);
         let name = build_cookie_name(&attempt.id);
         let mut cookies = vec![self.build_cookie(&name, &token, ATTEMPT_LIFETIME)];
@@ -228,27 +212,54 @@ impl Server {
         Ok((AppendHeaders(cookies), Redirect::to(url.as_str())).into_response())
     }
 
-    /// Returns the unverified ID token and the access token.
+    /// Returns the unverified ID token and the access token. Providers deviate from the specified
+    /// types in the other fields, so those are not parsed.
     async fn exchange_code(&self, attempt_id: &str, code: String) -> Result<(String, String)> {
-        let metadata = self.get_provider()?.1.issuer.get_metadata().await?;
-        let endpoint = TokenUrl::new(metadata.token_endpoint.clone().unwrap_or_default());
-        let client =
-            self.create_oidc_client()?.set_token_uri(endpoint.map_err(report_provider_failure)?);
-        let http_client = self.http_client.clone();
-        let send_request = move |request| send_provider_request(http_client.clone(), request);
-        let request = client
-            .exchange_code(AuthorizationCode::new(code))
-            .set_pkce_verifier(self.derive_pkce_verifier(attempt_id));
-        let response = request.request_async(&send_request).await.map_err(|error| match error {
-            RequestTokenError::ServerResponse(response) => {
-                AccessError::denied(format!("the identity provider refused the code: {response}"))
+        let (OidcConfig { client_id, .. }, Provider { issuer, client_secret }) =
+            self.get_provider()?;
+        let metadata = issuer.get_metadata().await?;
+        let mut request =
+            self.http_client.post(metadata.token_endpoint.as_deref().unwrap_or_default());
+        let mut fields = vec![
+            ("grant_type", "authorization_code".to_owned()),
+            ("code", code),
+            ("code_verifier", self.derive_pkce_verifier(attempt_id)),
+            ("redirect_uri", self.config.build_url(CALLBACK_PATH)),
+        ];
+        match client_secret {
+            Some(secret) if !metadata.requires_secret_in_body() => {
+                let [user, password] = [client_id, secret].map(|text| {
+                    String::from_iter(openidconnect::url::form_urlencoded::byte_serialize(
+                        text.as_bytes(),
+                    ))
+                });
+                request = request.basic_auth(user, Some(password));
             }
-            error => report_provider_failure(error),
-        })?;
-        let id_token = response
-            .id_token()
-            .ok_or_else(|| AccessError::denied("the identity provider sent no ID token"))?;
-        Ok((id_token.to_string(), response.access_token().secret().clone()))
+            secret => {
+                fields.push(("client_id", client_id.clone()));
+                fields.extend(secret.clone().map(|secret| ("client_secret", secret)));
+            }
+        }
+        let send_request = async {
+            let request = request.header(CONTENT_TYPE, "application/x-www-form-urlencoded");
+            let request = request.header(ACCEPT, "application/json");
+            let response = request.body(serde_urlencoded::to_string(fields)?).send().await?;
+            let (status, body) =
+                (response.status(), read_body(response, MAX_ISSUER_RESPONSE_BYTES).await?);
+            anyhow::ensure!(!status.is_server_error(), "its token endpoint answered {status}");
+            Ok((status, serde_json::from_slice::<Value>(&body)?))
+        };
+        let (status, response) = send_request.await.map_err(report_provider_failure)?;
+        let get_text = |name: &str| response[name].as_str().unwrap_or_default().to_owned();
+        if !status.is_success() {
+            let [error, description] = ["error", "error_description"].map(get_text);
+            let message = format!("the identity provider refused the code: {error} {description}");
+            return Err(AccessError::denied(message.trim_end()));
+        }
+        if !response["id_token"].is_string() {
+            return Err(AccessError::denied("the identity provider sent no ID token"));
+        }
+        Ok((get_text("id_token"), get_text("access_token")))
     }
 
     /// Returns the address of the ID token's subject if the provider has verified it.
@@ -259,7 +270,8 @@ impl Server {
     ) -> Result<Option<String>> {
         let metadata = self.get_provider()?.1.issuer.get_metadata().await?;
         let mut source = claims.clone();
-        if let (None, Some(url)) = (claims.get("email_verified"), &metadata.userinfo_endpoint) {
+        let is_complete = !claims["email"].is_null() && !claims["email_verified"].is_null();
+        if let Some(url) = metadata.userinfo_endpoint.as_ref().filter(|_| !is_complete) {
             let fetch = async {
                 let response = self.http_client.get(url).bearer_auth(access_token).send().await?;
                 let body =
@@ -268,7 +280,11 @@ impl Server {
             };
             source = fetch.await.map_err(report_provider_failure)?;
         }
-        let is_verified = source["sub"] == claims["sub"] && source["email_verified"] == true;
+        // Without an address of its own, the ID token's claim is about that of the user info.
+        let has_own_claim = !source["email_verified"].is_null() || !claims["email"].is_null();
+        let verification = &(if has_own_claim { &source } else { claims })["email_verified"];
+        let is_verified =
+            source["sub"] == claims["sub"] && parse_boolean(verification) == Some(true);
         Ok(source["email"]
             .as_str()
             .filter(|email| is_verified && email.contains('@'))
@@ -354,19 +370,4 @@ impl Server {
             false => Ok(account),
         }
     }
-}
-
-async fn send_provider_request(
-    client: reqwest::Client,
-    request: http::Request<Vec<u8>>,
-) -> std::io::Result<http::Response<Vec<u8>>> {
-    let send = async {
-        let response = client.execute(request.try_into()?).await?;
-        let mut converted = http::Response::new(Vec::new());
-        (*converted.status_mut(), *converted.headers_mut()) =
-            (response.status(), response.headers().clone());
-        *converted.body_mut() = read_body(response, MAX_ISSUER_RESPONSE_BYTES).await?;
-        anyhow::Ok(converted)
-    };
-    send.await.map_err(std::io::Error::other)
 }

@@ -82,8 +82,16 @@ impl Store {
         ignore_conflict(self.client.delete_record(self.realm, circle, key, version).await).map(drop)
     }
 
+    /// Returns the time by the station's clock, on which all instances agree.
+    pub async fn fetch_station_time(&self) -> Result<Timestamp> {
+        self.client.synchronize_realm_clock(self.realm).await?;
+        Ok(self.client.get_realm_time(self.realm))
+    }
+
     pub async fn delete_expired_records(&self) -> Result<()> {
-        let end_key = build_temporary_key(get_current_time() - DELETION_DELAY_MS, "");
+        // One wrong clock must not delete a record early.
+        let time = self.fetch_station_time().await?.min(get_current_time());
+        let end_key = build_temporary_key(time.saturating_sub(DELETION_DELAY_MS), "");
         let query = realmlog_client::RecordListQuery {
             prefix: Some(TEMPORARY_PREFIX.to_owned()),
             ..Default::default()

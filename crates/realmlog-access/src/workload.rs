@@ -3,8 +3,6 @@
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use base64::Engine;
-use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use realmlog_client::GrantRequest;
 use realmlog_protocol::{EvidenceBundle, PublicKey, Selection};
 use serde_json::Value;
@@ -13,31 +11,35 @@ use crate::accounts::{Account, AccountKey};
 use crate::config::WorkloadRule;
 use crate::directory::{MAX_WRITE_ATTEMPTS, check_name, issue_grant, report_contention};
 use crate::error::{AccessError, Result};
+use crate::jwt::{Token, list_items};
 use crate::keys::hash_text;
 use crate::oauth::build_scope;
 use crate::server::Server;
 
 const MAX_NAME_BYTES: usize = 256;
 
-/// `pattern` is an exact value, or a prefix that is followed by `*`.
-fn matches_pattern(pattern: &str, value: &Value) -> bool {
-    value.as_str().is_some_and(|value| {
-        pattern.strip_suffix('*').map_or(value == pattern, |prefix| value.starts_with(prefix))
-    })
+/// `pattern` is an exact value, or a prefix that is followed by `*`. A boolean or a number matches as
+/// its text, and a list if any item does.
+fn matches_pattern(pattern: &str, claim: &Value) -> bool {
+    let texts = list_items(claim).iter().filter_map(|item| match item {
+        Value::Bool(_) | Value::Number(_) => Some(item.to_string()),
+        _ => item.as_str().map(str::to_owned),
+    });
+    let prefix = pattern.strip_suffix('*');
+    texts.into_iter().any(|text| prefix.map_or(text == pattern, |prefix| text.starts_with(prefix)))
 }
 
 /// Does not check the issuer and the audience, which the verification does.
-fn matches_rule(rule: &WorkloadRule, claims: &Value) -> bool {
-    let get_claim =
-        |name: &str| if name.starts_with('/') { claims.pointer(name) } else { claims.get(name) };
-    matches_pattern(&rule.subject, &claims["sub"])
-        && rule.claims.iter().all(|(name, pattern)| {
-            get_claim(name).is_some_and(|value| matches_pattern(pattern, value))
-        })
-}
-
-fn decode_unverified_claims(token: &str) -> Option<Value> {
-    serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?).ok()
+fn check_rule(rule: &WorkloadRule, claims: Value) -> Result<Value> {
+    let patterns = rule.claims.iter().map(|(name, pattern)| (name.as_str(), pattern));
+    for (name, pattern) in [("sub", &rule.subject)].into_iter().chain(patterns) {
+        let claim = if name.starts_with('/') { claims.pointer(name) } else { claims.get(name) };
+        let claim = claim.unwrap_or(&Value::Null);
+        if !matches_pattern(pattern, claim) {
+            return Err(AccessError::denied(format!("claim {name:?} is {claim}, not {pattern:?}")));
+        }
+    }
+    Ok(claims)
 }
 
 /// Enrols each rule's service person, so that others can invite them.
@@ -79,14 +81,16 @@ impl Server {
         token: &str,
         key: PublicKey,
     ) -> Result<(String, EvidenceBundle)> {
-        let unverified_claims = decode_unverified_claims(token).unwrap_or_default();
+        let unverified_claims =
+            Token::parse(token).map(|it| it.unverified_claims).unwrap_or_default();
         for (rule, issuer) in self.config.workloads.iter().zip(&self.workload_issuers) {
             // The subject is matched after the verification, whose failure must not depend on it.
             if unverified_claims["iss"] != *rule.issuer {
                 continue;
             }
-            match issuer.verify_token(token, &rule.audience, None).await {
-                Ok(claims) if matches_rule(rule, &claims) => {
+            let claims = issuer.verify_token(token, &rule.audience, None).await;
+            match claims.and_then(|claims| check_rule(rule, claims)) {
+                Ok(claims) => {
                     let subject = claims["sub"].as_str().unwrap_or_default();
                     // Without the signature, of which one token can have several encodings.
                     let token_hash = hash_text(&claims.to_string());
@@ -97,11 +101,7 @@ impl Server {
                     return Ok((rule.name.clone(), bundle));
                 }
                 Err(error) if error.status.is_server_error() => return Err(error),
-                result => tracing::info!(
-                    "workload {:?} refuses a token: {:?}",
-                    rule.name,
-                    result.err().map(|error| error.message)
-                ),
+                Err(error) => tracing::info!("workload {:?} refuses a token: {error}", rule.name),
             }
         }
         // The cause stays in the log, because it would tell anyone which subjects have a rule.

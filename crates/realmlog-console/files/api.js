@@ -81,9 +81,11 @@ export async function postJson(path, value) {
 /** Nodes fail with `code` and `detail`, and the access server with `error` and `error_description`. */
 export async function fetchJson(path, request) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  // A sign-in in another tab replaces the cookie, with which this tab must then not act.
+  const headers = { ...request?.headers, ...(getSigner() && { "realmlog-session-id": getSigner().session.id }) };
   let response, body;
   try {
-    response = await fetch(path, { ...request, signal });
+    response = await fetch(path, { ...request, headers, signal });
     body = await response.json();
   } catch (cause) {
     throw new Error("The node does not answer.", { cause });

@@ -44,7 +44,7 @@ export async function loadSigner() {
     const stored = await accessStore((store) => store.get(ENTRY_NAME));
     if (stored?.sessionId === session.id) return stored;
     const { privateKey, publicKey } = await generateKey(false);
-    const { bundle } = await postJson("/access/keys", { public_key: publicKey });
+    const { bundle } = await postJson("/access/keys", { public_key: publicKey, replaced_session_id: stored?.sessionId });
     const entry = { sessionId: session.id, privateKey, bundle };
     await accessStore((store) => store.put(entry, ENTRY_NAME));
     return entry;

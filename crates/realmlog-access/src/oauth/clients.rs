@@ -75,6 +75,10 @@ fn parse_redirect_uri(text: &str) -> Option<Url> {
     }
 }
 
+fn report_unregistered_client() -> AccessError {
+    AccessError::invalid("invalid_client", "client_id is not registered")
+}
+
 /// Dynamic client registration (RFC 7591).
 pub async fn register_client(
     server: State,
@@ -112,6 +116,14 @@ impl Server {
             .ok_or_else(|| AccessError::denied("this server has no [mcp] table"))
     }
 
+    /// Fails for a registration that the present key has not signed. A host then registers again.
+    pub(super) fn check_client_id(&self, client_id: &str) -> Result<()> {
+        let is_known = client_id == LOGIN_CLIENT_ID
+            || parse_secure_url(client_id).is_ok()
+            || self.directory.secret.verify_token::<OAuthClient>(client_id).is_some();
+        is_known.then_some(()).ok_or_else(report_unregistered_client)
+    }
+
     /// It may fetch a URL, so call it only for a signed-in person.
     pub(super) async fn resolve_client(&self, client_id: &str) -> Result<OAuthClient> {
         if client_id == LOGIN_CLIENT_ID {
@@ -129,7 +141,7 @@ impl Server {
                 .directory
                 .secret
                 .verify_token(client_id)
-                .ok_or_else(|| refuse("client_id is not registered"));
+                .ok_or_else(report_unregistered_client);
         };
         let fetch = async {
             match private_origins.contains(&url.origin().ascii_serialization()) {

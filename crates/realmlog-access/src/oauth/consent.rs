@@ -143,7 +143,7 @@ async fn render_agent_fields(host: &Client) -> Result<String> {
     Ok(format!(
         r#"<p>The client has chosen that name itself. You can revoke the agent in the console.</p>
 <fieldset><legend>It may read these circles</legend>{}</fieldset>
-<label><input type="checkbox" name="can_write" checked> It may also post, and write records</label>
+<label><input type="checkbox" name="can_write" checked> It may also post, edit and redact messages, and write and delete records, including those of others where you may</label>
 <label>For <select name="lifetime_days"><option>1<option>7<option selected>30<option>90</select> days</label>"#,
         labels.concat()
     ))
@@ -184,8 +184,7 @@ pub async fn submit_decision(
             client_name,
             redirect_uri: request.redirect_uri,
             code_challenge: request.code_challenge,
-            account_id: session.account_id,
-            revocation_count: session.revocation_count,
+            sign_in: session.sign_in,
             is_redeemed: false,
             is_replayed: false,
             grant: None,

@@ -2,6 +2,7 @@
 
 mod clients;
 mod consent;
+mod rotation;
 mod tokens;
 
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::error::{AccessError, Result};
 use crate::keys::Claims;
 use crate::mcp::MCP_PATH;
 use crate::server::{Server, State};
+use crate::sessions::SignIn;
 
 pub const AUTHORIZATION_PATH: &str = "/authorize";
 pub const TOKEN_PATH: &str = "/token";
@@ -76,8 +78,8 @@ struct Consent {
     client_name: String,
     redirect_uri: String,
     code_challenge: String,
-    account_id: String,
-    revocation_count: u32,
+    #[serde(flatten)]
+    sign_in: SignIn,
     /// `None` for `realmlog login`.
     agent: Option<AgentTerms>,
     is_redeemed: bool,

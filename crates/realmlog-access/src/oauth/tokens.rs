@@ -2,17 +2,20 @@
 
 use std::time::Duration;
 
-use axum::{Form, Json};
-use realmlog_client::{Client, Credential, GrantRequest, get_current_time, get_time_after};
-use realmlog_protocol::{EvidenceBundle, ExpectedVersion, PublicKey, Timestamp};
+use axum::{Extension, Form, Json};
+use realmlog_client::{
+    Client, Credential, GrantQuery, GrantRequest, get_current_time, get_time_after,
+};
+use realmlog_protocol::{EvidenceBundle, ExpectedVersion, GrantKind, PublicKey, Timestamp};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::rotation::Rotation;
 use super::{AuthorizationCode, Consent};
-use crate::directory::{MAX_WRITE_ATTEMPTS, is_grant_live, issue_grant, report_contention};
+use crate::directory::{MAX_WRITE_ATTEMPTS, is_grant_live, issue_hosted_grant, report_contention};
 use crate::error::{AccessError, Result};
 use crate::keys::{Claims, decode_bundle, encode_bundle, hash_text, is_same_secret};
-use crate::server::{Server, State};
+use crate::server::{Arrival, Server, State};
 use crate::sessions::get_last_grant;
 use crate::store::{Entry, build_temporary_key};
 
@@ -20,8 +23,6 @@ pub const TOKEN_EXCHANGE_GRANT: &str = "urn:ietf:params:oauth:grant-type:token-e
 pub const JWT_TOKEN_TYPE: &str = "urn:ietf:params:oauth:token-type:jwt";
 const ID_TOKEN_TYPE: &str = "urn:ietf:params:oauth:token-type:id_token";
 const ACCESS_TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
-/// For this long a client may repeat a refresh whose response it has lost.
-const REFRESH_GRACE_MS: u64 = 60_000;
 
 #[derive(Deserialize)]
 pub struct TokenRequest {
@@ -55,9 +56,8 @@ pub struct GrantResponse {
 struct Connection {
     client_id: String,
     bundle: String,
-    /// Of the only refresh token that is current.
-    generation: u64,
-    refreshed_at: Timestamp,
+    #[serde(flatten)]
+    rotation: Rotation,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,10 +103,14 @@ fn count_remaining_seconds(expires_at: Timestamp) -> u64 {
     expires_at.saturating_sub(get_current_time()) / 1000
 }
 
-pub async fn issue_token(server: State, Form(request): Form<TokenRequest>) -> Result<Json<Value>> {
+pub async fn issue_token(
+    server: State,
+    Extension(arrival): Extension<Arrival>,
+    Form(request): Form<TokenRequest>,
+) -> Result<Json<Value>> {
     let result = match request.grant_type.as_str() {
         "authorization_code" => server.redeem_code(&request).await,
-        "refresh_token" => server.refresh_tokens(&request).await,
+        "refresh_token" => server.refresh_tokens(&request, &arrival).await,
         TOKEN_EXCHANGE_GRANT => server.exchange_token(&request).await,
         _ => Err(AccessError::invalid("unsupported_grant_type", "grant_type is not supported")),
     };
@@ -128,17 +132,35 @@ pub async fn revoke_token(
     let secret = &server.directory.secret;
     let access_key = secret.verify_token(&token).map(|token: AccessToken| token.connection_key);
     let refresh_key = secret.verify_token(&token).map(|token: RefreshToken| token.connection_key);
-    if let Some(key) = access_key.or(refresh_key)
-        && let Some(agent) = server.load_agent(&key).await?
-    {
-        server.revoke_grant(agent.credential().grant_id()).await?;
+    let Some(key) = access_key.or(refresh_key) else {
+        // Every member of a realm sees a bundle, so it proves no right to revoke.
+        let message = "this is a grant's bundle; use `realmlog grant revoke`";
+        return match decode_bundle(&token).is_ok_and(|bundle| bundle.compute_id().is_some()) {
+            true => Err(AccessError::invalid("unsupported_token_type", message)),
+            false => Ok(()),
+        };
+    };
+    if let Some(agent) = server.load_agent(&key).await? {
+        return server.revoke_grant(agent.credential().grant_id()).await;
+    }
+    // A recovery can lose the record and keep the grant.
+    let query = GrantQuery { kind: Some(GrantKind::Agent), ..GrantQuery::default() };
+    let views = server.directory.enroller.list_grants(query).await?;
+    let public_key = secret.derive_agent_key(&key).public_key();
+    for view in views.iter().filter(|view| view.grant.subject_key == public_key) {
+        server.revoke_grant(view.id).await?;
     }
     Ok(())
 }
 
 impl Server {
+    fn check_client(&self, request: &TokenRequest) -> Result<()> {
+        request.client_id.iter().try_for_each(|id| self.check_client_id(id))?;
+        self.check_resource(request.resource.as_deref())
+    }
+
     async fn redeem_code(&self, request: &TokenRequest) -> Result<Value> {
-        self.check_resource(request.resource.as_deref())?;
+        self.check_client(request)?;
         let (directory, store) = (&self.directory, &self.directory.store);
         let code = directory
             .secret
@@ -158,8 +180,7 @@ impl Server {
         if consent.is_redeemed {
             return Err(self.refuse_replay(key).await?);
         }
-        let (account, host) =
-            self.load_unrevoked_host(&consent.account_id, consent.revocation_count).await?;
+        let (account, host) = self.load_unrevoked_host(&consent.sign_in).await?;
         let (issuer, grant, connection_key) = match consent.agent.clone() {
             Some(terms) => {
                 // The prefix keeps a client from passing for one of the person's devices.
@@ -170,7 +191,7 @@ impl Server {
                 grant.terms.subject_key =
                     directory.secret.derive_agent_key(&connection_key).public_key();
                 grant.terms.delegation_depth = Some(0);
-                (host, grant, Some(connection_key))
+                (host.clone(), grant, Some(connection_key))
             }
             None => {
                 let public_key = *require_parameter("public_key", &request.public_key)?;
@@ -189,7 +210,7 @@ impl Server {
         if !store.write_value(&key, version, &consent).await? {
             return Err(self.refuse_replay(key).await?);
         }
-        let bundle = issue_grant(&issuer, grant).await?;
+        let bundle = issue_hosted_grant(&issuer, &host, grant).await?;
         let grant_id = get_last_grant(&bundle)?.compute_id();
         if self.update_consent(&key, |consent| consent.grant = Some(grant_id)).await?.is_replayed {
             return Err(self.refuse_replay(key).await?);
@@ -200,8 +221,7 @@ impl Server {
         let connection = Connection {
             client_id: consent.client_id,
             bundle: encode_bundle(&bundle),
-            generation: 0,
-            refreshed_at: 0,
+            rotation: Rotation::default(),
         };
         store.write_value(&connection_key, ExpectedVersion::Absent, &connection).await?;
         let expires_at = bundle.find_expiry().unwrap_or(Timestamp::MAX);
@@ -231,9 +251,9 @@ impl Server {
         Err(report_contention())
     }
 
-    /// Replaces a refresh token. The use of a replaced one shows that it was copied, and revokes the agent.
-    async fn refresh_tokens(&self, request: &TokenRequest) -> Result<Value> {
-        self.check_resource(request.resource.as_deref())?;
+    /// Replaces a refresh token. A replay shows that it was copied, and revokes the agent.
+    async fn refresh_tokens(&self, request: &TokenRequest, arrival: &Arrival) -> Result<Value> {
+        self.check_client(request)?;
         let (secret, store) = (&self.directory.secret, &self.directory.store);
         let token = secret.verify_token::<RefreshToken>(require_parameter(
             "refresh_token",
@@ -241,6 +261,8 @@ impl Server {
         )?);
         let token =
             token.ok_or_else(|| refuse_grant("the refresh token is invalid or has expired"))?;
+        // A request that has waited is no replay.
+        let time = arrival.fetch_station_time(store).await?;
         for _ in 0..MAX_WRITE_ATTEMPTS {
             let Entry { key, value, version } =
                 store.read_entry::<Connection>(token.connection_key.clone()).await?;
@@ -252,21 +274,17 @@ impl Server {
             if !is_grant_live(&agent).await? {
                 return Err(refuse_grant("the agent has been revoked"));
             }
-            let (generation, now) = (token.generation + 1, get_current_time());
-            if connection.generation == token.generation {
-                (connection.generation, connection.refreshed_at) = (generation, now);
-                if !store.write_value(&key, version, &connection).await? {
-                    continue;
-                }
-            } else if connection.generation != generation
-                || now > connection.refreshed_at + REFRESH_GRACE_MS
-            {
+            let Some(rotation) = connection.rotation.apply_use(token.generation, time) else {
                 self.revoke_grant(agent.credential().grant_id()).await?;
                 return Err(refuse_grant(
                     "the refresh token had been replaced, so the agent is now revoked",
                 ));
+            };
+            let (generation, is_unchanged) = (rotation.generation, rotation == connection.rotation);
+            connection.rotation = rotation;
+            if is_unchanged || store.write_value(&key, version, &connection).await? {
+                return Ok(self.describe_tokens(RefreshToken { generation, ..token }));
             }
-            return Ok(self.describe_tokens(RefreshToken { generation, ..token }));
         }
         Err(report_contention())
     }

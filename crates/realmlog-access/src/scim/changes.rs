@@ -51,9 +51,7 @@ fn report_overtaken_request() -> AccessError {
 
 impl<'a> UserChange<'a> {
     pub async fn new(directory: &'a Directory, arrival: Arrival) -> Result<Self> {
-        let (client, realm) = (&directory.store.client, directory.store.realm);
-        client.synchronize_realm_clock(realm).await?;
-        let arrived_at = client.get_realm_time(realm).saturating_sub(arrival.count_elapsed_ms());
+        let arrived_at = arrival.fetch_station_time(&directory.store).await?;
         Ok(Self { directory, arrival, arrived_at })
     }
 

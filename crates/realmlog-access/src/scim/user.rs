@@ -72,7 +72,7 @@ pub fn parse_filter(text: &str) -> Result<(&'static str, String)> {
 }
 
 /// Entra sends `"True"` and `"False"`.
-fn parse_boolean(value: &Value) -> Option<bool> {
+pub fn parse_boolean(value: &Value) -> Option<bool> {
     value.as_bool().or_else(|| value.as_str()?.to_ascii_lowercase().parse().ok())
 }
 

@@ -56,7 +56,7 @@ impl Client {
 
     /// Issues one grant if `check_subject` succeeds, which runs after the grant's basis is fixed. The
     /// station therefore refuses the grant of a person whose grants are all revoked after that check.
-    pub(super) async fn issue_checked_grant<F: Future<Output = Result<()>>>(
+    pub async fn issue_checked_grant<F: Future<Output = Result<()>>>(
         &self,
         request: GrantRequest,
         check_subject: impl Fn() -> F,
