@@ -149,7 +149,8 @@ impl Config {
 
     pub(crate) fn read_file(&self, path: &Path) -> Result<String> {
         let text = std::fs::read_to_string(self.directory.join(path));
-        Ok(text.with_context(|| format!("cannot read {}", redact_path(path)))?.trim().to_owned())
+        let text = text.with_context(|| format!("cannot read {}", redact_path(path)))?;
+        Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
     }
 
     pub(crate) fn read_optional_file(&self, path: &Option<PathBuf>) -> Result<Option<String>> {

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::header::{CONTENT_LENGTH, ORIGIN, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::header::{ACCEPT, CONTENT_LENGTH, ORIGIN, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use parking_lot::Mutex;
@@ -94,10 +94,21 @@ async fn serve_request(server: &Server, request: Request) -> Result<Response> {
     let person = agent.client.credential().grant().person.to_string();
     let (body, reservation) = server.upload_budget.read_body(person, body).await?;
     parts.headers.remove(CONTENT_LENGTH);
+    // The library needs both types to be named, though it streams only progress.
+    if accepts_json(&parts.headers) {
+        let types = HeaderValue::from_static("application/json, text/event-stream");
+        parts.headers.insert(ACCEPT, types);
+    }
     let request = Request::from_parts(parts, Body::from(rewrite_request(&body)));
     // The connection's backlog bounds the writes that are in progress.
     drop((body, reservation));
     Ok(agent.service.handle(request).await.map(Body::new))
+}
+
+fn accepts_json(headers: &HeaderMap) -> bool {
+    let Some(types) = headers.get(ACCEPT) else { return true };
+    let mut types = types.to_str().unwrap_or_default().split([',', ';']);
+    types.any(|name| matches!(name.trim(), "*/*" | "application/*" | "application/json"))
 }
 
 /// Asks the station on every request, so that a revocation ends the token at once.

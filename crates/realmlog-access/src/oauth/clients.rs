@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Bytes;
 use axum::http::StatusCode;
 use realmlog_protocol::Timestamp;
 use reqwest::Url;
@@ -28,8 +29,7 @@ const FORBIDDEN_SCHEMES: [&str; 10] =
 pub struct OAuthClient {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     client_id: Option<String>,
-    #[serde(default)]
-    client_name: String,
+    client_name: Option<String>,
     redirect_uris: Vec<String>,
 }
 
@@ -44,10 +44,20 @@ impl Claims for OAuthClient {
 impl OAuthClient {
     /// Returns the name that the client has chosen. Nobody has verified it.
     pub fn format_name(&self) -> String {
-        let characters =
-            self.client_name.trim().chars().filter(|character| !character.is_control());
+        let characters = self
+            .client_name
+            .as_deref()
+            .unwrap_or_default()
+            .trim()
+            .chars()
+            .filter(|character| !character.is_control());
         let name = String::from_iter(characters.take(MAX_NAME_CHARACTERS));
         if name.is_empty() { "MCP client".to_owned() } else { name }
+    }
+
+    /// Returns the redirect URI that a request may omit.
+    pub fn find_only_redirect_uri(&self) -> Option<&str> {
+        self.redirect_uris.first().filter(|_| self.redirect_uris.len() == 1).map(String::as_str)
     }
 
     /// Returns `uri` if it is registered. The port of a loopback address may differ (RFC 8252).
@@ -80,11 +90,10 @@ fn report_unregistered_client() -> AccessError {
 }
 
 /// Dynamic client registration (RFC 7591).
-pub async fn register_client(
-    server: State,
-    Json(mut client): Json<OAuthClient>,
-) -> Result<(StatusCode, Json<Value>)> {
+pub async fn register_client(server: State, body: Bytes) -> Result<(StatusCode, Json<Value>)> {
     server.require_mcp()?;
+    let mut client: OAuthClient = serde_json::from_slice(&body)
+        .map_err(|error| AccessError::invalid("invalid_client_metadata", error))?;
     if client.redirect_uris.is_empty()
         || client.redirect_uris.iter().any(|uri| parse_redirect_uri(uri).is_none())
     {
@@ -92,7 +101,7 @@ pub async fn register_client(
             "each of redirect_uris must be https, http on loopback, or an application's scheme";
         return Err(AccessError::invalid("invalid_redirect_uri", message));
     }
-    (client.client_id, client.client_name) = (None, client.format_name());
+    (client.client_id, client.client_name) = (None, Some(client.format_name()));
     let client_id = server.directory.secret.sign_token(&client);
     if client_id.len() > MAX_CLIENT_ID_BYTES {
         return Err(AccessError::invalid("invalid_client_metadata", "redirect_uris is too long"));
@@ -130,7 +139,7 @@ impl Server {
             let redirect_uris = vec![LOGIN_REDIRECT_URI.to_owned()];
             return Ok(OAuthClient {
                 client_id: None,
-                client_name: "realmlog login".to_owned(),
+                client_name: Some("realmlog login".to_owned()),
                 redirect_uris,
             });
         }
@@ -179,7 +188,7 @@ mod tests {
         ];
         let client = OAuthClient {
             client_id: None,
-            client_name: String::new(),
+            client_name: None,
             redirect_uris: registered.map(String::from).into(),
         };
         for (uri, expected) in [

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use axum::Form;
-use axum::extract::Query;
 use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Redirect, Response};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,7 +12,9 @@ use realmlog_tools::results::{list_paths, shorten_id};
 use reqwest::Url;
 use serde::Deserialize;
 
-use super::{AgentTerms, AuthorizationCode, Consent, LOGIN_CLIENT_ID, build_scope};
+use super::{
+    AgentTerms, AuthorizationCode, Consent, LOGIN_CLIENT_ID, build_scope, parse_parameters,
+};
 use crate::error::{AccessError, Result};
 use crate::http_client::is_loopback_url;
 use crate::keys::generate_id;
@@ -28,10 +29,10 @@ const CHALLENGE_LENGTH: usize = 43;
 const MAX_CONCURRENT_REALMS: usize = 16;
 
 #[derive(Deserialize)]
-pub struct AuthorizationRequest {
+struct AuthorizationRequest {
     response_type: String,
     client_id: String,
-    redirect_uri: String,
+    redirect_uri: Option<String>,
     code_challenge: String,
     code_challenge_method: String,
     state: Option<String>,
@@ -53,7 +54,8 @@ impl Server {
         }
         self.check_resource(request.resource.as_deref())?;
         let client = self.resolve_client(&request.client_id).await?;
-        let url = client.match_redirect_uri(&request.redirect_uri);
+        let uri = request.redirect_uri.as_deref().or(client.find_only_redirect_uri());
+        let url = uri.and_then(|uri| client.match_redirect_uri(uri));
         let url = url.ok_or_else(|| {
             AccessError::invalid(
                 "invalid_request",
@@ -80,8 +82,9 @@ pub async fn show_request(
     server: State,
     uri: Uri,
     headers: HeaderMap,
-    Query(request): Query<AuthorizationRequest>,
 ) -> Result<Response, PageError> {
+    let request: AuthorizationRequest =
+        parse_parameters(uri.query().unwrap_or_default().as_bytes())?;
     let is_for_login = request.client_id == LOGIN_CLIENT_ID;
     let person = match server.authenticate_consent(&headers, &request).await {
         Err(error) if error.status == StatusCode::UNAUTHORIZED => {
@@ -170,10 +173,12 @@ fn parse_agent_terms(fields: &[(String, String)]) -> Result<AgentTerms> {
 pub async fn submit_decision(
     server: State,
     headers: HeaderMap,
-    Query(request): Query<AuthorizationRequest>,
+    uri: Uri,
     Form(fields): Form<Vec<(String, String)>>,
 ) -> Result<Response, PageError> {
     server.check_origin(&headers)?;
+    let request: AuthorizationRequest =
+        parse_parameters(uri.query().unwrap_or_default().as_bytes())?;
     let session = server.authenticate_consent(&headers, &request).await?.session;
     let is_for_login = request.client_id == LOGIN_CLIENT_ID;
     let (client_name, mut url) = server.check_request(&request).await?;
@@ -182,7 +187,7 @@ pub async fn submit_decision(
             agent: (!is_for_login).then(|| parse_agent_terms(&fields)).transpose()?,
             client_id: request.client_id,
             client_name,
-            redirect_uri: request.redirect_uri,
+            redirect_uri: request.redirect_uri.unwrap_or_else(|| url.to_string()),
             code_challenge: request.code_challenge,
             sign_in: session.sign_in,
             is_redeemed: false,

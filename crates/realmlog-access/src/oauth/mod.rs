@@ -11,6 +11,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use realmlog_client::GrantRequest;
 use realmlog_protocol::{CircleId, CircleScope, Permission, RealmId, Scope, Selection, Timestamp};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -101,6 +102,16 @@ impl Claims for AuthorizationCode {
     fn get_expiry(&self) -> Timestamp {
         self.expires_at
     }
+}
+
+/// Parses a form or a query. A parameter without a value counts as omitted (RFC 6749, section 3.1).
+fn parse_parameters<T: DeserializeOwned>(text: &[u8]) -> Result<T> {
+    let parse = || {
+        let mut pairs: Vec<(String, String)> = serde_urlencoded::from_bytes(text)?;
+        pairs.retain(|(_, value)| !value.is_empty());
+        anyhow::Ok(serde_urlencoded::from_str(&serde_urlencoded::to_string(pairs)?)?)
+    };
+    parse().map_err(|error| AccessError::invalid("invalid_request", error))
 }
 
 pub fn build_router() -> Router<&'static Server> {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use axum::{Extension, Form, Json};
+use axum::body::Bytes;
+use axum::{Extension, Json};
 use realmlog_client::{
     Client, Credential, GrantQuery, GrantRequest, get_current_time, get_time_after,
 };
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::rotation::Rotation;
-use super::{AuthorizationCode, Consent};
+use super::{AuthorizationCode, Consent, parse_parameters};
 use crate::directory::{MAX_WRITE_ATTEMPTS, is_grant_live, issue_hosted_grant, report_contention};
 use crate::error::{AccessError, Result};
 use crate::keys::{Claims, decode_bundle, encode_bundle, hash_text, is_same_secret};
@@ -25,7 +26,7 @@ const ID_TOKEN_TYPE: &str = "urn:ietf:params:oauth:token-type:id_token";
 const ACCESS_TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
 
 #[derive(Deserialize)]
-pub struct TokenRequest {
+struct TokenRequest {
     grant_type: String,
     client_id: Option<String>,
     code: Option<String>,
@@ -106,29 +107,32 @@ fn count_remaining_seconds(expires_at: Timestamp) -> u64 {
 pub async fn issue_token(
     server: State,
     Extension(arrival): Extension<Arrival>,
-    Form(request): Form<TokenRequest>,
+    body: Bytes,
 ) -> Result<Json<Value>> {
+    let request: TokenRequest = parse_parameters(&body)?;
     let result = match request.grant_type.as_str() {
         "authorization_code" => server.redeem_code(&request).await,
         "refresh_token" => server.refresh_tokens(&request, &arrival).await,
         TOKEN_EXCHANGE_GRANT => server.exchange_token(&request).await,
         _ => Err(AccessError::invalid("unsupported_grant_type", "grant_type is not supported")),
     };
-    result
-        .map(Json)
-        .map_err(|error| if error.code == "access_denied" { refuse_grant(error) } else { error })
+    // RFC 8693 has its own code for a refused `subject_token`.
+    let is_exchange = request.grant_type == TOKEN_EXCHANGE_GRANT;
+    let code = if is_exchange { "invalid_request" } else { "invalid_grant" };
+    result.map(Json).map_err(|error| match error.code {
+        "access_denied" => AccessError::invalid(code, error),
+        _ => error,
+    })
 }
 
 #[derive(Deserialize)]
-pub struct RevocationRequest {
+struct RevocationRequest {
     token: String,
 }
 
 /// Revokes the agent of either of its tokens. An invalid token is no error (RFC 7009).
-pub async fn revoke_token(
-    server: State,
-    Form(RevocationRequest { token }): Form<RevocationRequest>,
-) -> Result<()> {
+pub async fn revoke_token(server: State, body: Bytes) -> Result<()> {
+    let RevocationRequest { token } = parse_parameters(&body)?;
     let secret = &server.directory.secret;
     let access_key = secret.verify_token(&token).map(|token: AccessToken| token.connection_key);
     let refresh_key = secret.verify_token(&token).map(|token: RefreshToken| token.connection_key);

@@ -5,6 +5,7 @@ mod discovery;
 pub mod user;
 
 use axum::body::Bytes;
+use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, Request};
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, LOCATION, WWW_AUTHENTICATE};
@@ -117,22 +118,21 @@ struct ListQuery {
 }
 
 async fn search_users(server: State, body: Bytes) -> Result<Response> {
-    list_users(server, Query(parse_body(&body)?), Query(parse_body(&body)?)).await
+    list_users(server, Ok(Query(parse_body(&body)?)), Query(parse_body(&body)?)).await
 }
 
 async fn list_users(
     server: State,
-    Query(query): Query<ListQuery>,
+    query: Result<Query<ListQuery>, QueryRejection>,
     Query(projection): Query<Projection>,
 ) -> Result<Response> {
     let store = &server.directory.store;
+    let Query(query) = query.map_err(|error| AccessError::invalid("invalidValue", error))?;
     let users = match query.filter.as_deref().map(parse_filter).transpose()? {
         None => store.list_users(&server.user_listing).await?,
         Some((attribute, value)) => {
             let account = match attribute {
-                "userName" => {
-                    store.find_account(AccountKey::Name(&value)).await?.map(|found| found.0)
-                }
+                "userName" => server.find_user_by_name(&value).await?,
                 "externalId" => {
                     let found = store.find_account(AccountKey::ExternalId(&value)).await?;
                     found.map(|it| it.0).filter(|it| it.external_id.as_ref() == Some(&value))
@@ -227,6 +227,17 @@ impl Server {
 
     fn format_user(&self, account: &Account, projection: &Projection) -> Value {
         format_user(account, self.build_user_url(account), projection)
+    }
+
+    /// Ignores the letter case. The index folds only ASCII letters, so other names need a listing.
+    async fn find_user_by_name(&self, name: &str) -> Result<Option<Account>> {
+        let store = &self.directory.store;
+        let found = store.find_account(AccountKey::Name(name)).await?;
+        if found.is_some() || name.is_ascii() {
+            return Ok(found.map(|(account, _)| account));
+        }
+        let (users, name) = (store.list_users(&self.user_listing).await?, name.to_lowercase());
+        Ok(users.iter().find(|user| user.name.to_lowercase() == name).cloned())
     }
 
     /// Returns `account` if it is a SCIM user, and inactive if the station has their deactivation.

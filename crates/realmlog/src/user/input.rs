@@ -74,9 +74,9 @@ pub fn open_file(path: &Path) -> Result<File> {
     Ok(File::open(path).map_err(|error| reject!(InvalidRequest, "{}: {error}", path.display()))?)
 }
 
-/// Returns the file's text without surrounding white space.
+/// Returns the file's text without a byte order mark and surrounding white space.
 pub fn read_text_file(path: &Path) -> Result<String> {
-    Ok(io::read_to_string(open_file(path)?)?.trim().to_owned())
+    Ok(io::read_to_string(open_file(path)?)?.trim_start_matches('\u{feff}').trim().to_owned())
 }
 
 /// Keeps a command from overwriting a key, and from committing a grant that it cannot save.
