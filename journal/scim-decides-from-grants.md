@@ -10,6 +10,8 @@
 | What stops a delayed write? | | Every request writes the account. A reactivation raises the revocation count, and lifts only that revocation |
 | What stops a delayed handler? | `If-Match`, which providers do not send; a deadline | It fails if its client has left, if a request that arrived later has written the account, or if it would reactivate after a conflict. A deadline would fail slow requests that nothing has overtaken |
 
+The first version let every concurrent reactivation repeat the revocation, and did not consult the station for a listing. Under eight concurrent clients, three users in one run were listed as active and could not sign in: the loser had revoked the winner's result. Now a reactivation first claims the account with a write (`offboarding/scim_concurrent_reactivations_keep_user`).
+
 A request that the network delays past a later one, with its connection open, arrives as the later request. Nothing in it gives its order.
 
 An approval that has read a code before the deactivation, and reserves the address after it, still issues its grant. The next deactivation revokes that person.

@@ -13,4 +13,4 @@
 **Cost.** Two more reads per realm that gets a new owner.
 
 **If S left between the first check and the commit,** S was a member again, without a key. The command now removes a member whom it has just added, and its temporary key has `member.remove` for that (`offboarding/new_owner_undoes_offboarding`).
-A command that is killed between the two commits leaves S in the realm, like any later invitation.
+A command that is killed between the two commits leaves S in the realm until it is repeated ([the fix](offboarding-selects-other-person.md)).

@@ -20,4 +20,4 @@
 
 **Test.** `offboarding/scim_faults_keep_deactivation` kills, pauses and delays two instances at seeded calls, with one recovery. It fails without the fixes.
 
-**Cost.** A deactivation or reactivation has one more control commit and revocation entry, and a reactivation also repeats the revocation. An unchanged `PUT` is a write. Each instance keeps the roster's codes in memory.
+**Cost.** A deactivation or reactivation has one more control commit and revocation entry, and a reactivation also repeats the revocation. An unchanged `PUT` is a write, and a listing reads the status of each active user. Each instance keeps the roster's codes in memory.

@@ -70,10 +70,20 @@ impl Store {
         version: ExpectedVersion,
         value: &impl Serialize,
     ) -> Result<bool> {
+        Ok(self.replace_value(key, version, value).await?.is_some())
+    }
+
+    /// Like [`Self::write_value`], and returns the new version.
+    pub async fn replace_value(
+        &self,
+        key: &str,
+        version: ExpectedVersion,
+        value: &impl Serialize,
+    ) -> Result<Option<ExpectedVersion>> {
         let (circle, json) = (self.realm.get_root_circle(), serde_json::to_vec(value));
         let json = json.expect("state values have only string keys");
         let result = self.client.put_record(self.realm, circle, key, json, version).await;
-        Ok(ignore_conflict(result)?.is_some())
+        Ok(ignore_conflict(result)?.map(|it| ExpectedVersion::Exact(it.get_record_version())))
     }
 
     /// Deletes the record unless it has been written since `version`.

@@ -132,7 +132,7 @@ impl<'a> UserChange<'a> {
             self.deactivate_lost_user(id, first_entry.version, change).await?;
             return Err(report_not_found());
         };
-        let mut first_count = None;
+        let (mut first_count, mut own_version) = (None, first_entry.version);
         for _ in 0..MAX_WRITE_ATTEMPTS {
             let status = directory.enroller.get_person_status(person).await?;
             let entry = store.read_account(id).await?;
@@ -154,13 +154,19 @@ impl<'a> UserChange<'a> {
                 && !status.is_revoked;
             let is_overtaken = was_restored
                 || self.is_overtaken(&previous)
-                || (is_reactivation && entry.version != first_entry.version);
+                || (is_reactivation && entry.version != own_version);
             // The repetition of a deactivation undoes nothing.
             if is_overtaken && (account.is_active() || previous.is_active()) {
                 return Err(report_overtaken_request());
             }
             if is_reactivation {
                 self.check_client()?;
+                // Of concurrent reactivations only the last to write goes on, so none revokes another's result.
+                if own_version == first_entry.version {
+                    let version = store.replace_value(&entry.key, entry.version, &previous).await?;
+                    own_version = version.unwrap_or(own_version);
+                    continue;
+                }
                 // The new count fails each delayed revocation of the deactivation.
                 if !directory.deactivate_person(person, status).await? {
                     return Err(report_overtaken_request());

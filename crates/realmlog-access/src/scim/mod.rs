@@ -13,6 +13,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -25,6 +26,7 @@ use crate::server::{Arrival, Server, State, find_bearer_token};
 
 const BASE_PATH: &str = "/scim/v2";
 const MAX_PAGE_USERS: usize = 1_000;
+const MAX_CONCURRENT_USERS: usize = 64;
 
 type Result<T, E = ScimError> = std::result::Result<T, E>;
 
@@ -139,15 +141,17 @@ async fn list_users(
                 }
                 _ => store.read_account(&value).await?.value,
             };
-            Vec::from_iter(server.load_user(account).await?).into()
+            Vec::from_iter(account.filter(Account::is_scim_user)).into()
         }
     };
     let start_index = query.start_index.unwrap_or(1).max(1) as usize;
     let count =
         query.count.map_or(MAX_PAGE_USERS, |count| count.clamp(0, MAX_PAGE_USERS as i64) as usize);
-    let page = users.iter().skip(start_index - 1).take(count);
+    let page = Vec::from_iter(users.iter().skip(start_index - 1).take(count).cloned());
+    let page = stream::iter(page).map(|user| server.load_user(user));
+    let page: Vec<_> = page.buffered(MAX_CONCURRENT_USERS).try_collect().await?;
     Ok(build_list(
-        page.map(|user| server.format_user(user, &projection)).collect(),
+        page.iter().map(|user| server.format_user(user, &projection)).collect(),
         users.len(),
         start_index,
     ))
@@ -158,8 +162,9 @@ async fn get_user(
     Path(id): Path<String>,
     Query(projection): Query<Projection>,
 ) -> Result<Response> {
-    let account = server.load_user(server.directory.store.read_account(&id).await?.value).await?;
-    Ok(build_response(server.format_user(&account.ok_or_else(report_not_found)?, &projection)))
+    let account = server.directory.store.read_account(&id).await?.value;
+    let account = account.filter(Account::is_scim_user).ok_or_else(report_not_found)?;
+    Ok(build_response(server.format_user(&server.load_user(account).await?, &projection)))
 }
 
 async fn create_user(
@@ -240,11 +245,12 @@ impl Server {
         Ok(users.iter().find(|user| user.name.to_lowercase() == name).cloned())
     }
 
-    /// Returns `account` if it is a SCIM user, and inactive if the station has their deactivation.
-    async fn load_user(&self, account: Option<Account>) -> Result<Option<Account>> {
-        let Some(mut account) = account.filter(Account::is_scim_user) else { return Ok(None) };
-        let status = self.directory.enroller.get_person_status(account.person).await?;
-        self.directory.apply_deactivation(&mut account, status).await?;
-        Ok(Some(account))
+    /// Returns `account`, which is inactive if the station has its deactivation.
+    async fn load_user(&self, mut account: Account) -> Result<Account> {
+        if account.is_active() {
+            let status = self.directory.enroller.get_person_status(account.person).await?;
+            self.directory.apply_deactivation(&mut account, status).await?;
+        }
+        Ok(account)
     }
 }
