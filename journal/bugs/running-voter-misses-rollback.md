@@ -16,6 +16,9 @@ Node 2 had no proof, and refused its vote. Nodes 0 and 1 were a majority without
 **Fix.** The holder's log is the evidence that survives. Until a started replica has an entry of the current leader, it votes only for a log that is as long as every voter's, and adopts the highest ballot in those logs.
 [The design note](../rollback-check.md#comparing-logs-after-a-start) has the argument and the timeouts. No message has changed, so it also works beside nodes of 0.3.0.
 
+The first version kept one time of last connection for all awaited voters. A node's own candidacy, which waits for its connected sibling, then kept it from voting for that sibling for 20 s.
+The control of `node_snapshot_loses_archived_commit` showed that. Each voter has its own time (`restarted_nodes_with_unequal_logs_wait_only_briefly_for_a_disconnected_voter`).
+
 **Cost.** While a voter is down, a restarted node follows a leader 1 s later, and votes 3 s later.
 
 **Tests.** The unchanged schedule with fsyncs of up to 250 ms failed in 15 of 60 runs without the fix, and in 0 of 60 with it.

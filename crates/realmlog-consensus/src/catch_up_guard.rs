@@ -37,14 +37,14 @@ struct State {
 
 struct Wait {
     started_at: Instant,
-    /// When a voter that the replica waits for last had a connection.
-    connected_at: Instant,
+    /// When each awaited voter last had a connection. Each candidate has its own set of those.
+    connection_times: BTreeMap<NodeIndex, Instant>,
 }
 
 impl State {
     fn start_wait(&mut self) -> &mut Wait {
-        let now = Instant::now();
-        self.wait.get_or_insert(Wait { started_at: now, connected_at: now })
+        self.wait
+            .get_or_insert(Wait { started_at: Instant::now(), connection_times: BTreeMap::new() })
     }
 }
 
@@ -107,12 +107,12 @@ impl Replica {
         }
         let voters = self.list_other_voters();
         let mut state = self.catch_up_guard.state.lock();
-        let may_be_ahead = |index: &NodeIndex| {
-            *index != get_node_index(candidate)
-                && state.log_ends.get(index).is_none_or(|end| *end > last)
-        };
+        let indexes = voters.iter().copied().map(get_node_index);
+        let silent = indexes.filter(|index| !state.log_ends.contains_key(index));
+        // That includes a voter whose promotion this disk has lost.
+        let ahead = state.log_ends.iter().filter(|(_, end)| **end > last).map(|(index, _)| *index);
         let awaited =
-            Vec::from_iter(voters.iter().copied().map(get_node_index).filter(may_be_ahead));
+            Vec::from_iter(silent.chain(ahead).filter(|it| *it != get_node_index(candidate)));
         if awaited.is_empty() {
             return true;
         }
@@ -121,12 +121,12 @@ impl Replica {
             state.wait = None;
             return false;
         }
-        let wait = state.start_wait();
-        if awaited.iter().any(|index| self.node.network.is_connected(*index)) {
-            wait.connected_at = Instant::now();
-        }
-        wait.connected_at.elapsed() >= RESTART_TIMEOUT
-            || wait.started_at.elapsed() >= CONNECTED_VOTER_TIMEOUT
+        let Wait { started_at, connection_times } = state.start_wait();
+        let connected = awaited.iter().filter(|index| self.node.network.is_connected(**index));
+        connection_times.extend(connected.map(|index| (*index, Instant::now())));
+        let is_gone =
+            |index| connection_times.get(index).unwrap_or(started_at).elapsed() >= RESTART_TIMEOUT;
+        awaited.iter().all(is_gone) || started_at.elapsed() >= CONNECTED_VOTER_TIMEOUT
     }
 
     fn list_other_voters(&self) -> Vec<RaftId> {

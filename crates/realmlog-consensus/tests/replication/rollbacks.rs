@@ -1,7 +1,7 @@
 //! Block-level rollbacks that no one declares: what exposes them, and what happens if nothing does.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use realmlog_consensus::{ConsensusConfig, NodeIndex, RecoveryReason, Role};
 use realmlog_store::disk::DiskFaults;
@@ -151,6 +151,26 @@ async fn rolled_back_node_waits_for_a_voter_that_is_starting() {
 
     assert_eq!(station.commit_payload("later").await, 1);
     station.wait_until_converged().await;
+}
+
+#[tokio::test]
+async fn restarted_nodes_with_unequal_logs_wait_only_briefly_for_a_disconnected_voter() {
+    let station = Station::start(3).await;
+    let [leader, current, behind] = station.wait_for_roles().await;
+    station.kill_node(behind).await;
+    station.commit_payload("confirmed").await;
+    station.cut_power(&[leader, current]).await;
+    for index in [current, behind] {
+        station.start_node(index).await;
+        station.wait_until("the log's opening", || station.get_status(index).fsync_count > 0).await;
+    }
+    let started_at = Instant::now();
+
+    station.wait_for_leader().await;
+
+    // The wait for a connected voter would take 20 s.
+    assert!(started_at.elapsed() < Duration::from_secs(17), "{:?}", started_at.elapsed());
+    assert_eq!(station.commit_payload("later").await, 1);
 }
 
 /// Gives node `index` a check that takes 300 ms and then returns "halt".
