@@ -55,6 +55,16 @@ STEPS_AFTER_LOST_EXTENSION = [
     {**EXTEND, "expect": {"value": "text"}},
 ]
 
+CLAIM_TASK: Fields = {"call": "claim_tasks", "circle": "$root", "prefix": "job", "seconds": 600}
+CHANGE_TASK: Fields = {"circle": "$root", "task": "$lost_tasks.0"}
+STEPS_AFTER_LOST_CLAIM = [
+    {**CLAIM_TASK, **NEW, "save": "tasks", "expect": [{"attempt_count": 1}]},
+    {**CHANGE_TASK, "call": "release_task", "seconds": 0, "expect": False},
+    {**CHANGE_TASK, "as": "alice@alpha#4", "call": "extend_task", "seconds": 1, "expect": False},
+    {**CHANGE_TASK, "call": "complete_task", "operations": [], "expect": None},
+    {**CHANGE_TASK, "task": "$tasks.0", "call": "release_task", "seconds": 0, "expect": True},
+]
+
 
 def wait_until(predicate: Callable[[], bool]) -> None:
     deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -108,14 +118,15 @@ def run_steps(runs: list[CaseRun], steps: list[Fields]) -> None:
 def test_tokens_of_a_lost_history(adapters: dict[str, Adapter], tmp_path: Path) -> None:
     runs = [CaseRun(adapter, tmp_path, list_endpoints("alpha")) for adapter in adapters.values()]
     backup_path = str(tmp_path / "backup")
-    run_steps(runs, CLAIM_STEPS)
+    run_steps(runs, [*CLAIM_STEPS, {**PUT, "key": "job"}])
     run_steps(runs, STEPS_BEFORE_BACKUP)
     assert run_on_node("backup", backup_path)
-    run_steps(runs, LOST_STEPS)
+    run_steps(runs, [*LOST_STEPS, {**CLAIM_TASK, "save": "lost_tasks"}])
     run_steps(runs, LOST_EXTENSION_STEPS)
     lose_and_recover_station(backup_path, tmp_path)
     run_steps(runs, STEPS_AFTER_RECOVERY)
     run_steps(runs, STEPS_AFTER_LOST_EXTENSION)
+    run_steps(runs, STEPS_AFTER_LOST_CLAIM)
 
 
 def test_delayed_receipt_of_a_lost_commit(adapters: dict[str, Adapter], tmp_path: Path) -> None:

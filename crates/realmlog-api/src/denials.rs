@@ -110,6 +110,7 @@ impl DenialLog {
                     && matches!(attempt.permission, None | Some(Permission::Read))
             });
             denials.truncate(MAX_DENIALS - 1);
+            #[expect(clippy::disallowed_methods, reason = "the time is only shown")]
             denials.push_front((get_current_time(), new_attempt, rejection));
         }
     }

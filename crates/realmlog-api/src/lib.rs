@@ -46,6 +46,7 @@ mod routes;
 mod scan;
 mod server;
 mod side_runtime;
+mod station_time;
 mod subscriptions;
 mod views;
 
@@ -66,6 +67,7 @@ pub use crate::denials::SiblingDenials;
 pub use crate::display_names::DisplayNameSender;
 use crate::read_pool::ReadPool;
 use crate::side_runtime::SideRuntime;
+use crate::station_time::StationTimes;
 use crate::subscriptions::Hub;
 use crate::views::ViewCache;
 
@@ -130,6 +132,7 @@ struct ApiState {
     connections: Arc<Connections>,
     denials: DenialLog,
     views: ViewCache,
+    station_times: StationTimes,
     search_index: SearchIndex,
     read_pool: ReadPool,
     /// Runs the connections that `placement` takes off the node's event loop.
@@ -149,6 +152,7 @@ impl Api {
             connections: Arc::default(),
             denials: DenialLog::default(),
             views: ViewCache::default(),
+            station_times: StationTimes::default(),
             search_index: SearchIndex::default(),
             read_pool: ReadPool::start()?,
             heavy_runtime: Arc::new(SideRuntime::start("connections")?),

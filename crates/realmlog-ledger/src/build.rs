@@ -41,22 +41,24 @@ struct Builder<'a> {
     content: &'a Content,
     station: &'a OrganizationId,
     timestamp: Timestamp,
+    protects_claims: bool,
 }
 
 impl LedgerBatch<'_> {
     /// Commits the valid entries of each of `inputs` as the next commit of `station` in its realm.
-    /// A realm may appear more than once. See [`RealmState::build_commit`].
+    /// A realm may appear more than once. See [`RealmState::build_commit`] and [`BuildJob`].
     pub fn build_commits(
         &mut self,
         station: &OrganizationId,
         timestamp: Timestamp,
+        protects_claims: bool,
         mut inputs: Vec<CommitInput>,
     ) -> Result<Vec<BuildOutcome>> {
         let mut outcomes = Vec::with_capacity(inputs.len());
         self.runs.reserve(inputs.len());
         let describe = |input: &CommitInput| (input.realm, input.entries.len());
         self.ledger.shared.extend_realms(&mut inputs, describe, |content, realms, inputs| {
-            let builder = Builder { content, station, timestamp };
+            let builder = Builder { content, station, timestamp, protects_claims };
             let commits = builder.reduce_inputs(realms, inputs);
             // A state that has built a commit needs it stored, whatever happens to other realms.
             let mut result = Ok(());
@@ -88,7 +90,7 @@ impl LedgerBatch<'_> {
         let (entries, bodies) = entries.into_iter().unzip();
         let handoff = handoff.cloned().map(Box::new);
         let input = CommitInput { realm: *realm, handoff, entries, bodies };
-        Ok(self.build_commits(station, timestamp, vec![input])?.swap_remove(0))
+        Ok(self.build_commits(station, timestamp, false, vec![input])?.swap_remove(0))
     }
 
     fn store_built_commit(
@@ -150,6 +152,7 @@ impl Builder<'_> {
                     handoff: input.handoff.as_deref(),
                     entries: &mut input.entries,
                     history,
+                    protects_claims: self.protects_claims,
                 }
             });
         let commits =

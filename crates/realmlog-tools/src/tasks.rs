@@ -7,24 +7,27 @@ use realmlog_client::{Client, Task, TaskClaim};
 use realmlog_protocol::{CircleId, RealmId, Rejection, reject, require};
 use serde_json::{Value, json};
 
-/// Reads the `VERSION.ATTEMPT` that [`describe_task`] gives as `claim`.
+/// Reads the `VERSION.ATTEMPT.COMMIT` that [`describe_task`] gives as `claim`. Earlier releases give
+/// no `COMMIT`.
 pub fn parse_claim(circle: CircleId, key: String, text: &str) -> Result<TaskClaim> {
-    let numbers = text
-        .split_once('.')
-        .and_then(|(left, right)| Some((left.parse().ok()?, right.parse().ok()?)));
-    let (version, attempt) = numbers.ok_or_else(|| {
+    let parse_numbers = || {
+        let mut parts = text.splitn(3, '.');
+        let (version, attempt) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        Some((version, attempt, parts.next().unwrap_or("0").parse().ok()?))
+    };
+    let (version, attempt, commit_number) = parse_numbers().ok_or_else(|| {
         reject!(
             InvalidRequest,
-            "the claim is {text:?}, expected the VERSION.ATTEMPT of a claimed task"
+            "the claim is {text:?}, expected the VERSION.ATTEMPT.COMMIT of a claimed task"
         )
     })?;
-    Ok(TaskClaim { circle, key, version, attempt })
+    Ok(TaskClaim { circle, key, version, attempt, commit_number })
 }
 
 pub fn describe_task(Task { claim, is_last_attempt, record, .. }: &Task) -> Value {
     let mut task = json!({
         "key": claim.key,
-        "claim": format!("{}.{}", claim.version, claim.attempt),
+        "claim": format!("{}.{}.{}", claim.version, claim.attempt, claim.commit_number),
         "attempt_count": claim.attempt,
         "is_last_attempt": is_last_attempt,
         "author": record.author,
@@ -77,13 +80,11 @@ pub async fn retry_task(
     key: &str,
 ) -> Result<()> {
     client.get_station_head(realm).await?;
-    client.synchronize_realm_clock(realm).await?;
     let record = client.get_record(realm, circle, key).await?;
     let record = record.ok_or_else(|| reject!(NotFound, "record {key:?} does not exist"))?;
-    let is_dead = record.task.is_some_and(|task| task.is_last_attempt)
-        && record.hold.is_none_or(|hold| hold.until <= client.get_realm_time(realm));
+    let has_no_attempt_left = record.task.is_some_and(|task| task.is_last_attempt);
     require!(
-        is_dead && client.retry_task(realm, circle, &record).await?,
+        has_no_attempt_left && client.retry_task(realm, circle, &record).await?,
         VersionConflict,
         "task {key:?} is not dead"
     );

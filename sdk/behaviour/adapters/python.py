@@ -379,7 +379,8 @@ async def set_max_hold(_: Client, circle: Circle, seconds: float) -> Any:
 
 
 def parse_task(fields: Fields) -> Task:
-    return Task(fields["key"], None, fields["version"], attempt_count=fields["attempt_count"])
+    claim = {name: fields[name] for name in ("attempt_count", "claim_commit")}
+    return Task(fields["key"], None, fields["version"], **claim)
 
 
 @register_operation
@@ -388,8 +389,16 @@ async def claim_tasks(
 ) -> Any:
     tasks = await circle.claim_tasks(prefix, hold=seconds, **{"limit": 1, **options})
     return [
-        {**(describe_record(task) or {}), "is_last_attempt": task.is_last_attempt} for task in tasks
+        (describe_record(task) or {})
+        | {"is_last_attempt": task.is_last_attempt, "claim_commit": task.claim_commit}
+        for task in tasks
     ]
+
+
+@register_operation
+async def retry_task(_: Client, circle: Circle, key: str) -> Any:
+    record = await circle.get_record(key)
+    return record and await circle.retry_task(record)
 
 
 @register_operation

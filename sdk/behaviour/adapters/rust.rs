@@ -355,7 +355,8 @@ async fn call_record_rules(
     let duration = arguments.parse("seconds").map(Duration::from_secs_f64);
     let claim = arguments.parse("task").and_then(|task: Arguments| {
         let (version, attempt) = (task.parse("version")?, task.parse("attempt_count")?);
-        Ok(TaskClaim { circle, key: task.get_text("key")?, version, attempt })
+        let commit_number = task.parse("claim_commit")?;
+        Ok(TaskClaim { circle, key: task.get_text("key")?, version, attempt, commit_number })
     });
     let (key, prefix) = (arguments.get_text("key"), arguments.get_text("prefix"));
     Ok(match call {
@@ -377,10 +378,15 @@ async fn call_record_rules(
             let describe = |task: Task| {
                 let mut fields = describe_record(task.record);
                 fields["attempt_count"] = task.claim.attempt.into();
+                fields["claim_commit"] = task.claim.commit_number.into();
                 fields["is_last_attempt"] = task.is_last_attempt.into();
                 fields
             };
             client.claim_tasks(realm, circle, &prefix?, limit, options).await?.into_iter().map(describe).collect()
+        }
+        "retry_task" => {
+            let record = client.get_record(realm, circle, &key?).await?.expect("the task exists");
+            client.retry_task(realm, circle, &record).await?.into()
         }
         "extend_task" => client.extend_task(realm, &claim?, duration?).await?.into(),
         "release_task" => client.release_task(realm, &claim?, duration?).await?.into(),

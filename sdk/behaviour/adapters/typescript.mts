@@ -264,7 +264,13 @@ const OPERATIONS: Record<string, Operation> = {
     return tasks.map((task) => ({
       ...describeRecord(task),
       is_last_attempt: task.is_last_attempt,
+      claim_commit: task.claim_commit,
     }));
+  },
+
+  retry_task: async ({ circle, key }) => {
+    const record = await circle.getRecord(key);
+    return record && circle.retryTask(record);
   },
 
   extend_task: ({ circle, task, seconds }) => circle.extendTask(task, { holdMs: seconds * 1000 }),

@@ -341,6 +341,10 @@ export class Circle {
 
   /** Makes a dead task the newest of its queue. Returns false if `record` is outdated. */
   async retryTask(record: RealmRecord): Promise<boolean> {
+    // A worker can extend its ended hold, and the station lets that worker's actor write.
+    await this.#session.getStationHead();
+    const holdEnd = (await this.getRecord(record.key))?.hold_until ?? 0;
+    if (holdEnd > (await this.#session.getRealmTime())) return false;
     return (
       (await this.#replaceRecord(record.key, record.version, record.value ?? record.text)) !== null
     );

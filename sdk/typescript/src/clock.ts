@@ -1,7 +1,10 @@
 /** The offset of the local clock from the organization's, by which holds are set and judged. */
 
 const MAX_MEASUREMENT_AGE_MS = 10_000;
-/** A local clock that is this close to the organization's counts as right. */
+/**
+ * A local clock that is at most this far behind the organization's counts as right. One that is
+ * ahead is always corrected, since its holds could exceed a circle's maximum.
+ */
 const TOLERANCE_MS = 1000;
 const MAX_MEASUREMENT_COUNT = 3;
 
@@ -40,7 +43,7 @@ export class OrganizationClock {
     const sentAt = Date.now();
     const { time } = await this.fetchTime();
     const offsetMs = time - Date.now();
-    if (Math.abs(offsetMs) <= TOLERANCE_MS) return 0;
-    return offsetMs < 0 && time >= sentAt - TOLERANCE_MS ? null : offsetMs;
+    if (offsetMs < -TOLERANCE_MS && time >= sentAt - TOLERANCE_MS) return null;
+    return time >= sentAt && offsetMs <= TOLERANCE_MS ? 0 : offsetMs;
   }
 }

@@ -113,6 +113,17 @@ export class RealmSession {
     return head;
   }
 
+  /** Returns whether a recovery has lost commit `token`. If not, the basis now covers it. */
+  async isCommitLost(token: number): Promise<boolean> {
+    try {
+      if (token > this.#basisToken) await this.getHead(token);
+    } catch (error) {
+      if (error instanceof RealmlogError && error.code === "invalid_cursor") return true;
+      throw error;
+    }
+    return isLost(this.generation, token);
+  }
+
   raiseMinCommit(token: number): void {
     this.minCommit = Math.max(token, this.minCommit ?? 0);
   }

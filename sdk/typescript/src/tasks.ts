@@ -1,5 +1,6 @@
 /** Queues: the records of a prefix, which workers claim oldest first. */
 
+import type { Backoff } from "./backoff.js";
 import type { TaskAction } from "./bodiless-operations.js";
 import type { Query } from "./connection.js";
 import { hasCode, nameOperation, RealmlogError } from "./errors.js";
@@ -10,6 +11,8 @@ import type { Committer, Operation } from "./transactions.js";
 import type { CommittedTransaction, RealmRecord, Task } from "./types.js";
 
 const DEFAULT_MAX_ATTEMPTS = 10;
+/** A worker that has lost this many proposals in a row pauses, and waits for the station's head. */
+const MAX_IMMEDIATE_LOSSES = 3;
 
 export interface ClaimOptions {
   /** How long no other worker can claim the task. */
@@ -55,9 +58,11 @@ export async function changeTask(
   durationMs?: number,
 ): Promise<boolean> {
   checkDuration(durationMs ?? 0);
+  if (await committer.writer.session.isCommitLost(task.claim_commit ?? 0)) return false;
   const time = action === "task.release" ? null : await committer.writer.session.getRealmTime();
   try {
-    await committer.commitOperations(buildOperation(action, task, durationMs));
+    const committed = await committer.commitOperations(buildOperation(action, task, durationMs));
+    if (action === "task.claim") task.claim_commit = committed.commit_number;
   } catch (error) {
     if (isLost(error)) return false;
     throw error;
@@ -81,6 +86,9 @@ export async function claimFreeTasks(
   }
   const deadline = performance.now() + (options.timeoutMs ?? 0);
   const query: Query = { prefix, limit };
+  const { session } = committer.writer;
+  let lossCount = 0;
+  let backoff: Backoff | undefined;
   for (let hasStationHead = false; ;) {
     options.signal?.throwIfAborted();
     const { records, next } = await fetchTaskPage(committer, "free-tasks", query);
@@ -88,8 +96,16 @@ export async function claimFreeTasks(
     if (records.length > 0) {
       const tasks = await claimCandidates(committer, records, options);
       if (tasks.length > 0) return tasks;
+      if (++lossCount < MAX_IMMEDIATE_LOSSES) continue;
+      backoff ??= session.connection.startBackoff();
+      if (!(await backoff.wait()) && performance.now() >= deadline) {
+        const message = `${lossCount} claims in a row were lost to other writes`;
+        throw new RealmlogError("timeout", message);
+      }
+      await session.getStationHead();
     } else if (next === null) {
-      if (!hasStationHead) await committer.writer.session.getStationHead();
+      [lossCount, backoff] = [0, undefined];
+      if (!hasStationHead) await session.getStationHead();
       else if (performance.now() >= deadline) return [];
       hasStationHead = true;
       query.wait = performance.now() < deadline ? "true" : undefined;
@@ -121,6 +137,7 @@ export async function completeClaimedTask(
   task: Task,
   operations: Operation[],
 ): Promise<CommittedTransaction | null> {
+  if (await committer.writer.session.isCommitLost(task.claim_commit ?? 0)) return null;
   const completion: Operation[] = [
     buildOperation("task.release", task),
     { action: "record.delete", key: task.key, expected: task.version },

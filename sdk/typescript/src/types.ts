@@ -181,6 +181,8 @@ export interface Task extends RealmRecord {
   attempt_count: number;
   /** The task is dead if this attempt does not complete it. */
   is_last_attempt: boolean;
+  /** The claim's commit. A recovery can lose it, and `attempt_count` is then used again. */
+  claim_commit?: number;
 }
 
 /** Records in key order. `next` is the `after` of the next page, or null on the last. */

@@ -55,24 +55,9 @@ async fn get_time(
 ) -> Result<Json<OrganizationTime>> {
     let own_time = reader.authorize(&state).await?.get_time();
     let Some(realm) = query.realm else { return Ok(Json(OrganizationTime { time: own_time })) };
-    let read_station = |state: &RealmState| {
-        access::check_realm(state, &reader.bundle)?;
-        Ok(state
-            .get_settings()
-            .filter(|settings| !settings.closed)
-            .map(|settings| settings.station))
-    };
-    let station =
-        RealmSource::open(&state, realm).and_then(|source| source.read_state(read_station));
-    let time = match station {
-        Ok(Some(station))
-            if station != state.organization && state.node.check_realm(&realm).is_ok() =>
-        {
-            state.station.fetch_station_time(station).await?
-        }
-        Err(error) if error.0.code.is_retryable() => return Err(error),
-        // This organization is the station, or the caller cannot write to the realm.
-        _ => own_time,
+    let time = match reader.find_judging_station(&state, realm)? {
+        station if station == state.organization => own_time,
+        station => state.station.fetch_station_time(station).await?,
     };
     Ok(Json(OrganizationTime { time }))
 }

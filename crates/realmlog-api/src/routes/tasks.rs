@@ -1,6 +1,6 @@
 //! The free and the dead tasks of a queue.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use realmlog_client::{EventQuery, FreeTaskQuery, MAX_CLAIMED_TASKS, RecordListQuery, RecordPage};
@@ -9,6 +9,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use super::records::build_page_request;
+use super::station_heads::reach_station_head;
 use crate::error::Result;
 use crate::extract::{Path, Query, State};
 use crate::reader::{Reader, RealmSource};
@@ -24,7 +25,8 @@ pub(super) fn list_routes() -> Routes {
 }
 
 /// Proposes the oldest free records of a prefix for a `task.claim`, and withholds them from other
-/// callers for a second. If the page is empty and `next` is not null, repeat the request.
+/// callers for a second. An empty page waits until the earlier proposals are claimed or have ended.
+/// If the page is empty and `next` is not null, repeat the request.
 #[utoipa::path(get, path = "/v1/realms/{realm}/circles/{circle}/free-tasks",
     params(("realm" = String, Path), ("circle" = String, Path), FreeTaskQuery),
     responses((status = OK, body = RecordPage)))]
@@ -42,9 +44,12 @@ async fn propose_free_tasks(
     );
     let (bundle, prefix) = (reader.bundle.clone(), query.prefix.unwrap_or_default());
     let position = EventQuery { min_commit: query.min_commit, ..EventQuery::default() };
+    let start_time = Instant::now();
     let read_page = async |lost_count: usize| {
         let (bundle, prefix) = (bundle.clone(), prefix.clone());
-        let request = FreeTaskRequest { bundle, circle, prefix, limit, lost_count };
+        let station_time = reader.estimate_station_time(&state, realm).await?;
+        let request =
+            FreeTaskRequest { bundle, circle, prefix, limit, lost_count, start_time, station_time };
         let read = move |source: &RealmSource<'_>, _| source.propose_tasks(&request);
         reader.read_page(&state, realm, position, read).await
     };
@@ -58,6 +63,7 @@ async fn propose_free_tasks(
 }
 
 /// Returns a page of the records whose last attempt has ended, in the order of their hashed keys.
+/// It needs the realm's station.
 #[utoipa::path(get, path = "/v1/realms/{realm}/circles/{circle}/dead-tasks",
     params(("realm" = String, Path), ("circle" = String, Path), RecordListQuery),
     responses((status = OK, body = RecordPage)))]
@@ -68,5 +74,10 @@ async fn list_dead_tasks(
     Query(query): Query<RecordListQuery>,
 ) -> Result<Json<RecordPage>> {
     let (request, query) = build_page_request(&reader, circle, query)?;
-    reader.read_page(&state, realm, query, move |source, _| source.read_dead_tasks(&request)).await
+    // The first head makes the realm's station known. The second covers every extension before `time`.
+    reach_station_head(&state, &reader, realm, query.min_commit).await?;
+    let time = reader.estimate_station_time(&state, realm).await?;
+    reach_station_head(&state, &reader, realm, None).await?;
+    let read = move |source: &RealmSource<'_>, _| source.read_dead_tasks(&request, time);
+    reader.read_page(&state, realm, query, read).await
 }

@@ -29,7 +29,7 @@ impl RealmPosition {
         Self { basis, station, timestamp: 0, observed_at, generation, certificate: None }
     }
 
-    fn get_min_commit(&self) -> u64 {
+    pub(super) fn get_min_commit(&self) -> u64 {
         self.generation.encode_commit(self.basis.commit_number)
     }
 }

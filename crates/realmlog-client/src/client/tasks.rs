@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{join_all, try_join3};
-use realmlog_protocol::{CircleId, ErrorCode, ExpectedVersion, RealmId};
+use realmlog_protocol::{CircleId, ErrorCode, ExpectedVersion, RealmId, reject};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -18,6 +18,9 @@ use crate::{
 
 /// The claims of a task after which it is dead, unless the worker chooses another number.
 pub const DEFAULT_MAX_ATTEMPTS: u32 = 10;
+
+/// A worker that has lost this many proposals in a row pauses, and waits for the station's head.
+const MAX_IMMEDIATE_LOSSES: u32 = 3;
 
 /// How to claim tasks. A hold's [`Duration`] converts to it.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +50,9 @@ pub struct TaskClaim {
     pub version: u64,
     /// 1 for the first claim of that version.
     pub attempt: u32,
+    /// The commit of the claim, as a `min_commit`, or 0. A recovery can lose it, and `attempt` is then
+    /// used again.
+    pub commit_number: u64,
 }
 
 /// A claimed task.
@@ -81,7 +87,8 @@ impl Client {
 
     /// Claims up to `limit` of the oldest free records whose key starts with `prefix`, without
     /// listing the rest. The result is empty if, until the timeout, each task at the station's head is
-    /// held, delayed, dead, or has just been proposed to another worker.
+    /// held, delayed, dead, or has just been proposed to another worker. It fails with `timeout` if it
+    /// loses every claim for `retry_timeout` as well.
     pub async fn claim_tasks(
         &self,
         realm: RealmId,
@@ -90,7 +97,22 @@ impl Client {
         limit: usize,
         options: impl Into<ClaimOptions>,
     ) -> Result<Vec<Task>> {
-        let (options, start_time, mut has_station_head) = (options.into(), Instant::now(), false);
+        self.claim_tasks_unless(realm, circle, prefix, limit, options.into(), || false).await
+    }
+
+    /// Like [`Self::claim_tasks`], and returns nothing once `is_cancelled`. Dropping the future instead
+    /// can leave a claim that nobody knows of.
+    pub async fn claim_tasks_unless(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        prefix: &str,
+        limit: usize,
+        options: ClaimOptions,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Result<Vec<Task>> {
+        let (start_time, mut has_station_head) = (Instant::now(), false);
+        let (mut loss_count, mut backoff) = (0, None);
         if options.max_attempts == 0 {
             return Err(ClientError::InvalidInput("max_attempts is 0, expected at least 1".into()));
         }
@@ -109,12 +131,27 @@ impl Client {
             )
             .await?;
             query.lost_count = Some(page.records.len());
-            if !page.records.is_empty() {
+            if is_cancelled() {
+                return Ok(Vec::new());
+            } else if !page.records.is_empty() {
                 let tasks = self.claim_candidates(realm, circle, page.records, options).await?;
                 if !tasks.is_empty() {
                     return Ok(tasks);
                 }
+                loss_count += 1;
+                if loss_count >= MAX_IMMEDIATE_LOSSES {
+                    let start_backoff = || self.connection.transport().start_backoff();
+                    let may_retry = backoff.get_or_insert_with(start_backoff).wait().await;
+                    if !may_retry && start_time.elapsed() >= options.timeout {
+                        return Err(ClientError::Refused(reject!(
+                            Timeout,
+                            "{loss_count} claims in a row were lost to other writes"
+                        )));
+                    }
+                    self.get_station_head(realm).await?;
+                }
             } else if page.next.is_none() {
+                (loss_count, backoff) = (0, None);
                 if !has_station_head {
                     self.get_station_head(realm).await?;
                 } else if start_time.elapsed() >= options.timeout {
@@ -154,12 +191,14 @@ impl Client {
                 return Err(ClientError::from_response("a proposed task has no key or value"));
             };
             let attempt = record.task.map_or(0, |task| task.attempt_count).saturating_add(1);
-            let claim = TaskClaim { circle, key, version: record.version, attempt };
+            let claim =
+                TaskClaim { circle, key, version: record.version, attempt, commit_number: 0 };
             let is_last_attempt = attempt >= max_attempts;
-            let is_claimed = self
+            let commit_number = self
                 .change_task(realm, &claim, TaskChange::Claim { hold, is_last_attempt })
                 .await?;
-            Ok(is_claimed.then_some(Task { claim, value: value.0, is_last_attempt, record }))
+            let claim = commit_number.map(|commit_number| TaskClaim { commit_number, ..claim });
+            Ok(claim.map(|claim| Task { claim, value: value.0, is_last_attempt, record }))
         };
         let (mut tasks, mut failure) = (Vec::new(), None);
         for result in join_all(records.into_iter().map(claim_record)).await {
@@ -171,15 +210,32 @@ impl Client {
         failure.filter(|_| tasks.is_empty()).map_or(Ok(tasks), Err)
     }
 
+    /// Returns whether a recovery has lost the commit of `claim`. If not, the next basis covers that
+    /// commit, so the station refuses an event that a later recovery overtakes.
+    async fn is_claim_replaced(&self, realm: RealmId, claim: &TaskClaim) -> Result<bool> {
+        let mut position = self.get_recent_position(realm).await?;
+        if claim.commit_number > position.get_min_commit() {
+            position = match self.wait_for_commit(realm, claim.commit_number).await {
+                Err(error) if error.code() == ErrorCode::InvalidCursor => return Ok(true),
+                result => self.observe_head(realm, &result?),
+            };
+        }
+        Ok(position.generation.decode_commit(claim.commit_number).is_err())
+    }
+
+    /// Returns the commit of the change, or `None` if the claim is lost.
     async fn change_task(
         &self,
         realm: RealmId,
         claim: &TaskClaim,
         change: TaskChange,
-    ) -> Result<bool> {
+    ) -> Result<Option<u64>> {
+        if self.is_claim_replaced(realm, claim).await? {
+            return Ok(None);
+        }
         match self.commit_operation(realm, Operation::Task { claim: claim.clone(), change }).await {
-            Err(error) if is_lost(&error) => Ok(false),
-            result => result.map(|_| true),
+            Err(error) if is_lost(&error) => Ok(None),
+            result => result.map(|committed| Some(committed.commit_number)),
         }
     }
 
@@ -191,7 +247,7 @@ impl Client {
         claim: &TaskClaim,
         hold: Duration,
     ) -> Result<bool> {
-        self.change_task(realm, claim, TaskChange::Extend { hold }).await
+        Ok(self.change_task(realm, claim, TaskChange::Extend { hold }).await?.is_some())
     }
 
     /// Lets workers claim the task after `delay`, unless this was its last attempt. Returns `false`
@@ -202,7 +258,7 @@ impl Client {
         claim: &TaskClaim,
         delay: Duration,
     ) -> Result<bool> {
-        self.change_task(realm, claim, TaskChange::Release { delay }).await
+        Ok(self.change_task(realm, claim, TaskChange::Release { delay }).await?.is_some())
     }
 
     /// Deletes the task and commits `operations` in one transaction. The result and a refusal's
@@ -213,6 +269,9 @@ impl Client {
         claim: &TaskClaim,
         operations: &[Operation],
     ) -> Result<Option<CommittedTransaction>> {
+        if self.is_claim_replaced(realm, claim).await? {
+            return Ok(None);
+        }
         let change = TaskChange::Release { delay: Duration::ZERO };
         let completion = [
             Operation::Task { claim: claim.clone(), change },
@@ -258,7 +317,7 @@ impl Client {
     }
 
     /// Writes a dead task again, which makes it the newest of its queue and gives it new attempts.
-    /// Returns `false` if it has been written since `record` was read.
+    /// Returns `false` if it has been written since `record` was read, or is held.
     pub async fn retry_task(
         &self,
         realm: RealmId,
@@ -268,6 +327,13 @@ impl Client {
         let (Some(key), Some(value)) = (&record.key, &record.value) else {
             return Err(ClientError::NotFound("the task's value is gone".into()));
         };
+        // A worker can extend its ended hold, and the station lets that worker's actor write.
+        self.get_station_head(realm).await?;
+        self.synchronize_realm_clock(realm).await?;
+        let hold = self.get_record(realm, circle, key).await?.and_then(|current| current.hold);
+        if hold.is_some_and(|hold| hold.until > self.get_realm_time(realm)) {
+            return Ok(false);
+        }
         let expected = ExpectedVersion::Exact(record.version);
         match self.put_record(realm, circle, key, value.0.clone(), expected).await {
             Err(error) if is_lost(&error) => Ok(false),

@@ -7,7 +7,8 @@ use crate::get_current_time;
 
 /// A measurement is repeated after this long.
 const MAX_MEASUREMENT_AGE_MS: u64 = 10_000;
-/// A local clock that is this close to the organization's counts as right.
+/// A local clock that is at most this far behind the organization's counts as right. One that is ahead
+/// is always corrected, since its holds could exceed a circle's maximum.
 const TOLERANCE_MS: u64 = 1_000;
 
 #[derive(Clone, Copy)]
@@ -36,10 +37,12 @@ impl OrganizationClock {
     /// Returns false if the request took so long that it may hide a clock that is ahead.
     pub fn store_measurement(&self, sent_at: Timestamp, time: Timestamp) -> bool {
         let local_time = get_current_time();
-        let is_right =
-            (sent_at.saturating_sub(TOLERANCE_MS)..=local_time + TOLERANCE_MS).contains(&time);
+        let is_imprecise = (sent_at.saturating_sub(TOLERANCE_MS)
+            ..local_time.saturating_sub(TOLERANCE_MS))
+            .contains(&time);
+        let is_right = is_imprecise || (sent_at..=local_time + TOLERANCE_MS).contains(&time);
         let offset_ms = if is_right { 0 } else { time.wrapping_sub(local_time) as i64 };
         *self.0.lock() = Some(Measurement { local_time, offset_ms });
-        !is_right || local_time.abs_diff(time) <= TOLERANCE_MS
+        !is_imprecise
     }
 }

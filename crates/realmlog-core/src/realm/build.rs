@@ -22,6 +22,9 @@ pub struct BuildJob<'a, H> {
     pub handoff: Option<&'a Handoff>,
     pub entries: &'a mut Vec<VerifiedEntry>,
     pub history: &'a H,
+    /// Whether to refuse a put that would take over the running hold of a task's claim. It is valid
+    /// if the actor is the holder, so no member checks this.
+    pub protects_claims: bool,
 }
 
 /// The result of [`RealmState::build_commit`].
@@ -60,7 +63,7 @@ impl RealmState {
         entries: &mut Vec<VerifiedEntry>,
         history: &impl History,
     ) -> Result<BuiltCommit, Pending> {
-        let job = BuildJob { state: self, handoff, entries, history };
+        let job = BuildJob { state: self, handoff, entries, history, protects_claims: false };
         Self::build_commits(station, timestamp, &mut [job]).swap_remove(0)
     }
 
@@ -156,7 +159,7 @@ impl<H: History> BuildJob<'_, H> {
         handoff: Option<&Handoff>,
         write_log: &mut WriteLog,
     ) -> Result<Vec<Result<u32, Rejection>>, Pending> {
-        let Self { state, entries, history, .. } = self;
+        let Self { state, entries, history, protects_claims, .. } = self;
         let genesis = entries.iter().find_map(|entry| match &entry.get_event().action {
             Action::RealmCreate(genesis) if entry.facts.id.0 == state.log.realm.0 => {
                 Some(&**genesis)
@@ -169,6 +172,7 @@ impl<H: History> BuildJob<'_, H> {
         let mut new_ids = NewEventIds::new(entries.len());
         let mut open =
             state.open_commit(timestamp.max(state.log.get_head_timestamp()), &mut new_ids);
+        open.protects_claims = *protects_claims;
         let first_write_index = write_log.count_writes();
         let mut verdicts = Vec::with_capacity(entries.len());
         while let remaining_entries @ [entry, ..] = &entries[verdicts.len()..] {

@@ -29,6 +29,8 @@ pub(super) struct OpenCommit<'a> {
     /// Set if the latest operation of any transaction is a put.
     pub preceding_put: Option<PrecedingPut>,
     pub has_final_entry: bool,
+    /// See [`super::BuildJob::protects_claims`].
+    pub protects_claims: bool,
     new_ids: &'a mut NewEventIds,
 }
 
@@ -237,6 +239,7 @@ impl RealmState {
             has_only_checks: false,
             preceding_put: None,
             has_final_entry: false,
+            protects_claims: false,
             has_authority_change: false,
         }
     }

@@ -91,7 +91,7 @@ impl RealmState {
                     message.author
                 );
             }
-            Action::RecordPut { key, expected, override_hold, .. } => {
+            Action::RecordPut { key, expected, hold_until, override_hold } => {
                 self.check_policies(event.circle, *key, &facts.bundle.get_actor())?;
                 let exists = check_record_write(candidate, circle, key, *expected, *override_hold)?;
                 require!(
@@ -99,6 +99,9 @@ impl RealmState {
                     LimitExceeded,
                     "the realm already has {MAX_RECORDS} records"
                 );
+                if hold_until.is_some() && open.protects_claims && !override_hold {
+                    self.check_unclaimed(candidate, *key)?;
+                }
                 if settings.rules_version > 1 || event.transaction.is_some() {
                     self.check_max_hold(event, candidate.timestamp)?;
                 }

@@ -19,6 +19,20 @@ impl RealmState {
         self.map.get_record_tables().map(|tables| &tables.tasks)
     }
 
+    /// A claim changes no version, so only this separates it from a put of the same actor that holds
+    /// the record.
+    pub(super) fn check_unclaimed(
+        &self,
+        Candidate { event, timestamp, .. }: Candidate<'_>,
+        key: RecordKey,
+    ) -> Result<(), Rejection> {
+        let record =
+            self.get_task(event.circle, key).and_then(|_| self.get_record(event.circle, key));
+        let time = record.map_or(0, Record::get_hold_end);
+        require!(timestamp >= time, RecordHeld, "record {key} is claimed as a task until {time}");
+        Ok(())
+    }
+
     pub(super) fn check_task(
         &self,
         Candidate { event, facts, timestamp, .. }: Candidate<'_>,

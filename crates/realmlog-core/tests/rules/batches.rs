@@ -113,6 +113,7 @@ fn commits_that_are_built_together_equal_those_built_alone() {
             handoff: None,
             entries,
             history,
+            protects_claims: false,
         })
         .collect();
     let results = RealmState::build_commits(&station.id, time, &mut jobs);

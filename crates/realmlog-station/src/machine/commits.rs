@@ -26,7 +26,11 @@ impl Machine {
         self.assign_handoffs(&mut groups, may_have_genesis)?;
         let mut verdicts_by_group = Vec::with_capacity(groups.len());
         applied.commits.reserve(groups.len());
-        for outcome in batch.build_commits(&self.organization, applied.time, groups)? {
+        let protects_claims = (self.shared.state.read())
+            .has_machine_version(&self.ledger, super::StationState::RELEASE_0_4_VERSION)?;
+        for outcome in
+            batch.build_commits(&self.organization, applied.time, protects_claims, groups)?
+        {
             verdicts_by_group.push((applied.commits.len(), outcome.verdicts.into_iter()));
             if let Some(commit) = outcome.commit {
                 self.account_for_commit(&commit);

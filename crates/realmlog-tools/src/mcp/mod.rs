@@ -294,8 +294,10 @@ impl AgentTools {
     async fn work_on_task(
         &self,
         Parameters(input): Parameters<Lenient<TaskParameters>>,
+        context: RequestContext<RoleServer>,
     ) -> CallToolResult {
-        self.run_tool(input, |input| self.run_task_action(input)).await
+        self.run_tool(input, |input| self.run_task_action(input, || context.ct.is_cancelled()))
+            .await
     }
 
     /// Says whether you may perform an action, and otherwise names the rule and the remedy.

@@ -14,7 +14,11 @@ use crate::tasks::{describe_task, extend_task, parse_claim, release_task, retry_
 use crate::transactions::TransactionAccess;
 
 impl AgentTools {
-    pub(super) async fn run_task_action(&self, input: TaskParameters) -> Result<Value> {
+    pub(super) async fn run_task_action(
+        &self,
+        input: TaskParameters,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Result<Value> {
         require!(
             input.operations.is_none() || matches!(input.action, TaskAction::Complete),
             InvalidRequest,
@@ -43,7 +47,13 @@ impl AgentTools {
                     max_attempts,
                     timeout: Duration::from_secs(timeout_seconds),
                 };
-                let task = client.claim_next(realm, circle, prefix, options).await?;
+                let claim =
+                    client.claim_tasks_unless(realm, circle, prefix, 1, options, &is_cancelled);
+                let mut task = claim.await?.pop();
+                // The host ignores the result of a cancelled call.
+                if let Some(task) = task.take_if(|_| is_cancelled()) {
+                    client.release_task(realm, &task.claim, Duration::ZERO).await?;
+                }
                 let task = task.map(|task| {
                     budget.render_item(&describe_task(&task), select_value(&task.record), 0)
                 });

@@ -1,13 +1,15 @@
 //! Ends the holds of an offboarded person and of their agents.
 //!
 //! Only its holder or a circle's admin can end a hold, by writing the record. So the value is
-//! written back under a temporary grant with the holder's identity.
+//! written back under a temporary grant with the holder's identity. A task's claim is released
+//! instead, since a put would start a new task.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use realmlog_client::{
     Client, ClientError, EventOrder, EventQuery, EventView, MAX_PAGE_ITEMS, RecordListQuery,
-    RecordView, RecordWrite, Result,
+    RecordView, RecordWrite, Result, TaskClaim,
 };
 use realmlog_protocol::{
     Action, AgentId, CircleId, ErrorCode, EventId, ExpectedVersion, Grant, GrantKind, Permission,
@@ -15,6 +17,8 @@ use realmlog_protocol::{
 };
 use serde::Serialize;
 use tokio::sync::Mutex;
+
+use crate::tasks::reject_lost_claim;
 
 /// Releases holds with the temporary key of `person`, whose revocation also ends its agents.
 pub struct HoldReleaser<'a> {
@@ -163,13 +167,20 @@ impl<'a> HoldReleaser<'a> {
         for link in chain.iter().filter(|link| link.grant.kind == GrantKind::Agent) {
             match self.renew_agent(&holder, &link.grant).await {
                 Ok(agent) => holder = agent,
-                Err(error) if is_inconclusive(&error) => return Err(error),
+                Err(error) if is_inconclusive(&error) || view.task.is_some() => return Err(error),
                 // A revoked agent cannot be renewed, but the person may be an admin.
                 Err(_) => {
                     (holder, write.override_hold) = (self.person.clone(), true);
                     break;
                 }
             }
+        }
+        if let Some(task) = view.task {
+            let (key, version, attempt) = (key.clone(), view.version, task.attempt_count);
+            let claim = TaskClaim { circle, key, version, attempt, commit_number: 0 };
+            let is_released = holder.release_task(realm, &claim, Duration::ZERO).await?;
+            let create_error = || ClientError::Refused(reject_lost_claim(&claim));
+            return is_released.then_some(()).ok_or_else(create_error);
         }
         holder.put_record(realm, circle, key, value.0.clone(), write).await.map(drop)
     }

@@ -351,7 +351,12 @@ class Circle:
         return await fetch_dead_tasks(self._committer, prefix, limit)
 
     async def retry_task(self, record: Record) -> bool:
-        """Make a dead task the newest of its queue. Return `False` if `record` is outdated."""
+        """Make a dead task the newest of its queue. Return `False` if it is outdated or held."""
+        # A worker can extend its ended hold, and the station lets that worker's actor write.
+        await self._session.get_station_head()
+        current = await self.get_record(record.key)
+        if current and (current.hold_until or 0) > await self._session.get_realm_time():
+            return False
         return (
             await self._replace_record(record.key, record.version, record.get_bytes(), None)
             is not None

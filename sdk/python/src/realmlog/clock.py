@@ -7,7 +7,8 @@ from typing import Any
 from .types import get_time_after
 
 MAX_MEASUREMENT_AGE_MS = 10_000
-# A local clock that is this close to the organization's counts as right.
+# A local clock that is at most this far behind the organization's counts as right. One that is
+# ahead is always corrected, since its holds could exceed a circle's maximum.
 TOLERANCE_MS = 1000
 MAX_MEASUREMENT_COUNT = 3
 
@@ -41,6 +42,6 @@ class OrganizationClock:
         sent_at = get_time_after(0)
         time: int = (await self._fetch_time())["time"]
         offset_ms = time - get_time_after(0)
-        if abs(offset_ms) <= TOLERANCE_MS:
-            return 0
-        return None if offset_ms < 0 and time >= sent_at - TOLERANCE_MS else offset_ms
+        if offset_ms < -TOLERANCE_MS and time >= sent_at - TOLERANCE_MS:
+            return None
+        return 0 if time >= sent_at and offset_ms <= TOLERANCE_MS else offset_ms

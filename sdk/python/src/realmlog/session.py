@@ -115,6 +115,17 @@ class RealmSession:
             await asyncio.gather(*map(wait_for_token, missing_tokens))
         return [failures.get(token) for token in tokens]
 
+    async def is_commit_lost(self, token: int) -> bool:
+        """Return whether a recovery has lost commit `token`. If not, the basis now covers it."""
+        if token > (self._basis_token or 0):
+            try:
+                await self.get_head(token)
+            except RealmlogError as error:
+                if error.code != "invalid_cursor":
+                    raise
+                return True
+        return self.generation.is_lost(token)
+
     async def get_basis(self) -> Fields:
         if time.monotonic() - self._observed_at > MAX_BASIS_AGE_SECONDS:
             await self.get_head()

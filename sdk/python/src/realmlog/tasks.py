@@ -17,6 +17,8 @@ from .types import CommittedTransaction, Record, Task
 
 DEFAULT_MAX_ATTEMPTS = 10
 LOST_CLAIM_CODES = ("version_conflict", "record_held")
+# A worker that has lost this many proposals in a row pauses, and waits for the station's head.
+MAX_IMMEDIATE_LOSSES = 3
 
 
 def check_duration(duration: float) -> None:
@@ -50,16 +52,20 @@ async def fetch_task_page(committer: Committer, route: str, **query: object) -> 
 async def change_task(committer: Committer, name: str, task: Task, duration: float | None) -> bool:
     """Commit `task.NAME`, and return `False` if another write or claim has come first."""
     check_duration(duration or 0)
+    if await committer.session.is_commit_lost(task.claim_commit):
+        return False
     hold_until = None
     if name != "release" and duration is not None:
         hold_until = await committer.session.get_realm_time() + round(duration * 1000)
     try:
-        await committer.commit_operations(build_task_operation(name, task, duration))
+        committed = await committer.commit_operations(build_task_operation(name, task, duration))
     except RealmlogError as error:
         if error.code in LOST_CLAIM_CODES:
             return False
         raise
     task.hold_until = hold_until
+    if name == "claim":
+        task.claim_commit = committed.commit_number
     return True
 
 
@@ -73,13 +79,23 @@ async def claim_free_tasks(
         )
     deadline, has_station_head = time.monotonic() + timeout, False
     query: Fields = {"prefix": prefix, "limit": limit}
+    loss_count = 0
     while True:
         page = await fetch_task_page(committer, "free-tasks", **query)
         query["lost_count"] = len(page["records"])
         if page["records"]:
             if tasks := await claim_candidates(committer, page["records"], hold, max_attempts):
                 return tasks
+            loss_count += 1
+            if loss_count == MAX_IMMEDIATE_LOSSES:
+                backoff = committer.session.connection.start_backoff()
+            if loss_count >= MAX_IMMEDIATE_LOSSES:
+                if not await backoff.wait() and time.monotonic() >= deadline:
+                    message = f"{loss_count} claims in a row were lost to other writes"
+                    raise RealmlogError("timeout", message)
+                await committer.session.get_station_head()
         elif page["next"] is None:
+            loss_count = 0
             if not has_station_head:
                 await committer.session.get_station_head()
             elif time.monotonic() >= deadline:
@@ -108,6 +124,8 @@ async def claim_candidates(
 async def complete_claimed_task(
     committer: Committer, task: Task, operations: Sequence[Operation]
 ) -> CommittedTransaction | None:
+    if await committer.session.is_commit_lost(task.claim_commit):
+        return None
     completion: list[Operation] = [
         build_task_operation("release", task, None),
         Delete(task.key, expected=task.version),

@@ -245,6 +245,8 @@ class Task(Record):
 
     is_last_attempt: bool = False
     """Whether the task is dead if this attempt does not complete it."""
+    claim_commit: int = 0
+    """The claim's commit. A recovery can lose it, and `attempt_count` is then used again."""
 
 
 @dataclass(slots=True)

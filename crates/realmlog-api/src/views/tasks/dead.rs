@@ -3,9 +3,8 @@
 use std::ops::Bound;
 
 use realmlog_client::{BodyStatus, RecordPage};
-use realmlog_protocol::{EventId, RecordKey};
+use realmlog_protocol::{EventId, RecordKey, Timestamp};
 
-use super::estimate_commit_time;
 use crate::error::Result;
 use crate::extract::MAX_PAGE_BYTES;
 use crate::reader::RealmSource;
@@ -16,7 +15,11 @@ const MAX_LOOKUPS: usize = 4_096;
 
 impl RealmSource<'_> {
     /// Returns `None` if a body is in transit. A page's token is the last hashed key that it covers.
-    pub fn read_dead_tasks(&self, request: &RecordPageRequest) -> Result<Option<RecordPage>> {
+    pub fn read_dead_tasks(
+        &self,
+        request: &RecordPageRequest,
+        station_time: Timestamp,
+    ) -> Result<Option<RecordPage>> {
         let circle = request.circle;
         let start = match request.after {
             Some(token) => Bound::Excluded((circle, RecordKey(token.0))),
@@ -25,7 +28,7 @@ impl RealmSource<'_> {
         let (head, dead_tasks, next) = self.read_state(|state| {
             state.check_read(&request.bundle, &circle)?;
             let head = build_head(state)?;
-            let time = estimate_commit_time(&head);
+            let time = station_time.max(head.timestamp);
             let tasks =
                 state.get_tasks().into_iter().flat_map(|it| it.range((start, Bound::Unbounded)));
             let (mut dead_tasks, mut byte_count) = (Vec::new(), 0);

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use realmlog_client::BodyStatus;
-use realmlog_ledger::{EntryAccess, EntryRequest, LedgerKind};
+use realmlog_ledger::{EntryAccess, EntryRequest};
 use realmlog_protocol::{Action, CircleId, Cursor, Event, RecordKey};
 
 use super::queue::Queue;
@@ -49,9 +49,9 @@ impl QueueIndexer {
         source: &RealmSource<'_>,
         circle: CircleId,
     ) -> Result<()> {
-        // A mirror keeps the current records, so the index must not need what it has dropped.
-        let is_dropped = source.ledger.get_kind() == LedgerKind::Mirror
-            && self.next_entry.commit_number < source.ledger.count_remote_commits(&source.realm);
+        // The node keeps the current records, so the index must not need released history.
+        let is_dropped =
+            self.next_entry.commit_number < source.ledger.count_remote_commits(&source.realm);
         let snapshot = source.read_state(|state| {
             let (head, records) =
                 (build_head(state)?, state.get_circle(&circle).map(|it| &it.records));
@@ -154,7 +154,7 @@ fn queue_puts(
         }
         let Some((version, key)) = puts.pop_front() else { break };
         if body.key.is_some_and(|text| text.starts_with(prefix)) {
-            queue.insert_task(key, version, 0);
+            queue.insert_task(key, version);
         }
     }
     Ok(true)

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use realmlog_client::{Head, RecordPage, get_current_time};
+use realmlog_client::{Head, RecordPage};
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_ledger::{LogId, SizedCache};
 use realmlog_protocol::{
@@ -43,6 +43,10 @@ pub(crate) struct FreeTaskRequest {
     pub prefix: String,
     pub limit: usize,
     pub lost_count: usize,
+    /// When the request arrived.
+    pub start_time: Instant,
+    /// A time that the realm's station has reached.
+    pub station_time: Timestamp,
 }
 
 /// Why a search for free tasks has ended.
@@ -51,7 +55,9 @@ enum SearchEnd {
     /// It has enough tasks, or no other is free.
     Complete,
     Timeout,
-    BodyInTransit,
+    /// A body is in transit, or a task was proposed before this request and is not claimed yet. The
+    /// response with that proposal can have been lost.
+    Pending,
 }
 
 /// The tasks that one request has been given so far.
@@ -76,12 +82,13 @@ impl Proposal {
         request: &FreeTaskRequest,
         time: Timestamp,
     ) -> bool {
+        let now = Instant::now();
         for _ in 0..MAX_LOOKUPS {
             if self.is_full(request) {
                 break;
             }
             let check = |key, version| check_task(state, request, key, version, time);
-            let Some((version, key)) = queue.propose_task(self.next_version, time, check) else {
+            let Some((version, key)) = queue.propose_task(self.next_version, now, check) else {
                 return false;
             };
             self.next_version = version + 1;
@@ -132,16 +139,13 @@ fn check_worker(
     build_head(state)
 }
 
-fn estimate_commit_time(head: &Head) -> Timestamp {
-    get_current_time().max(head.timestamp)
-}
-
 impl RealmSource<'_> {
-    /// Returns `None` if it has found no task before a body in transit. If it has run out of time,
+    /// Returns `None` if it has found no task, but [`SearchEnd::Pending`] may yield one. If it has run out of time,
     /// the page is empty and has a `next`.
     pub fn propose_tasks(&self, request: &FreeTaskRequest) -> Result<Option<RecordPage>> {
         let deadline = Instant::now() + INDEXING_TIMEOUT;
-        let time = estimate_commit_time(&self.read_state(|state| check_worker(state, request))?);
+        let commit_time = self.read_state(|state| check_worker(state, request))?.timestamp;
+        let time = request.station_time.max(commit_time);
         let log_id = self.ledger.get_log_id(&self.realm);
         let log_id = log_id.ok_or_else(|| ApiError::from_lost_realm(&self.realm))?;
         let cache = &self.api.views.queue_indexes.0;
@@ -154,7 +158,7 @@ impl RealmSource<'_> {
                 cache.insert(cache_key, indexer.clone(), guard.count_bytes());
                 end
             })?;
-        if proposal.tasks.is_empty() && end == SearchEnd::BodyInTransit {
+        if proposal.tasks.is_empty() && end == SearchEnd::Pending {
             return Ok(None);
         }
         let mut has_more = end != SearchEnd::Complete;
@@ -189,7 +193,7 @@ impl RealmSource<'_> {
                 return Ok(SearchEnd::Timeout);
             }
         }
-        indexer.queue.advance_time(time, request.lost_count);
+        indexer.queue.advance_time(time, Instant::now(), request.lost_count);
         let mut has_bodies = true;
         while has_bodies
             && indexer.has_unread_puts()
@@ -218,7 +222,9 @@ impl RealmSource<'_> {
             } else if std::mem::take(&mut has_passed_tasks) {
                 proposal.next_version = 0;
             } else {
-                return Ok(if has_bodies { SearchEnd::Complete } else { SearchEnd::BodyInTransit });
+                let is_complete =
+                    has_bodies && !indexer.queue.has_proposal_before(request.start_time);
+                return Ok(if is_complete { SearchEnd::Complete } else { SearchEnd::Pending });
             }
         }
     }

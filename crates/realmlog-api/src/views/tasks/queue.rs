@@ -1,20 +1,21 @@
 //! One node's order of the tasks of one prefix. It only advises: the station judges every claim.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use realmlog_protocol::{RecordKey, Timestamp};
 
 /// A proposed task is withheld from other callers for this long, or until its claim commits.
-const PROPOSAL_MILLISECONDS: u64 = 1_000;
+const PROPOSAL_DURATION: Duration = Duration::from_secs(1);
 /// Each lost claim widens the window by this many tasks, and each proposal narrows it by one. About
 /// one claim in eight is therefore lost while several nodes propose the same queue.
 const WINDOW_GROWTH: usize = 8;
 const MAX_WINDOW: usize = 16_384;
 /// The order is strict again this long after the last lost claim.
-const WINDOW_MILLISECONDS: u64 = 1_000;
-/// What a task costs in the three maps.
-const TASK_BYTES: usize = 160;
+const WINDOW_DURATION: Duration = Duration::from_secs(1);
+/// What a task costs in its maps.
+const TASK_BYTES: usize = 176;
 
 /// What the state says about a task that the queue considers free.
 pub(super) enum Availability {
@@ -27,16 +28,26 @@ pub(super) enum Availability {
     Never,
 }
 
+#[derive(Clone, Copy)]
+enum TaskStatus {
+    Free,
+    /// Until this station time.
+    Waiting(Timestamp),
+    /// At this time.
+    Proposed(Instant),
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
-    /// The version of each task, and its time in `waiting` or 0.
-    tasks: HashMap<RecordKey, (u64, Timestamp)>,
+    /// The version and status of each task.
+    tasks: HashMap<RecordKey, (u64, TaskStatus)>,
     /// By version, which is the order of the puts.
     free: BTreeMap<u64, RecordKey>,
     waiting: BTreeMap<(Timestamp, u64), RecordKey>,
+    proposed: BTreeMap<(Instant, u64), RecordKey>,
     /// How many of the oldest free tasks a proposal may pass over.
     window: usize,
-    window_end: Timestamp,
+    window_end: Option<Instant>,
 }
 
 impl Queue {
@@ -52,45 +63,60 @@ impl Queue {
         self.window
     }
 
-    /// Adds or moves a task. A `time` of 0 makes it free.
-    pub fn insert_task(&mut self, key: RecordKey, version: u64, time: Timestamp) {
+    pub fn has_proposal_before(&self, time: Instant) -> bool {
+        self.proposed.first_key_value().is_some_and(|((proposal_time, _), _)| *proposal_time < time)
+    }
+
+    /// Adds a free task, or makes a task free.
+    pub fn insert_task(&mut self, key: RecordKey, version: u64) {
+        self.set_status(key, version, TaskStatus::Free);
+    }
+
+    fn set_status(&mut self, key: RecordKey, version: u64, status: TaskStatus) {
         self.remove_task(&key);
-        self.tasks.insert(key, (version, time));
-        match time {
-            0 => self.free.insert(version, key),
-            _ => self.waiting.insert((time, version), key),
+        self.tasks.insert(key, (version, status));
+        match status {
+            TaskStatus::Free => self.free.insert(version, key),
+            TaskStatus::Waiting(time) => self.waiting.insert((time, version), key),
+            TaskStatus::Proposed(time) => self.proposed.insert((time, version), key),
         };
     }
 
     pub fn remove_task(&mut self, key: &RecordKey) -> Option<u64> {
-        let (version, time) = self.tasks.remove(key)?;
-        match time {
-            0 => self.free.remove(&version),
-            _ => self.waiting.remove(&(time, version)),
+        let (version, status) = self.tasks.remove(key)?;
+        match status {
+            TaskStatus::Free => self.free.remove(&version),
+            TaskStatus::Waiting(time) => self.waiting.remove(&(time, version)),
+            TaskStatus::Proposed(time) => self.proposed.remove(&(time, version)),
         };
         Some(version)
     }
 
-    /// Makes a task of this queue wait until `time`.
+    /// Makes a task of this queue wait until the station's `time`.
     pub fn delay_task(&mut self, key: RecordKey, time: Timestamp) {
         if let Some(version) = self.remove_task(&key) {
-            self.insert_task(key, version, time);
+            self.set_status(key, version, TaskStatus::Waiting(time));
         }
     }
 
-    /// Frees the tasks whose time has come, and adapts the window to a worker's lost claims.
-    pub fn advance_time(&mut self, time: Timestamp, lost_count: usize) {
+    /// Frees the tasks whose hold or proposal has ended, and adapts the window to a worker's lost claims.
+    pub fn advance_time(&mut self, station_time: Timestamp, now: Instant, lost_count: usize) {
         while let Some((&(end, version), &key)) = self.waiting.first_key_value()
-            && end <= time
+            && end <= station_time
         {
-            self.insert_task(key, version, 0);
+            self.insert_task(key, version);
         }
-        if time >= self.window_end {
+        while let Some((&(start, version), &key)) = self.proposed.first_key_value()
+            && start + PROPOSAL_DURATION <= now
+        {
+            self.insert_task(key, version);
+        }
+        if Some(now) >= self.window_end {
             self.window = 0;
         }
         if lost_count > 0 {
             self.window = (self.window + lost_count * WINDOW_GROWTH).min(MAX_WINDOW);
-            self.window_end = time.saturating_add(WINDOW_MILLISECONDS);
+            self.window_end = Some(now + WINDOW_DURATION);
         }
     }
 
@@ -106,17 +132,17 @@ impl Queue {
     pub fn propose_task(
         &mut self,
         start: u64,
-        time: Timestamp,
+        now: Instant,
         check_task: impl FnOnce(RecordKey, u64) -> Availability,
     ) -> Option<(u64, Option<RecordKey>)> {
         let (&version, &key) = self.free.range(start..).next()?;
         match check_task(key, version) {
             Availability::Free => {
-                self.insert_task(key, version, time.saturating_add(PROPOSAL_MILLISECONDS));
+                self.set_status(key, version, TaskStatus::Proposed(now));
                 self.window = self.window.saturating_sub(1);
                 return Some((version, Some(key)));
             }
-            Availability::At(end) => self.insert_task(key, version, end),
+            Availability::At(end) => self.set_status(key, version, TaskStatus::Waiting(end)),
             Availability::Denied => {}
             Availability::Never => _ = self.remove_task(&key),
         }
@@ -126,13 +152,20 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::LazyLock;
+
     use realmlog_protocol::Hash;
 
     use super::*;
 
+    fn convert_time(time: Timestamp) -> Instant {
+        static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+        *START_TIME + Duration::from_millis(time)
+    }
+
     fn create_queue(count: u8) -> Queue {
         let mut queue = Queue::default();
-        (1..=count).rev().for_each(|byte| queue.insert_task(build_key(byte), byte.into(), 0));
+        (1..=count).rev().for_each(|byte| queue.insert_task(build_key(byte), byte.into()));
         queue
     }
 
@@ -141,9 +174,11 @@ mod tests {
     }
 
     fn propose_version(queue: &mut Queue, time: Timestamp, lost_count: usize) -> Option<u64> {
-        queue.advance_time(time, lost_count);
+        queue.advance_time(time, convert_time(time), lost_count);
         let start = queue.select_start(0.99);
-        queue.propose_task(start, time, |_, _| Availability::Free).map(|(version, _)| version)
+        queue
+            .propose_task(start, convert_time(time), |_, _| Availability::Free)
+            .map(|(version, _)| version)
     }
 
     #[test]
@@ -170,7 +205,10 @@ mod tests {
         let mut queue = create_queue(3);
         let verdicts = [Availability::Never, Availability::At(9), Availability::Denied];
         for (version, verdict) in (1..).zip(verdicts) {
-            assert_eq!(queue.propose_task(0, 1, |_, _| verdict), Some((version, None)));
+            assert_eq!(
+                queue.propose_task(0, convert_time(1), |_, _| verdict),
+                Some((version, None))
+            );
         }
         assert_eq!(
             [1, 1, 9].map(|time| propose_version(&mut queue, time, 0)),
