@@ -227,6 +227,104 @@ describe("console", { skip: !executablePath }, () => {
     await page.close();
   });
 
+  /** Holds the page's submissions: `forward` passes one to the node and loses its answer, and `drop` loses the request. */
+  async function interruptSubmissions(page, fault) {
+    await page.route("**/v1/events", async (route) => {
+      if (fault === "forward") await route.fetch();
+      await route.abort();
+    });
+    return () => page.unrouteAll({ behavior: "ignoreErrors" });
+  }
+
+  async function listPosts(circle) {
+    const { events } = await runAs("bob@beta", "events", circle, "--action", "message.post");
+    return events.map(({ content }) => content.text);
+  }
+
+  test("a write without an answer is settled by itself, and a later equal one is new", async () => {
+    await createMember(devUrl, "pia");
+    const page = await signIn(devUrl, "pia");
+    await pressButton(page, "tasks");
+    const endFault = await interruptSubmissions(page, "forward");
+    await page.fill("#message", "Pay 1000 EUR");
+    await pressButton(page, "Post to pia/tasks");
+    await waitForText(page, ".pending-write", "has no answer yet");
+    await page.fill("#message", "Pay 100 EUR");
+    await pressButton(page, "Post to pia/tasks");
+    await waitForText(page, "#result", 'Not sent: "Pay 1000 EUR" is still being sent');
+    await endFault();
+    await waitForText(
+      page,
+      "#result",
+      'Posted "Pay 1000 EUR". What the form holds now is not sent',
+    );
+    assert.equal(await page.inputValue("#message"), "Pay 100 EUR");
+
+    await page.fill("#message", "Pay 1000 EUR");
+    await pressButton(page, "Post to pia/tasks");
+    await waitForText(page, "#result", /^Posted\.$/);
+    assert.deepEqual(await listPosts("pia/tasks"), ["Pay 1000 EUR", "Pay 1000 EUR"]);
+    await page.close();
+  });
+
+  test("a reload neither doubles nor loses a write without an answer", async () => {
+    await createMember(devUrl, "quinn");
+    const page = await signIn(devUrl, "quinn");
+    await pressButton(page, "tasks");
+    for (const fault of ["forward", "drop"]) {
+      const endFault = await interruptSubmissions(page, fault);
+      await page.fill("#message", fault);
+      await pressButton(page, "Post to quinn/tasks");
+      await waitForText(page, ".pending-write:visible", "has no answer yet");
+      await page.reload();
+      await waitForText(page, ".pending-write:visible", `"${fault}" has no answer yet`);
+      assert.equal(await page.inputValue("#message"), fault);
+      await endFault();
+      await waitForText(page, "#result", /^Posted\.$/);
+      assert.equal(await page.inputValue("#message"), "");
+    }
+    assert.deepEqual(await listPosts("quinn/tasks"), ["forward", "drop"]);
+    await page.close();
+  });
+
+  test("typed text outlasts another realm, a deletion, a refused Edit and a new sign-in", async () => {
+    const member = await createMember(devUrl, "rosa");
+    await inviteToRealm("second-realm", member.person);
+    await runAs("bob@beta", "record", "put", "rosa/tasks", "note", "first");
+    await runAs("bob@beta", "record", "put", "rosa/tasks", "other", "second");
+    const page = await signIn(devUrl, "rosa");
+    const selectTasks = async (realm) => {
+      await page.locator("#realms button", { hasText: realm }).first().click();
+      await pressButton(page, "tasks");
+    };
+    await selectTasks("rosa");
+    await page.check("#show-records");
+    await page.locator("#timeline button", { hasText: "first" }).click();
+    await pressButton(page, "Edit");
+    await page.fill("#record-value", "typed");
+
+    page.removeAllListeners("dialog");
+    page.once("dialog", (dialog) => dialog.dismiss());
+    await page.locator("#timeline button", { hasText: "second" }).click();
+    await Promise.all([page.waitForEvent("dialog"), pressButton(page, "Edit")]);
+    await selectTasks("second-realm");
+    await page.context().clearCookies();
+    await waitForText(page, "#error", "Your session has ended");
+    await submitSignIn(page, "rosa");
+    await selectTasks("rosa");
+    await page.check("#show-records");
+    assert.equal(await page.inputValue("#record-value"), "typed");
+
+    await runAs("bob@beta", "record", "delete", "rosa/tasks", "note");
+    await pressButton(page, "Save in rosa/tasks");
+    await waitForText(page, "#result", "If it was deleted, choose Create");
+    await pressButton(page, "Create in rosa/tasks");
+    await waitForText(page, "#result", "Saved.");
+    const { value } = await runAs("bob@beta", "record", "get", "rosa/tasks", "note");
+    assert.equal(value.text, "typed");
+    await page.close();
+  });
+
   test("a page keeps its selection, position and focus, and says what it no longer shows", async () => {
     const member = await createMember(devUrl, "mona");
     const postLines = (prefix, count) => {

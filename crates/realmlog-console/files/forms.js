@@ -2,13 +2,24 @@
 
 import { postJson } from "./api.js";
 import { createElement, createText, getElement, updateChildren } from "./dom.js";
+import { getDraft, loadDrafts, updateDraft } from "./drafts.js";
 import { formatName } from "./format.js";
 import { getSelection } from "./selection.js";
 import { getSigner } from "./session.js";
-import { issueAgent, postMessage, putRecord } from "./writes.js";
+import { WriteForm } from "./write-form.js";
+import { issueAgent, signPost, signPut } from "./writes.js";
 
-/** The `{ realm, circle, key, version }` whose value the form holds, or null for a new record. */
-let editedRecord = null;
+let recordForm = null;
+
+/** Returns the `{ realm, circle, path, version, fields }` from which the form's text started, or null for a new record. */
+function getEditedRecord() {
+  return getDraft("record-form").editedRecord ?? null;
+}
+
+function setEditedRecord(editedRecord) {
+  updateDraft("record-form", { editedRecord });
+  renderForms();
+}
 
 /** Runs `action` once at a time, and shows the message that it returns or its failure. */
 async function runAction(button, action) {
@@ -50,9 +61,12 @@ export function createRevokeButton({ id, name, grant }) {
 export function createEditButton(realm, { id, circle, key, version, value }) {
   if (!getSigner() || key === null || value?.text === undefined || /[\r\0]/.test(value.text)) return "";
   const onclick = () => {
-    editedRecord = { realm, circle, key, version };
-    [getElement("record-key").value, getElement("record-value").value] = [key, value.text];
-    renderForms();
+    if (recordForm.isSending()) return updateChildren("result", [createText("failure", "The form's record is still being sent.")]);
+    const hasTypedText = !recordForm.hasFields(getEditedRecord()?.fields ?? { key: "", value: "" });
+    if (hasTypedText && !confirm("Replace the text that you have typed with this record's value?")) return;
+    const fields = { key, value: value.text };
+    recordForm.setFields(fields);
+    setEditedRecord({ realm, circle, path: getSelection().getCirclePath(circle), version, fields });
     getElement("record-value").focus();
   };
   return createElement("button", { className: "action", title: `Edit version ${version} of ${id}`, onclick }, "Edit");
@@ -65,40 +79,26 @@ export function renderForms() {
   getElement("post-form").hidden = !isWritable || showsRecords;
   getElement("record-form").hidden = !isWritable || !showsRecords;
   if (!isWritable) return;
-  if (editedRecord && editedRecord.realm !== selection.realm) getElement("record-form").reset();
+  const editedRecord = getEditedRecord();
   const path = selection.getCirclePath(selection.circle ?? selection.realm);
   updateChildren("post", [document.createTextNode(`Post to ${path}`)]);
-  const label = editedRecord ? `Save in ${selection.getCirclePath(editedRecord.circle)}` : `Create in ${path}`;
+  const label = `${editedRecord && editedRecord.version !== "absent" ? "Save" : "Create"} in ${editedRecord?.path ?? path}`;
   updateChildren("save", [document.createTextNode(label)]);
   getElement("record-key").readOnly = editedRecord !== null;
 }
 
-function handleSubmission(formId, action) {
-  const form = getElement(formId);
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    const content = () => JSON.stringify([...new FormData(form)]);
-    const submitted = content();
-    runAction(form, async () => {
-      const message = await action(new FormData(form));
-      // Text that was typed meanwhile stays.
-      if (content() === submitted) form.reset();
-      return message;
-    });
-  };
+function signRecord({ key, value }) {
+  const selection = getSelection();
+  const { realm, circle, version } = getEditedRecord() ?? { ...selection, version: "absent" };
+  return signPut(realm, circle ?? realm, key, value, version);
 }
 
-async function saveRecord(fields) {
-  const selection = getSelection();
-  const { realm, circle, key, version } = editedRecord ?? { ...selection, key: fields.get("key"), version: "absent" };
-  try {
-    await putRecord(realm, circle ?? realm, key, getElement("record-value").value, version);
-  } catch (error) {
-    if (error.code !== "version_conflict") throw error;
-    const cause = version === "absent" ? "this record exists" : "someone has changed this record";
-    throw new Error(`Not saved: ${cause}. Select it and choose Edit to start from its current value.`);
-  }
-  return "Saved.";
+function describeRecordRefusal({ code, message }) {
+  if (code !== "version_conflict") return message;
+  const [record, advice] = [getEditedRecord(), "Copy your text, select the record and choose Edit to start from its current value."];
+  if (!record || record.version === "absent") return `this record exists. ${advice}`;
+  setEditedRecord({ ...record, version: "absent" });
+  return `someone has changed this record. ${advice} If it was deleted, choose Create.`;
 }
 
 function openAgentDialog() {
@@ -126,16 +126,15 @@ async function downloadAgent(fields) {
 }
 
 export function initializeForms() {
-  handleSubmission("post-form", async () => {
-    const { realm, circle } = getSelection();
-    await postMessage(realm, circle ?? realm, getElement("message").value);
-    return "Posted.";
-  });
-  handleSubmission("record-form", saveRecord);
-  handleSubmission("agent-form", downloadAgent);
-  getElement("record-form").onreset = () => {
-    editedRecord = null;
-    renderForms();
+  loadDrafts(getSigner().grant.person);
+  const signMessage = ({ text }) => signPost(getSelection().realm, getSelection().circle ?? getSelection().realm, text);
+  new WriteForm("post-form", { successText: "Posted", signRequest: signMessage });
+  recordForm = new WriteForm("record-form", { successText: "Saved", signRequest: signRecord, describeRefusal: describeRecordRefusal });
+  getElement("record-form").onreset = () => setEditedRecord(null);
+  const agentForm = getElement("agent-form");
+  agentForm.onsubmit = (event) => {
+    event.preventDefault();
+    runAction(agentForm, () => downloadAgent(new FormData(agentForm)).then((text) => (agentForm.reset(), text)));
   };
   Object.assign(getElement("new-agent"), { hidden: false, onclick: openAgentDialog });
   getElement("cancel-agent").onclick = () => getElement("agent-dialog").close();

@@ -2,6 +2,7 @@
 
 import { getJson, loadToken, removeToken, renewToken, sleep } from "./api.js";
 import { getElement } from "./dom.js";
+import { clearDrafts, hasUnsentText } from "./drafts.js";
 import { formatName, formatTime } from "./format.js";
 import { initializeForms } from "./forms.js";
 import { refreshDenials, refreshGrants } from "./grants.js";
@@ -105,6 +106,7 @@ async function runConsole() {
 
 addEventListener("hashchange", () => location.reload());
 getElement("sign-out").onclick = async () => {
+  if (hasUnsentText() && !confirm("Sign out, and discard the text that is not saved yet?")) return;
   try {
     if (HAS_SIGN_IN) await endSession();
   } catch (error) {
@@ -112,6 +114,7 @@ getElement("sign-out").onclick = async () => {
   }
   removeToken();
   clearTabState();
+  clearDrafts();
   location.reload();
 };
 getElement("view").oninput = () => getSelection()?.resetView();

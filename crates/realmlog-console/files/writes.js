@@ -5,10 +5,6 @@ import { Buffer, EVENT, RECORD_BODY, RECORD_KEY, computeBodyDigest, computeHash,
 import { generateKey, getSigner, signObject } from "./session.js";
 
 const RETRY_INTERVAL_MS = 1000;
-const MAX_ATTEMPTS = 10;
-
-/** The signed requests without a verdict, by their content. Repeating such a write cannot commit it twice. */
-const undecidedRequests = new Map();
 
 function generateHex(byteCount) {
   return Buffer.from(crypto.getRandomValues(new Uint8Array(byteCount))).toString("hex");
@@ -30,37 +26,34 @@ async function signRequest(realm, circle, action, content) {
   return { event: event.toString("base64"), body: { salt, content: { base64: content.toString("base64") } } };
 }
 
-async function submitEvent(realm, circle, action, content) {
-  const key = JSON.stringify([circle, action, content.toString("base64")]);
-  let mayCommit = undecidedRequests.has(key);
-  if (!mayCommit) undecidedRequests.set(key, await signRequest(realm, circle, action, content));
-  let cause;
-  for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+/**
+ * Repeats `request`, which commits at most once, until the station's log decides it or `signal` aborts.
+ * `mayCommit` says that an earlier copy was sent. Returns `{ status, error }`, and passes each failure's message to `reportCause`.
+ */
+export async function waitForVerdict(request, mayCommit, signal, reportCause) {
+  for (; !signal.aborted; mayCommit = true) {
     const convertFailure = (error) => ({ status: error.status < 500 ? "refused" : "unknown", error });
-    const { status, error } = await postJson("/v1/events", undecidedRequests.get(key)).catch(convertFailure);
-    cause = error?.message;
+    const { status, error } = await postJson("/v1/events", request).catch(convertFailure);
     // A refusal is no verdict on an earlier copy that is still in transit.
     if (status === "committed" || status === "expired" || (status === "refused" && (!mayCommit || error.code === "version_conflict"))) {
-      undecidedRequests.delete(key);
-      if (status === "committed") return;
-      throw Object.assign(new Error(`Not saved: ${cause}`), { code: error.code });
+      return { status, error };
     }
-    mayCommit = true;
+    reportCause(error.message);
     await sleep(RETRY_INTERVAL_MS);
   }
-  throw new Error(`This may or may not be saved: ${cause}. Send it again unchanged to find out.`);
+  return { status: "unknown" };
 }
 
-export function postMessage(realm, circle, text) {
-  return submitEvent(realm, circle, { type: "message.post" }, Buffer.from(text));
+export function signPost(realm, circle, text) {
+  return signRequest(realm, circle, { type: "message.post" }, Buffer.from(text));
 }
 
 /** `expected` is the version that was read, or "absent". */
-export async function putRecord(realm, circle, key, text, expected) {
+export async function signPut(realm, circle, key, text, expected) {
   const secret = (await getJson(`realms/${realm}/circles`)).circles.find(({ id }) => id === circle)?.secret;
-  if (!secret) throw new Error("Not saved: the records of this circle are not available to you.");
+  if (!secret) throw new Error("the records of this circle are not available to you.");
   const action = { type: "record.put", key: computeHash(RECORD_KEY, { secret, key }), expected, hold_until: null, override_hold: false };
-  return submitEvent(realm, circle, action, encode(RECORD_BODY, { key, value: Buffer.from(text) }));
+  return signRequest(realm, circle, action, encode(RECORD_BODY, { key, value: Buffer.from(text) }));
 }
 
 /** Returns the content of the new agent's credential file. Only the public key leaves the browser. */

@@ -1,0 +1,101 @@
+// A form that writes one event at a time. The signed event belongs to its draft until it has a verdict.
+
+import { createElement, createText, getElement, updateChildren } from "./dom.js";
+import { getDraft, updateDraft } from "./drafts.js";
+import { getSelection } from "./selection.js";
+import { waitForVerdict } from "./writes.js";
+
+const MAX_QUOTED_CHARACTERS = 40;
+
+function showResult(className, text) {
+  updateChildren("result", [createText(className, text)]);
+}
+
+function quoteFields(fields) {
+  const characters = [...Object.values(fields).join(": ")];
+  return `"${characters.slice(0, MAX_QUOTED_CHARACTERS).join("")}${characters.length > MAX_QUOTED_CHARACTERS ? "…" : ""}"`;
+}
+
+export class WriteForm {
+  #form;
+  #notice = createElement("p", { className: "failure pending-write", role: "status", hidden: true });
+  #options;
+  /** The fields that are being signed or sent. */
+  #sentFields = null;
+
+  /** `signRequest(fields)` returns the request. `describeRefusal(error)` returns why it was not saved. */
+  constructor(formId, options) {
+    [this.#form, this.#options] = [getElement(formId), options];
+    this.#form.after(this.#notice);
+    const { fields = {}, pendingWrite } = getDraft(formId);
+    this.setFields(fields);
+    this.#form.oninput = () => this.setFields({});
+    this.#form.addEventListener("reset", () => updateDraft(formId, { fields: {} }));
+    this.#form.onsubmit = (event) => {
+      event.preventDefault();
+      this.#submitFields(this.getFields());
+    };
+    if (pendingWrite) this.#submitFields(pendingWrite.fields, pendingWrite.request);
+  }
+
+  getFields() {
+    const elements = [...this.#form.elements].filter(({ name }) => name);
+    return Object.fromEntries(elements.map(({ name, value }) => [name, value]));
+  }
+
+  setFields(fields) {
+    for (const [name, value] of Object.entries(fields)) this.#form.elements[name].value = value;
+    updateDraft(this.#form.id, { fields: this.getFields() });
+  }
+
+  hasFields(fields) {
+    return JSON.stringify(fields) === JSON.stringify(this.getFields());
+  }
+
+  isSending() {
+    return this.#sentFields !== null;
+  }
+
+  /** `earlierRequest` was sent before a reload. */
+  async #submitFields(fields, earlierRequest) {
+    if (this.isSending()) {
+      const previous = quoteFields(this.#sentFields);
+      return this.hasFields(this.#sentFields) ? showResult("muted", "Still sending…") : showResult("failure", `Not sent: ${previous} is still being sent.`);
+    }
+    [this.#sentFields, this.#form.ariaBusy] = [fields, "true"];
+    showResult("muted", "Sending…");
+    const { successText, signRequest, describeRefusal = ({ message }) => message } = this.#options;
+    let verdict;
+    try {
+      const request = earlierRequest ?? (await signRequest(fields));
+      updateDraft(this.#form.id, { pendingWrite: { fields, request } });
+      verdict = await this.#waitForVerdict(fields, request, earlierRequest !== undefined);
+    } catch (error) {
+      verdict = { status: "refused", error };
+    }
+    // Text that was typed meanwhile stays.
+    const isUnchanged = this.hasFields(fields);
+    const subject = isUnchanged ? "" : ` ${quoteFields(fields)}`;
+    if (verdict.status === "committed") {
+      if (isUnchanged) this.#form.reset();
+      showResult("success", `${successText}${subject}.${isUnchanged ? "" : " What the form holds now is not sent."}`);
+    } else if (verdict.status === "unknown") {
+      showResult("failure", `${quoteFields(fields)} may still be saved. Look for it before you send it again.`);
+    } else {
+      showResult("failure", `Not saved${subject}: ${describeRefusal(verdict.error)}`);
+    }
+    updateDraft(this.#form.id, { pendingWrite: null });
+    [this.#sentFields, this.#form.ariaBusy, this.#notice.hidden] = [null, null, true];
+    getSelection()?.refresh();
+  }
+
+  #waitForVerdict(fields, request, mayCommit) {
+    const [controller, text] = [new AbortController(), createElement("span")];
+    const button = createElement("button", { type: "button", className: "action", onclick: () => controller.abort() }, "Stop waiting");
+    this.#notice.replaceChildren(text, button);
+    return waitForVerdict(request, mayCommit, controller.signal, (cause) => {
+      text.textContent = `${quoteFields(fields)} has no answer yet, and is sent again until it has one: ${cause}`;
+      this.#notice.hidden = false;
+    });
+  }
+}
