@@ -25,9 +25,10 @@ Each rule of a survey separates the node's surroundings from its own work:
 - Round trips are discounted by the lateness of the node's own tasks.
 - The leader probes witnesses over a bulk connection, as its siblings do. Its organization links also wait for ticks and for backpressure.
 - An idle follower's uplink always looks better than a full one. So in the second survey the siblings echo 1.5 times the leader's traffic.
+- An idle follower never reaches a CPU quota that the leader exhausts. So in the second survey the siblings [use 1.5 times the leader's CPU time](bugs/leader-health-extremes.md).
 - Probes follow a fixed schedule. A throttled node that sends the next probe after an answer sends only while it runs, and looks fast.
 
-No measurement can tell a dishonest sole witness from a broken link, or a quota that only a leader's load reaches from a slow machine. The doubling exclusion bounds both: two handovers per period in a station of three.
+No measurement can tell a dishonest sole witness from a broken link. The doubling exclusion bounds that: two handovers per period in a station of three.
 
 ## Results
 

@@ -94,6 +94,8 @@ pub struct SurveyPlan {
     pub has_witnesses: bool,
     /// The bytes per second that each sibling exchanges with the witnesses meanwhile.
     pub load: u64,
+    /// Whether each sibling meanwhile uses more CPU time than the leader did in the previous survey.
+    pub has_cpu_load: bool,
 }
 
 /// What operators and siblings learn.
@@ -265,7 +267,10 @@ impl LeaderHealth {
             }
             let has_witnesses = symptoms.contains_key(&Impairment::PeerLinks);
             self.surveyed_symptoms.extend(symptoms);
-            self.start_survey(Phase::Surveying, SurveyPlan { has_witnesses, load: 0 });
+            self.start_survey(
+                Phase::Surveying,
+                SurveyPlan { has_witnesses, ..SurveyPlan::default() },
+            );
         }
     }
 
@@ -294,7 +299,9 @@ impl LeaderHealth {
                 // The leader's own traffic may be what fills its uplink.
                 let is_loaded = verdict.impairment == Impairment::PeerLinks;
                 let load = if is_loaded { self.peer_load * 3 / 2 } else { 0 };
-                let plan = SurveyPlan { has_witnesses: self.is_leader, load };
+                // Likewise, its own work may exhaust a CPU quota that every node has.
+                let has_cpu_load = verdict.impairment == Impairment::Cpu;
+                let plan = SurveyPlan { has_witnesses: self.is_leader, load, has_cpu_load };
                 return self.start_survey(Phase::Confirming(verdict), plan);
             }
             (Phase::Confirming(first), Some(mut verdict))

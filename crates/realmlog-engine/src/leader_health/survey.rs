@@ -48,6 +48,16 @@ impl Survey<'_> {
     /// Returns `None` unless some voter is clearly better than `leader` in one respect, and clearly
     /// worse in none. Reaching other organizations at all outweighs everything else.
     pub fn judge_leader(&self, leader: NodeIndex) -> Option<Verdict> {
+        // The leader learns of a sibling's write one round trip later.
+        let subtract_round_trip = |(&node, lag): (&NodeIndex, &Duration)| {
+            let round_trip = self.get_round_trip(leader, node).unwrap_or(0);
+            (node, lag.saturating_sub(Duration::from_micros(round_trip)))
+        };
+        let log_lags = &self.log_lags.iter().map(subtract_round_trip).collect();
+        Survey { log_lags, ..*self }.compare_nodes(leader)
+    }
+
+    fn compare_nodes(&self, leader: NodeIndex) -> Option<Verdict> {
         let witnesses = &self.reports.get(&leader)?.witness_round_trips;
         let is_isolated = witnesses.iter().all(Option::is_none);
         let compare_node = |&node: &NodeIndex| {
@@ -84,17 +94,22 @@ impl Survey<'_> {
         }
     }
 
-    /// Returns the round trip within which `node` reaches a majority of the voters.
-    fn compute_quorum_round_trip(&self, node: NodeIndex) -> u64 {
-        let get_round_trip = |from, to| {
+    /// Returns the longer of the two nodes' measurements, or `None` if neither has reported.
+    fn get_round_trip(&self, first: NodeIndex, second: NodeIndex) -> Option<u64> {
+        let get_measurement = |from, to| {
             let round_trip = self.reports.get(&from)?.sibling_round_trips.get(&to);
             Some(round_trip.map_or(UNREACHABLE_MICROSECONDS, |value| u64::from(*value)))
         };
+        match first == second {
+            true => Some(0),
+            false => get_measurement(first, second).max(get_measurement(second, first)),
+        }
+    }
+
+    /// Returns the round trip within which `node` reaches a majority of the voters.
+    fn compute_quorum_round_trip(&self, node: NodeIndex) -> u64 {
         let mut round_trips =
-            Vec::from_iter(self.log_lags.keys().map(|&voter| match voter == node {
-                true => Some(0),
-                false => get_round_trip(node, voter).max(get_round_trip(voter, node)),
-            }));
+            Vec::from_iter(self.log_lags.keys().map(|&voter| self.get_round_trip(node, voter)));
         round_trips.sort_unstable();
         let majority_round_trip = round_trips.get(round_trips.len() / 2).copied().flatten();
         majority_round_trip.unwrap_or(UNREACHABLE_MICROSECONDS)

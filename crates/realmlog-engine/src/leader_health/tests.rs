@@ -18,6 +18,8 @@ struct Station {
     witness_round_trips: Vec<Vec<Option<u32>>>,
     /// Replaces a sibling's round trips to witnesses while it repeats the leader's traffic.
     loaded_round_trip: Option<u32>,
+    /// Replaces a sibling's scheduling delay while it uses the leader's CPU time.
+    loaded_scheduling_delay: Option<u32>,
     /// Replaces the round trips on the leader's organization links.
     gateway_round_trip: Option<u32>,
     is_candidate: Vec<bool>,
@@ -36,6 +38,7 @@ impl Station {
             has_hung_disk: vec![false; node_count],
             witness_round_trips: vec![vec![Some(40); 3]; node_count],
             loaded_round_trip: None,
+            loaded_scheduling_delay: None,
             gateway_round_trip: None,
             is_candidate: vec![true; node_count],
             has_report: vec![true; node_count],
@@ -61,9 +64,10 @@ impl Station {
         let siblings = (0..self.has_report.len()).filter(|other| *other != node);
         let loaded_round_trip = self.loaded_round_trip.filter(|_| node > 0 && plan.load > 0);
         let witnesses = self.witness_round_trips[node].iter().filter(|_| plan.has_witnesses);
+        let loaded_delay = self.loaded_scheduling_delay.filter(|_| node > 0 && plan.has_cpu_load);
         Report {
             is_candidate: self.is_candidate[node],
-            scheduling_delay: 1000 * self.scheduling_delays[node],
+            scheduling_delay: 1000 * loaded_delay.unwrap_or(self.scheduling_delays[node]),
             runtime_delay: 1000 * self.get_local_delay(node),
             sibling_round_trips: siblings
                 .map(|other| (other as NodeIndex, 1000 * self.get_round_trip(node, other)))
@@ -276,8 +280,21 @@ fn impaired_leader_hands_over_to_healthy_siblings_within_four_seconds() {
 }
 
 #[test]
+fn round_trip_to_a_sibling_does_not_count_as_its_log_lag() {
+    let station = Station::new(3, |it| it.link_delays[0] = 1_200);
+    let build_report =
+        |node: NodeIndex| (node, station.build_report(node.into(), SurveyPlan::default()));
+    let reports = &BTreeMap::from([0, 1, 2].map(build_report));
+    let log_lags = &BTreeMap::from([(0, Duration::ZERO), (1, 2 * SECOND), (2, 4 * SECOND)]);
+
+    let verdict = Survey { reports, log_lags }.judge_leader(0);
+
+    assert_eq!(verdict, Some(Verdict { impairment: SiblingLinks, successors: vec![1] }));
+}
+
+#[test]
 fn leader_stays_and_surveys_rarely_unless_the_fault_is_its_own() {
-    let rows: [(&str, Fault, u64); 15] = [
+    let rows: [(&str, Fault, u64); 16] = [
         ("healthy", |_| {}, 0),
         (
             "idle and throttled",
@@ -288,6 +305,14 @@ fn leader_stays_and_surveys_rarely_unless_the_fault_is_its_own() {
             18,
         ),
         ("all nodes lack CPU time", |it| it.scheduling_delays = vec![200, 30, 60], 18),
+        (
+            "its work exhausts a quota that all nodes have",
+            |it| {
+                throttle_leader(it);
+                it.loaded_scheduling_delay = Some(28)
+            },
+            36,
+        ),
         ("saturated by its own work", |it| it.work_delays[0] = 300, 18),
         ("all disks hang", |it| it.has_hung_disk.fill(true), 22),
         ("all nodes are distant", |it| it.link_delays.fill(50), 18),

@@ -14,7 +14,7 @@ use crate::node::Node;
 use crate::operator::CLOCK_CHANNEL;
 
 /// The time for sending probes.
-const PROBING_DURATION: Duration = Duration::from_millis(600);
+pub(super) const PROBING_DURATION: Duration = Duration::from_millis(600);
 pub(super) const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(900);
 const TIMER_COUNT: u32 = 46;
 const PROBE_COUNT: u32 = 16;

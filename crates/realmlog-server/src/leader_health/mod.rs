@@ -1,5 +1,6 @@
 //! Runs the state machine that makes a slow or cut-off leader hand over.
 
+mod cpu_load;
 mod measurement;
 mod survey;
 
@@ -12,6 +13,7 @@ use realmlog_engine::leader_health::{
 use realmlog_transport::{Link, LinkStatus};
 use tokio::task::JoinSet;
 
+use self::cpu_load::CpuMeter;
 pub(crate) use self::survey::register_survey_handler;
 use crate::node::Node;
 use crate::operator::CLOCK_CHANNEL;
@@ -33,7 +35,7 @@ pub(crate) async fn watch_leader_health(node: Arc<Node>) {
     let mut health = node.station.get_consensus().watch_health();
     health.mark_changed();
     let (mut tasks, mut is_leader) = (JoinSet::new(), false);
-    let mut probed_links = [None; 2];
+    let (mut probed_links, mut cpu_meter) = ([None; 2], CpuMeter::start());
     loop {
         let deadline = machine.poll_timeout();
         let input = tokio::select! {
@@ -61,6 +63,14 @@ pub(crate) async fn watch_leader_health(node: Arc<Node>) {
                     previous.map(|link| tasks.spawn(probe_link(node, link)));
                 }
                 Action::StartSurvey(plan) => {
+                    // A survey with a load starts as soon as the previous one has ended.
+                    let previous_meter = std::mem::replace(&mut cpu_meter, CpuMeter::start());
+                    if plan.has_cpu_load {
+                        survey::request_cpu_load(
+                            &node,
+                            previous_meter.compute_millicores() * 3 / 2,
+                        );
+                    }
                     tasks.spawn(async move {
                         Input::SurveyEnded(survey::run_survey(&node, plan).await)
                     });
