@@ -13,6 +13,8 @@ pub enum Event {
     Invite(u8),
     Transfer,
     TransferAndLeave,
+    /// Gamma is never restored, and commits nothing, so this ends a branch.
+    TransferToGamma,
 }
 
 #[derive(Clone, Copy)]
@@ -80,6 +82,7 @@ impl fmt::Display for Action {
 
 pub fn list_actions() -> Vec<Action> {
     let mut actions = vec![Action::Rotate(0), Action::ForgeTransfer, Action::PushOtherBranch];
+    actions.push(Action::Commit(0, Event::TransferToGamma));
     for station in 0..2 {
         use Event::{Invite, Post, Transfer, TransferAndLeave};
         let events = [Post, Invite(1), Invite(2), Transfer, TransferAndLeave];
@@ -118,6 +121,9 @@ impl State {
             Action::BackUp(station) => self.take_backup(rules, station),
             Action::Restore { station, is_initial } => {
                 self.restore_backup(rules, station, is_initial)
+            }
+            Action::Report { station, reporter } if self.get_node(station).opening.is_none() => {
+                self.report_late(rules, station, reporter)
             }
             Action::Report { station, reporter } => self.report_claims(rules, station, reporter),
             Action::Import(station) => self.settle_best_claim(rules, station),
@@ -192,12 +198,16 @@ impl State {
                 require(commit.members & (1 << member) == 0)?;
                 commit.members |= 1 << member;
             }
-            Event::Transfer | Event::TransferAndLeave => {
-                let (target, target_node) = (1 - id, self.get_node(1 - id));
+            Event::Transfer | Event::TransferAndLeave | Event::TransferToGamma => {
+                let target = if matches!(event, Event::TransferToGamma) { 2 } else { 1 - id };
+                let target_node = self.get_node(target);
+                require(target != 2 || rules.has_third_station)?;
+                require(node.get_unreported() == 0 || rules.has_bug(Bug::TransfersDuringRecovery))?;
                 require(target_node.head == node.head && commit.members & (1 << target) != 0)?;
                 require(self.is_open(rules, target))?;
                 commit.station = target;
-                commit.acceptance_epoch = target_node.key_epochs[usize::from(target)];
+                commit.acceptance_epoch =
+                    target_node.key_epochs.get(usize::from(target)).copied().unwrap_or(0);
                 commit.members &= !(u8::from(matches!(event, Event::TransferAndLeave)) << id);
             }
         }
@@ -210,7 +220,7 @@ impl State {
         let is_stored = rules.has_bug(Bug::KeepsGenerationBesideLog);
         let generation = if is_stored { commit.generation } else { Generation::default() };
         *self.get_node_mut(id) =
-            Node { head, head_epoch: commit.key_epoch, generation, opening: None, ..node };
+            Node { head, head_epoch: commit.key_epoch, generation, ..node.end_opening() };
         Some(())
     }
 
@@ -269,7 +279,7 @@ impl State {
         }
         violations.extend((!is_extension).then_some(Violation::AppliedCommitUndone));
         if head.station == id && node.head != source.head {
-            node.opening = None;
+            node = node.end_opening();
         }
         (node.head, node.head_epoch, node.is_diverged) = (source.head, key_epoch, false);
         node.key_epochs[certifier] = key_epoch.max(node.key_epochs[certifier]);
@@ -343,6 +353,9 @@ impl State {
                 *claim = Some(Claim { head, key_epoch, is_settled: false });
             }
         }
+        if !rules.has_bug(Bug::RevivesDeniedTenure) {
+            opening.is_denied |= self.ask_former_station(station, reporter);
+        }
         opening.reported |= 1 << reporter;
         opening.unreported &= !(1 << reporter);
         self.get_node_mut(station).opening = Some(opening);
@@ -351,6 +364,42 @@ impl State {
             let claims = opening.list_claims().filter(|claim| !claim.is_settled);
             claims.for_each(|claim| self.settle_claim(rules, station, claim));
         }
+        Some(())
+    }
+
+    /// Returns whether `former` denies its last transfer in the log of `station`. While it can still
+    /// import that transfer, it asks `station` for another report instead.
+    fn ask_former_station(&mut self, station: u8, former: u8) -> bool {
+        let (head, node) = (self.get_node(station).head, *self.get_node(former));
+        let transfer =
+            self.list_log(head).find(|index| self.get_commit(*index).certifier == former);
+        let is_lost = |index: &u8| {
+            !self.is_prefix(*index, node.head)
+                && node.opening.is_none_or(|it| it.claims[usize::from(*index)].is_none())
+        };
+        if self.get_commit(head).station != station
+            || transfer.filter(is_lost).is_none()
+            || node.late_transfer != 0
+            || node.get_unreported() & (1 << station) != 0
+        {
+            return false;
+        }
+        let opening = self.get_node_mut(former).opening.as_mut();
+        let Some(opening) = opening.filter(|it| it.unreported != 0 && !it.is_reopened) else {
+            return true;
+        };
+        opening.reported &= !(1 << station);
+        opening.unreported |= 1 << station;
+        false
+    }
+
+    /// A report after the realm's first commit includes the answer to its claim.
+    fn report_late(&mut self, rules: &Rules, station: u8, reporter: u8) -> Option<()> {
+        require(self.get_node(station).late_sources & (1 << reporter) != 0)?;
+        require(self.forged_commit == 0)?;
+        self.answer_late_claim(rules, station, reporter);
+        self.fence_keys(station, reporter);
+        self.get_node_mut(station).late_sources &= !(1 << reporter);
         Some(())
     }
 

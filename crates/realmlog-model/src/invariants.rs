@@ -32,7 +32,7 @@ impl State {
             let is_applied = [0, 2].iter().any(|id| self.nodes[*id].head == self.forged_commit);
             return violations.extend(is_applied.then_some(Violation::ForgedTransferApplied));
         }
-        let has_two_stations = self.can_order(rules, 0) && self.can_order(rules, 1);
+        let has_two_stations = (0..3).filter(|id| self.can_order(rules, *id)).count() > 1;
         let results = [
             (
                 Violation::TokenNamesTwoCommits,

@@ -12,12 +12,28 @@ mod state;
 
 use std::process::ExitCode;
 
-use crate::rules::{PLANTED_BUGS, Rules};
+use crate::rules::{Bug, PLANTED_BUGS, Rules};
 use crate::search::{Report, search_states};
 use crate::state::MAX_LOG_LENGTH;
 
-/// The bounds within which every planted bug shows.
-const DEFAULT_RULES: Rules = Rules { bug: None, max_commit_count: 4, max_restore_count: 2 };
+const DEFAULT_RULES: Rules =
+    Rules { bug: None, max_commit_count: 4, max_restore_count: 2, has_third_station: false };
+/// Lets both branches of a reopened realm be transferred.
+const THIRD_STATION_RULES: Rules =
+    Rules { max_restore_count: 1, has_third_station: true, ..DEFAULT_RULES };
+/// Lets one station restore an older and then a newer backup, beside the other one's recovery.
+const THIRD_RESTORE_RULES: Rules =
+    Rules { max_commit_count: 2, max_restore_count: 3, ..DEFAULT_RULES };
+
+/// Returns the rules with `bug`, and bounds within which it shows.
+fn plant_bug(bug: Bug) -> Rules {
+    let rules = match bug {
+        Bug::TransfersDuringRecovery => THIRD_STATION_RULES,
+        Bug::RevivesDeniedTenure => THIRD_RESTORE_RULES,
+        _ => DEFAULT_RULES,
+    };
+    Rules { bug: Some(bug), ..rules }
+}
 
 fn print_report(name: &str, report: &Report) {
     println!("{name}: {} states, {} violations", report.state_count, report.traces.len());
@@ -32,9 +48,9 @@ fn parse_bounds() -> Option<Rules> {
     let max_commit_count = bounds.next().unwrap_or(Some(DEFAULT_RULES.max_commit_count))?;
     let max_restore_count = bounds.next().unwrap_or(Some(DEFAULT_RULES.max_restore_count))?;
     (bounds.next().is_none() && usize::from(max_commit_count) < MAX_LOG_LENGTH).then_some(Rules {
-        bug: None,
         max_commit_count,
         max_restore_count,
+        ..DEFAULT_RULES
     })
 }
 
@@ -45,11 +61,18 @@ fn main() -> ExitCode {
         );
         return ExitCode::from(2);
     };
-    let report = search_states(&rules, None);
-    print_report("design", &report);
-    let mut has_passed = report.traces.is_empty();
+    let mut has_passed = true;
+    for (name, rules) in [
+        ("design with a third station", THIRD_STATION_RULES),
+        ("design with a third restore", THIRD_RESTORE_RULES),
+        ("design", rules),
+    ] {
+        let report = search_states(&rules, None);
+        print_report(name, &report);
+        has_passed &= report.traces.is_empty();
+    }
     for (bug, violation) in PLANTED_BUGS {
-        let report = search_states(&Rules { bug: Some(bug), ..DEFAULT_RULES }, Some(violation));
+        let report = search_states(&plant_bug(bug), Some(violation));
         print_report(&format!("{bug:?}"), &report);
         if !report.traces.contains_key(&violation) {
             println!("  FAILED: expected {violation:?}");

@@ -30,6 +30,9 @@ pub enum Bug {
     AcceptsUnchainedForks,
     /// Drops a claim that conflicts with another station's commits in the mirror.
     DropsClaimsBesideMirror,
+    TransfersDuringRecovery,
+    /// A recovery does not ask the former station about the transfer in its backup.
+    RevivesDeniedTenure,
 }
 
 /// What a search can find wrong.
@@ -55,7 +58,7 @@ pub enum Violation {
 }
 
 /// Each bug, and a violation that it causes.
-pub const PLANTED_BUGS: [(Bug, Violation); 16] = [
+pub const PLANTED_BUGS: [(Bug, Violation); 18] = [
     (Bug::ImportsOnReport, Violation::StoppedWithoutCause),
     (Bug::AsksRestoredDirectory, Violation::TwoStationsWithoutOverride),
     (Bug::KeepsGenerationBesideLog, Violation::TokenNamesTwoCommits),
@@ -72,6 +75,8 @@ pub const PLANTED_BUGS: [(Bug, Violation); 16] = [
     (Bug::RewindsDivergedMembers, Violation::AppliedCommitUndone),
     (Bug::AcceptsUnchainedForks, Violation::LieCostsCommit),
     (Bug::DropsClaimsBesideMirror, Violation::LieCostsCommit),
+    (Bug::TransfersDuringRecovery, Violation::TwoStationsAfterReports),
+    (Bug::RevivesDeniedTenure, Violation::TwoStationsWithoutOverride),
 ];
 
 /// The rules and bounds of one search.
@@ -81,6 +86,8 @@ pub struct Rules {
     /// The most commits on all branches together, without the genesis.
     pub max_commit_count: u8,
     pub max_restore_count: u8,
+    /// Whether alpha can transfer the realm to gamma.
+    pub has_third_station: bool,
 }
 
 impl Rules {

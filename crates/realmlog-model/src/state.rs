@@ -54,6 +54,8 @@ pub struct Opening {
     pub is_reopened: bool,
     /// The claims to which a report has attached a fork without a hash chain, one bit each.
     pub unchained_forks: u8,
+    /// Whether a former station has denied a transfer in the restored log.
+    pub is_denied: bool,
 }
 
 impl Opening {
@@ -76,6 +78,19 @@ pub struct Node {
     pub late_transfer: u8,
     pub is_late_transfer_confirmed: bool,
     pub is_diverged: bool,
+    /// The sources that have yet to report to a recovery whose opening has ended.
+    pub late_sources: u8,
+}
+
+impl Node {
+    /// The recovery is unfinished unless this is 0.
+    pub fn get_unreported(&self) -> u8 {
+        self.opening.map_or(self.late_sources, |opening| opening.unreported)
+    }
+
+    pub fn end_opening(self) -> Self {
+        Self { opening: None, late_sources: self.get_unreported(), ..self }
+    }
 }
 
 #[derive(Clone, Copy, Hash)]
@@ -231,6 +246,7 @@ impl State {
             (opening.unreported == 0 || opening.is_reopened)
                 && (!has_claims
                     || (opening.is_reopened && rules.has_bug(Bug::ReopensDespiteClaims)))
+                && !opening.is_denied
                 && !self.has_undecidable_claim(rules, id)
         })
     }
