@@ -100,7 +100,12 @@ from harness.sdk_clients import (
 from harness.signers import Realm, Signer, SigningOrganization
 from harness.strace import attach_strace
 from harness.throttled_link import ThrottledLink, count_lagging_realms, create_linked_organizations
-from harness.transfer_faults import commit_transfers_before_copy, enable_fault_injection, set_faults
+from harness.transfer_faults import (
+    commit_transfers_before_copy,
+    enable_fault_injection,
+    set_faults,
+    transfer_during_recoveries,
+)
 from harness.volumes import (
     LoopVolume,
     mount_file_system,

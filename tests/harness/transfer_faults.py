@@ -10,6 +10,11 @@ def commit_transfers_before_copy():
     default_server_options.append('--fault-injection={"transfer":"commit_before_copy"}')
 
 
+def transfer_during_recoveries():
+    """Make every later node order a transfer during its unfinished recovery, as version 0.3.0 does."""
+    default_server_options.append('--fault-injection={"transfer":"ignore_recovery"}')
+
+
 def enable_fault_injection(node):
     node.server_options = ["--fault-injection"]
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_ledger::{BodyStatus, Ledger, RemoteCommit};
 use realmlog_protocol::limits::BASIS_WINDOW_MILLISECONDS;
@@ -61,6 +62,9 @@ pub struct LaterVolume {
     pub checkpoint: Option<AuthorityCheckpoint>,
     /// Whether the manifest is damaged and the volume's key epoch follows the restored one.
     pub has_later_key_epoch: bool,
+    /// The volume's key epoch, if the loss has interrupted its upload before the manifest. It may lack
+    /// its bodies, and the evidence that only the manifest would have had.
+    pub interrupted_epoch: Option<KeyEpoch>,
     /// Dependencies first.
     pub evidence: Vec<EvidenceObject>,
     /// Parents first.
@@ -97,6 +101,8 @@ pub struct Adoption {
     remaining_volumes: Vec<VolumeId>,
     /// How many of the first `remaining_volumes` are outside the newest history.
     side_volume_count: usize,
+    /// Those of `remaining_volumes` that follow the newest history, and have no manifest.
+    interrupted_uploads: Attempts,
     /// Of the volume that was read last, unless it cannot be listed.
     listing: Option<Listing>,
     /// Per realm, listed commits that later ones may still name as their basis, with their times.
@@ -135,12 +141,14 @@ impl Archive {
     pub async fn begin_adoption(self: &Arc<Self>, recoverer: Recoverer) -> Result<Adoption> {
         let station = recoverer.clone();
         let find_volumes = async move |session: Session| session.find_later_volumes(&station).await;
-        let (remaining_volumes, side_volume_count) = self.run_job(find_volumes).await?;
+        let (remaining_volumes, side_volume_count, interrupted_uploads) =
+            self.run_job(find_volumes).await?;
         Ok(Adoption {
             archive: self.clone(),
             recoverer,
             remaining_volumes,
             side_volume_count,
+            interrupted_uploads,
             listing: None,
             recent_commits: BTreeMap::new(),
         })
@@ -155,16 +163,21 @@ impl Adoption {
 
     /// Returns a search in the manifests of the volumes that have not been read.
     pub fn begin_evidence_search(&self) -> EvidenceSearch {
-        let volumes = self.remaining_volumes.iter().rev().copied().collect();
+        let volumes = self.remaining_volumes.iter().rev().copied();
+        let volumes = volumes.filter(|id| !self.interrupted_uploads.contains_key(id)).collect();
         EvidenceSearch::new(self.archive.clone(), volumes, self.recoverer.get_read_timeout())
     }
 
     /// Returns the next volume. The caller imports it before the next call.
     pub async fn read_next_volume(&mut self) -> Result<Option<LaterVolume>> {
         while let Some(id) = self.remaining_volumes.pop() {
-            let recoverer = self.recoverer.clone();
-            let read =
-                async move |session: Session| session.read_later_volume(id, &recoverer).await;
+            let (recoverer, parts) = (self.recoverer.clone(), self.interrupted_uploads.remove(&id));
+            let read = async move |session: Session| match parts {
+                Some(parts) => {
+                    Ok((session.salvage_volume(id, Some(&parts), &recoverer).await?, None))
+                }
+                None => session.read_later_volume(id, &recoverer).await,
+            };
             if let Some((mut volume, listing)) =
                 self.recoverer.tolerate(self.archive.run_job(read).await)?
             {
@@ -233,9 +246,12 @@ impl Adoption {
 }
 
 impl Session {
-    /// Lists the volumes to import, the first one last: the newest history's, and then all others.
-    /// Also returns the number of those others.
-    async fn find_later_volumes(&self, recoverer: &Recoverer) -> Result<(Vec<VolumeId>, usize)> {
+    /// Lists the volumes to import, the first one last: the newest history's, its interrupted uploads,
+    /// and then all others. Also returns the number of those others, and the interrupted uploads.
+    async fn find_later_volumes(
+        &self,
+        recoverer: &Recoverer,
+    ) -> Result<(Vec<VolumeId>, usize, Attempts)> {
         self.archive.objects.check_access().await?;
         let is_own = |id: &VolumeId| {
             recoverer.has_own_volumes && id.key_epoch == recoverer.identity.certificate.key_epoch
@@ -273,6 +289,7 @@ impl Session {
         let get_position = |id: &VolumeId| (id.key_epoch, id.number);
         let mut ids = Vec::from_iter(attempts.keys().rev().copied());
         ids.retain(|id| attempts[id].contains(&Part::Manifest));
+        let mut interrupted_uploads = attempts.clone();
         // Another attempt has either failed or, if it is alone at its number, may have lost its manifest.
         let positions = BTreeSet::from_iter(ids.iter().map(get_position));
         attempts.retain(|id, parts| {
@@ -283,8 +300,17 @@ impl Session {
         let chain_positions = BTreeSet::from_iter(chain.iter().map(get_position));
         ids.retain(|id| !chain_positions.contains(&get_position(id)));
         let side_volume_count = ids.len();
+        let newest_position = chain.first().or(last_listed.as_ref()).map(get_position);
+        interrupted_uploads.retain(|id, parts| {
+            parts.contains(&Part::Commits)
+                && !parts.contains(&Part::Manifest)
+                && Some(get_position(id)) >= newest_position
+                && id.key_epoch < recoverer.identity.certificate.key_epoch
+                && !chain.contains(id)
+        });
+        ids.extend(interrupted_uploads.keys().rev());
         ids.extend(chain);
-        Ok((ids, side_volume_count))
+        Ok((ids, side_volume_count, interrupted_uploads))
     }
 
     /// Lists the group that starts at `first_number`. One unreadable directory fails the listing of its
@@ -380,18 +406,29 @@ impl Session {
     }
 
     /// Reads a volume without its manifest. The volume's key authenticates each descriptor and block.
-    async fn salvage_volume(&self, id: VolumeId, recoverer: &Recoverer) -> Result<LaterVolume> {
+    /// `uploaded_parts` is given for an interrupted upload, whose other parts were never written.
+    async fn salvage_volume(
+        &self,
+        id: VolumeId,
+        uploaded_parts: Option<&BTreeSet<Part>>,
+        recoverer: &Recoverer,
+    ) -> Result<LaterVolume> {
         let mut volume = Volume { id, key: id.derive_key(&recoverer.secret), ..Volume::default() };
         for part in Part::OF_BLOCKS {
             let name = id.get_name(part);
             let read = async || self.archive.objects.read_length(&name).await;
             let length = self.retry_read(&name, recoverer.get_read_timeout(), read).await;
-            // An empty part has no object.
-            volume.lengths[part as usize] = FirstDamage::default().tolerate(length)?;
+            volume.lengths[part as usize] = match uploaded_parts {
+                Some(parts) if parts.contains(&part) => length?,
+                // An empty part has no object.
+                _ => FirstDamage::default().tolerate(length)?,
+            };
         }
         volume.descriptor_offset = volume.lengths[Part::Commits as usize] % DESCRIPTOR_BYTES;
         let has_later_key_epoch = id.key_epoch > recoverer.min_key_epoch;
-        let mut later = LaterVolume { has_later_key_epoch, ..LaterVolume::default() };
+        let interrupted_epoch = uploaded_parts.map(|_| id.key_epoch);
+        let mut later =
+            LaterVolume { has_later_key_epoch, interrupted_epoch, ..LaterVolume::default() };
         self.read_later_blocks(&volume, None, recoverer, &mut later).await?;
         Ok(later)
     }
@@ -403,7 +440,7 @@ impl Session {
     ) -> Result<(LaterVolume, Option<Listing>)> {
         let Some(manifest) = recoverer.tolerate(self.retry_manifest_read(id, recoverer).await)?
         else {
-            return Ok((self.salvage_volume(id, recoverer).await?, None));
+            return Ok((self.salvage_volume(id, None, recoverer).await?, None));
         };
         let Manifest {
             mut volume,
@@ -464,7 +501,9 @@ impl Session {
                 self.retry_read(&volume.get_name(part), recoverer.get_read_timeout(), read).await,
             )?;
             is_whole &= object.is_some();
-            objects[part as usize] = object.flatten();
+            let is_unwritten =
+                |bytes: &Bytes| later.interrupted_epoch.is_some() && bytes.is_empty();
+            objects[part as usize] = object.flatten().filter(|bytes| !is_unwritten(bytes));
         }
         let commit_bytes = objects[Part::Commits as usize].as_deref().unwrap_or_default();
         let descriptors = if Some(hash_object(Part::Commits, commit_bytes)) == commits_hash {

@@ -17,6 +17,7 @@ from harness import (
     run_case,
     run_cli,
     summarize_result,
+    transfer_during_recoveries,
     wait_until,
 )
 
@@ -24,6 +25,7 @@ EXPECTED = "gamma stops the realm as diverged, and alpha's recovery ends"
 
 
 def run_scenario():
+    transfer_during_recoveries()
     alpha, beta, gamma = [Organization(name) for name in ["alpha", "beta", "gamma"]]
     node = alpha.nodes[0]
     node.run_command("consortium", "update", "consortium.json")

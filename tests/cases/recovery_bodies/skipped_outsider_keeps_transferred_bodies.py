@@ -6,7 +6,17 @@ removed. The body is then redacted at beta. The control keeps gamma running, so 
 
 import contextlib
 
-from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, run_json, wait_until
+from harness import (
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_case,
+    run_cli,
+    run_json,
+    transfer_during_recoveries,
+    wait_until,
+)
 
 EXPECTED = "alpha's ledgers hold no body of the realm 30 s after the new station's first commit"
 MARKER = b"TRANSFERRED-BODY-MARKER"
@@ -23,6 +33,7 @@ def has_marker(path):
 
 
 def run_scenario():
+    transfer_during_recoveries()
     alpha, beta, gamma = [Organization(name) for name in ["alpha", "beta", "gamma"]]
     alpha.nodes[0].run_command("consortium", "update", "consortium.json")
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")

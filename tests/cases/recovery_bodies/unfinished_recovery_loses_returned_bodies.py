@@ -22,6 +22,7 @@ from harness import (
     run_case,
     run_cli,
     run_json,
+    set_faults,
     wait_until,
 )
 
@@ -57,6 +58,8 @@ def run_scenario():
         gamma.stop_servers()
     alpha.restore_backup("first.backup")
     alpha.recover_station("--wait", 5, "--skip-unreachable")
+    # Only the return, which beta orders, needs to commit before its copy.
+    set_faults(alpha.nodes, transfer="ignore_recovery")
 
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")

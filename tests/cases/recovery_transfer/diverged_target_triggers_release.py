@@ -1,7 +1,7 @@
 """A former station must keep the only copy of confirmed bodies, which the new station has never imported.
 
 A recovery with `--reopen-all` loses a transfer to beta, and the owner repeats it with the same acceptance while beta is
-down. Alpha refuses it with `upgrade_required`, since beta has not announced support for successions since the restore.
+down. Alpha refuses it with `invalid_transfer`, since its recovery is unfinished.
 The case therefore does not reach the comparison of the transfer's hash that precedes a release.
 Beta returns with the lost history. `--control` makes that history shorter.
 `--full` keeps alpha's member and fills its budget. `--only-accepted` loses only posts, so beta is a diverged member.
@@ -60,7 +60,7 @@ def run_scenario():
         invite_person("gamma", "project", "alpha", "--role", "owner")
         run_cli("member", "leave", realm, "-c", "alpha")
     transfer = run_cli("realm", "transfer", "acceptance.json", "-c", "alpha" if IS_FULL else "gamma", check=False)
-    if "upgrade_required" not in transfer.stderr:
+    if "reported to its recovery" not in transfer.stderr:
         return False, f"the second transfer exited with status {transfer.returncode}: {transfer.stderr}"
     # An earlier report of the lost transfer would stop the realm.
     target.start_server()
@@ -76,4 +76,4 @@ def run_scenario():
     )
 
 
-run_case(run_scenario, "alpha refuses the second transfer with upgrade_required, and keeps the realm and its bodies")
+run_case(run_scenario, "alpha refuses the second transfer, and keeps the realm and its bodies")

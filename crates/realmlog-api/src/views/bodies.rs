@@ -41,7 +41,7 @@ impl RealmSource<'_> {
             return Ok(Ok(descriptor.clone()));
         }
         let entry = self.ledger.read_event(&self.realm, &EventId(circle.0))?;
-        let body = match get_body(entry.as_ref()) {
+        let body = match self.get_body(entry.as_ref()) {
             Ok(body) => body,
             Err(status) => return Ok(Err(status)),
         };
@@ -64,7 +64,7 @@ impl RealmSource<'_> {
 
     pub(super) fn decode_body(&self, entry: &StoredEntry) -> Result<DecodedBody> {
         let event = &entry.entry.event;
-        let content = match get_body(Some(entry)) {
+        let content = match self.get_body(Some(entry)) {
             Ok(body) => &body.content,
             Err(status) => return Ok(DecodedBody::from_status(status)),
         };
@@ -82,17 +82,20 @@ impl RealmSource<'_> {
             _ => DecodedBody::from_content(content.clone()),
         })
     }
-}
 
-/// Returns the body of `entry`, or the reason that there is none.
-fn get_body(entry: Option<&StoredEntry>) -> Result<&Body, BodyStatus> {
-    let entry = entry.ok_or(BodyStatus::Unavailable)?;
-    match &entry.body {
-        StoredBody::Present(body) => Ok(body),
-        _ if entry.entry.event.body.is_none() => Err(BodyStatus::None),
-        StoredBody::Unavailable => Err(BodyStatus::Unavailable),
-        StoredBody::Gone => Err(BodyStatus::Gone),
-        StoredBody::Redacted => Err(BodyStatus::Redacted),
+    /// Returns the body of `entry`, or the reason that there is none.
+    fn get_body<'a>(&self, entry: Option<&'a StoredEntry>) -> Result<&'a Body, BodyStatus> {
+        let entry = entry.ok_or(BodyStatus::Unavailable)?;
+        match &entry.body {
+            StoredBody::Present(body) => Ok(body),
+            _ if entry.entry.event.body.is_none() => Err(BodyStatus::None),
+            StoredBody::Unavailable => Err(BodyStatus::Unavailable),
+            StoredBody::Gone if self.api.station.may_body_return(self.realm, entry.position) => {
+                Err(BodyStatus::Unavailable)
+            }
+            StoredBody::Gone => Err(BodyStatus::Gone),
+            StoredBody::Redacted => Err(BodyStatus::Redacted),
+        }
     }
 }
 

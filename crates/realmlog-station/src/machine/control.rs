@@ -130,7 +130,8 @@ impl Machine {
         let was_complete = !state.is_halted && state.recovery.is_none();
         state.halt(max_key_epoch);
         if was_complete && state.is_halted {
-            let key_epoch = state.get_key_epoch().unwrap_or_default();
+            let key_epoch = super::read_unchecked_key_epoch(&self.ledger)?;
+            let key_epoch = key_epoch.or(state.get_key_epoch()).unwrap_or_default();
             RecordKey::HaltKeyEpoch.write_value(batch, &encode(&key_epoch))?;
         }
         Ok(())

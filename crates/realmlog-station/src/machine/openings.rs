@@ -260,6 +260,12 @@ pub(crate) fn read_halt_key_epoch(governed: &Ledger) -> Result<KeyEpoch, LedgerE
     Ok(value.and_then(|value| decode(&value).ok()).unwrap_or_default())
 }
 
+/// See [`RecordKey::UncheckedKeyEpoch`].
+pub(crate) fn read_unchecked_key_epoch(governed: &Ledger) -> Result<Option<KeyEpoch>, LedgerError> {
+    let value = RecordKey::UncheckedKeyEpoch.read_value(governed)?;
+    Ok(value.and_then(|value| decode(&value).ok()).flatten())
+}
+
 impl Machine {
     pub(super) fn update_openings(
         &self,

@@ -28,8 +28,9 @@ pub(crate) enum RecordKey {
     Revocation(GrantId),
     /// Empty. From here on, proposals are applied by the rules of this version.
     MachineVersion(u32),
-    /// The key epoch in which the station last halted without an unfinished recovery. It is written
-    /// again at each such halt. A replica that an earlier build halted has a lower value or none.
+    /// The key epoch in which the station last halted without an unfinished recovery, or the
+    /// [`Self::UncheckedKeyEpoch`] of that time. It is written again at each such halt.
+    /// A replica that an earlier build halted has a lower value or none.
     HaltKeyEpoch,
     /// The highest commit number that a peer showed of this realm while the station held none of it.
     AwaitedCommit(RealmId),
@@ -58,6 +59,9 @@ pub(crate) enum RecordKey {
     /// The epoch of [`Self::LastRecovery`] and the length of the log with which this realm has opened
     /// while the station signed.
     LateOpening(RealmId),
+    /// The optional epoch of the earliest retired key of which a partner may hold commits that the station
+    /// lacks. It needs `RELEASE_0_4_VERSION`.
+    UncheckedKeyEpoch,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -3,6 +3,7 @@
 //! The archive comes before the peers, because they may hold only the commits that follow it.
 
 mod evidence_salvage;
+mod interrupted_uploads;
 mod rewrite;
 mod unknown_generations;
 
@@ -284,6 +285,7 @@ impl Node {
         let (volume_count, mut listed_count) = (adoption.count_remaining_volumes(), 0);
         let mut importer = Importer::new(self);
         let mut salvage = EvidenceSalvage::new(adoption.begin_evidence_search());
+        let mut claims = Vec::new();
         while let Some(mut volume) = adoption.read_next_volume().await? {
             if volume.checkpoint.is_none() {
                 self.mark_unknown_generations(&volume).await?;
@@ -292,7 +294,12 @@ impl Node {
                 salvage.complete_volume(self, &mut volume).await?;
             }
             let copied_bodies = std::mem::take(&mut volume.copied_bodies);
-            self.import_volume(volume, skip.as_ref(), &mut importer).await?;
+            match volume.interrupted_epoch.filter(|_| skip.is_none()) {
+                Some(key_epoch) => claims.extend(
+                    self.import_interrupted_upload(volume, key_epoch, &mut importer).await?,
+                ),
+                None => self.import_volume(volume, skip.as_ref(), &mut importer).await?,
+            }
             if let Some(update) = adoption.prepare_listing().await? {
                 self.replicate_command(Command::UpdateArchive(Box::new(update)), Priority::High)
                     .await?;
@@ -313,6 +320,7 @@ impl Node {
             // A retry reads the unlisted volumes again, which is no progress.
             progress.failure.take_if(|_| listed_count > 0);
         }
+        self.claim_unimported_commits(claims).await?;
         tracing::info!(volume_count, listed_count, "the station has recovered from its archive");
         Ok(self
             .put_record(RecordKey::ArchiveRecovery(key_epoch, ArchiveStep::Finished), &[])
@@ -395,21 +403,7 @@ impl Node {
         for (realm, bodies) in late_bodies {
             self.import_bodies(realm, bodies).await?;
         }
-        // An upload that a transfer overtook can hold commits of a realm that has been released.
-        // So can an earlier recovery's supplement. A realm that has returned begins again at commit 0.
-        let is_released = |realm: &RealmId| {
-            self.ledgers.governed.get_head(realm).is_none()
-                && self.read_state().incomplete_realms.contains_key(realm)
-        };
-        let mut released_realms = Vec::new();
-        for runs in runs.chunk_by(|left, right| left.run.realm == right.run.realm) {
-            let run = &runs[0].run;
-            released_realms.extend(
-                ((run.first_number > 0 || is_supplement) && is_released(&run.realm))
-                    .then_some(run.realm),
-            );
-        }
-        runs.retain(|run| !released_realms.contains(&run.run.realm));
+        self.remove_released_runs(&mut runs, is_supplement);
         let end_numbers = BTreeMap::from_iter(
             runs.iter().map(|it| (it.run.realm, it.run.first_number + it.run.commits.len() as u64)),
         );
@@ -432,6 +426,28 @@ impl Node {
                 .await?;
         }
         Ok(())
+    }
+
+    /// An upload that a transfer overtook can hold commits of a realm that has been released. So can an
+    /// earlier recovery's supplement. A realm that has returned begins again at commit 0.
+    fn remove_released_runs(
+        &self,
+        runs: &mut Vec<realmlog_archive::ArchivedRun>,
+        is_supplement: bool,
+    ) {
+        let is_released = |realm: &RealmId| {
+            self.ledgers.governed.get_head(realm).is_none()
+                && self.read_state().incomplete_realms.contains_key(realm)
+        };
+        let mut released_realms = Vec::new();
+        for runs in runs.chunk_by(|left, right| left.run.realm == right.run.realm) {
+            let run = &runs[0].run;
+            released_realms.extend(
+                ((run.first_number > 0 || is_supplement) && is_released(&run.realm))
+                    .then_some(run.realm),
+            );
+        }
+        runs.retain(|run| !released_realms.contains(&run.run.realm));
     }
 
     /// Leaves out the redactions of released realms, and those whose close or evidence has been skipped.

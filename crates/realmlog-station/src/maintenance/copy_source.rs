@@ -38,6 +38,18 @@ pub(super) fn register_source_handler(node: &Arc<Node>) {
                     drop(permit);
                 });
             }
+            SourceRequest::Denials(transfers) => {
+                let permit = status_permits.clone().try_acquire_owned();
+                // A dropped request would count as the answer of version 0.3.0.
+                tokio::spawn(async move {
+                    let realms = match &permit {
+                        Ok(_) => node.list_denied_transfers(caller, transfers).await.ok(),
+                        Err(_) => None,
+                    };
+                    let response = realms.map_or(SourceResponse::Unknown, SourceResponse::Denials);
+                    responder.respond(&encode(&response));
+                });
+            }
         }
     });
     node.transport.register(SOURCE_CHANNEL, handler);

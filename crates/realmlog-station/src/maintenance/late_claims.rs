@@ -89,16 +89,7 @@ impl Station {
     /// Returns the key epochs that can have signed the commits lost before the last recovery, if that
     /// has ended without a report of `peer` although the consortium had admitted it.
     pub fn find_unreported_key_epochs(&self, peer: &OrganizationId) -> Option<Range<KeyEpoch>> {
-        let (node, governed) = (&self.node, &self.node.ledgers.governed);
-        node.shared_state.mode.borrow().is_whole().then_some(())?;
-        let (recovery_epoch, recovery_time) = read_last_recovery(governed).ok()??;
-        let reporters = RecordKey::LastRecoveryReporters.read_value(governed).ok()??;
-        let reporters: BTreeSet<OrganizationId> = decode(&reporters).ok()?;
-        let record = node.transport.directory().get_organization(peer)?;
-        // `consortium admit` makes the version at least the time of the admission.
-        let admission_time = record.entry.membership.as_ref()?.content.version;
-        (admission_time < recovery_time && !reporters.contains(peer))
-            .then_some(node.read_halt_key_epoch().ok()?..recovery_epoch)
+        self.node.find_unreported_key_epochs(peer)
     }
 
     /// Records a verified fork of `realm`, one of whose histories `new_station` has received by a
@@ -123,6 +114,23 @@ impl Station {
 }
 
 impl Node {
+    /// See [`Station::find_unreported_key_epochs`].
+    pub(super) fn find_unreported_key_epochs(
+        &self,
+        peer: &OrganizationId,
+    ) -> Option<Range<KeyEpoch>> {
+        let governed = &self.ledgers.governed;
+        self.shared_state.mode.borrow().is_whole().then_some(())?;
+        let (recovery_epoch, recovery_time) = read_last_recovery(governed).ok()??;
+        let reporters = RecordKey::LastRecoveryReporters.read_value(governed).ok()??;
+        let reporters: BTreeSet<OrganizationId> = decode(&reporters).ok()?;
+        let record = self.transport.directory().get_organization(peer)?;
+        // `consortium admit` makes the version at least the time of the admission.
+        let admission_time = record.entry.membership.as_ref()?.content.version;
+        (admission_time < recovery_time && !reporters.contains(peer))
+            .then_some(self.read_halt_key_epoch().ok()?..recovery_epoch)
+    }
+
     pub async fn commit_late_transfer(
         &self,
         realm: RealmId,

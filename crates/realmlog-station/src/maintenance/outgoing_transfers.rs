@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use super::transfer_messages::{COPY_CHANNEL, CopyProgress, CopyRequest, CopyStatus};
+use crate::TransferFault;
 use crate::errors::{convert_check_error, convert_ledger_error};
 use crate::machine::{Command, Proposal};
 use crate::node::Node;
@@ -463,7 +464,21 @@ impl Node {
             "the acceptance is not signed by organization {next_station}"
         );
         self.check_acceptance_key(&event.action, true)?;
+        self.require_finished_recovery()?;
         self.check_station_rules(entry).await.map(|()| head_number)
+    }
+
+    /// A source that has not reported may hold bodies of the realm, or another transfer of it. Only its
+    /// present station could import those, or stop its branch.
+    fn require_finished_recovery(&self) -> Result<(), Rejection> {
+        // Until the station signs, the state machine gives every event a retryable error.
+        require!(
+            self.read_state().recovery.as_ref().is_none_or(|it| !it.is_authority_restored)
+                || self.has_transfer_fault(TransferFault::IgnoreRecovery),
+            InvalidTransfer,
+            "the realm's station transfers no realm until every organization has reported to its recovery, or is withdrawn; its `realmlog doctor` names them"
+        );
+        Ok(())
     }
 
     /// Fails if the state machine would refuse `entry`, such as after its grant's revocation.

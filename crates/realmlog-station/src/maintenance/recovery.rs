@@ -6,6 +6,7 @@
 
 mod claims;
 mod decision;
+mod denied_transfers;
 mod halt;
 mod key_reuse;
 mod local_log;
@@ -20,6 +21,7 @@ mod revocations;
 mod rollback;
 mod signing;
 mod sources;
+mod unchecked_keys;
 
 use std::sync::Arc;
 
@@ -42,6 +44,7 @@ pub(super) fn start_recovery(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     key_reuse::register_used_keys_handler(node);
     tasks.spawn(reports::run_reports(node.clone()));
     tasks.spawn(reports::poll_missing_commits(node.clone()));
+    tasks.spawn(unchecked_keys::run_key_checks(node.clone()));
     tasks.spawn(realms::run_openings(node.clone()));
 }
 

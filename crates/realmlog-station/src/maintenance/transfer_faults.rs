@@ -13,6 +13,8 @@ pub enum TransferFault {
     CommitBeforeCopy,
     /// As the next station, it reports a complete copy and never confirms it.
     WithholdConfirmation,
+    /// As the realm's station, it orders a transfer during an unfinished recovery, as version 0.3.0 does.
+    IgnoreRecovery,
 }
 
 impl Station {

@@ -1,6 +1,7 @@
 //! The calls between a realm's station and its next station during the copy that precedes a transfer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_ledger::CommitId;
 use realmlog_protocol::{Body, Cursor, Hash, RealmId, Rejection};
 use realmlog_transport::{Channel, Priority};
 
@@ -50,6 +51,9 @@ pub(super) enum SourceRequest {
     Bodies { realm: RealmId, cursors: Vec<Cursor> },
     /// Asks whether the transfer that would begin `tenure` at the caller can still commit.
     Status { realm: RealmId, tenure: u32 },
+    /// A recovering station asks which of these transfers in its restored logs the former station has
+    /// replaced. Version 0.3.0 drops the request.
+    Denials(Vec<(RealmId, CommitId)>),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -62,4 +66,6 @@ pub(super) enum SourceResponse {
     Unsupported,
     /// The transfer is pending or has committed, or this node cannot answer.
     Unknown,
+    /// The realms that the station has continued without the named transfer.
+    Denials(Vec<RealmId>),
 }

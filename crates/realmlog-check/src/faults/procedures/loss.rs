@@ -2,7 +2,6 @@
 //! disk. The load never stops.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, slice};
@@ -46,7 +45,6 @@ pub(super) struct Loss {
     pub unix_time_ms: Timestamp,
     /// The newest cursor that the station has served in each realm.
     cursors: Vec<(RealmId, Cursor)>,
-    unfinished_uploads: Vec<PathBuf>,
 }
 
 impl Schedule<'_> {
@@ -84,12 +82,11 @@ impl Schedule<'_> {
                 (self.choose_realm(index, rng)?, &mut StdRng::from_rng(rng));
             let lose_and_recover = async {
                 let revoked_agent = (loss_index == 0).then_some(&agents[1]);
-                let mut loss = self.lose_station(target, &backup, None, revoked_agent, rng).await?;
+                let loss = self.lose_station(target, &backup, None, revoked_agent, rng).await?;
                 match loss_index {
                     0 => self.allow_faults(),
                     _ if rng.random() => {
                         self.interrupt_recovery(target, &backup, *root_generation, rng).await?;
-                        loss.unfinished_uploads = list_unfinished_uploads(&target.organization);
                     }
                     _ => {}
                 }
@@ -165,8 +162,7 @@ impl Schedule<'_> {
         }
         api.recorder.print_progress(&format!("{} has lost every disk", target.organization.name()));
         self.restore_backup(target, backup).await?;
-        let unfinished_uploads = list_unfinished_uploads(&target.organization);
-        Ok(Loss { time, unix_time_ms, cursors, unfinished_uploads })
+        Ok(Loss { time, unix_time_ms, cursors })
     }
 
     /// Blocks the links between `group` and all other organizations, in place of earlier partitions.
@@ -264,6 +260,8 @@ impl Schedule<'_> {
     }
 
     async fn restore_backup(&self, target: &Target, backup: &Backup) -> Result<()> {
+        // Without their manifest's evidence, their commits would need the operator's override.
+        list_unfinished_uploads(&target.organization).iter().try_for_each(fs::remove_file)?;
         let command = format!("station restore {}", backup.file);
         self.operator.run_command(Some(&backup.node), &command).await?;
         let mut injector = self.injector.lock().await;
@@ -353,8 +351,6 @@ impl Schedule<'_> {
         });
         join_all(reads).await;
         if get_archive_directory(&target.organization).exists() {
-            // The verification also names their commits. The station may have removed them.
-            loss.unfinished_uploads.iter().for_each(|path| _ = fs::remove_file(path));
             let commits = self.operator.retry_on_nodes(&target.nodes, list_unrecovered_commits);
             for (realm, commit_number) in commits.await? {
                 api.recorder.add_record(Record::Archived { realm, commit_number, time: loss.time });

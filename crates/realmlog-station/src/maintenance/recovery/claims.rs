@@ -34,7 +34,10 @@ struct Source {
 }
 
 impl Node {
-    pub(super) async fn update_openings(&self, update: OpeningUpdate) -> Result<(), Rejection> {
+    pub(in crate::maintenance) async fn update_openings(
+        &self,
+        update: OpeningUpdate,
+    ) -> Result<(), Rejection> {
         require!(
             self.has_machine_version(StationState::SUCCESSION_VERSION)?,
             StationUnavailable,
@@ -244,7 +247,7 @@ impl Node {
     }
 
     /// Proposes nothing if the opening has all that `claims` say.
-    async fn add_claims(
+    pub(in crate::maintenance) async fn add_claims(
         &self,
         realm: RealmId,
         claims: impl IntoIterator<Item = Claim>,

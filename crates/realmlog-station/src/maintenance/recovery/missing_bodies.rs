@@ -1,13 +1,27 @@
 //! Finds the bodies that a recovery has not taken back.
 
 use realmlog_ledger::RepairScope;
-use realmlog_protocol::{Cursor, RealmId, Rejection, reject};
+use realmlog_protocol::{Cursor, OrganizationId, RealmId, Rejection, reject};
 
 use crate::errors::convert_ledger_error;
 use crate::node::Node;
 use crate::{MissingBodies, Station};
 
 impl Station {
+    /// Returns whether the unfinished recovery awaits an organization that has received the commit of
+    /// `position`, and would import the body there.
+    pub fn may_body_return(&self, realm: RealmId, position: Cursor) -> bool {
+        let (node, governed) = (&self.node, &self.node.ledgers.governed);
+        let is_awaited = |id: &OrganizationId| {
+            governed.get_last_visible_commit(&realm, id) >= Some(position.commit_number)
+        };
+        let is_recovering = node.shared_state.mode.borrow().is_recovering;
+        is_recovering
+            && governed.is_governed_by(&realm, &node.organization)
+            && node.list_unreported_organizations().unwrap_or_default().iter().any(is_awaited)
+            && node.select_unexpired_bodies(realm, vec![(position, ())]) != Ok(Vec::new())
+    }
+
     /// Lists, in id order, the open realms of this station whose local commits lack bodies that are
     /// neither redacted nor expired.
     pub async fn list_missing_bodies(&self) -> Result<Vec<MissingBodies>, Rejection> {

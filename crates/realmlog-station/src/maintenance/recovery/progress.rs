@@ -134,6 +134,15 @@ impl Node {
                         self.describe_override(&realm)
                     ),
                 ),
+                Some((Action::Stop(claim, _), _)) if claim.is_denial() => (
+                    ClosedRealmState::Stopped,
+                    format!(
+                        "its former station {} has continued it without the transfer in commit {}; restore a backup from before that transfer to follow it. Only if that station lies: {}",
+                        self.format_holders(&claim),
+                        claim.commit.number,
+                        self.describe_override(&realm)
+                    ),
+                ),
                 Some((Action::Stop(claim, commit_count), _)) => (
                     ClosedRealmState::Stopped,
                     format!(
@@ -155,10 +164,14 @@ impl Node {
         record.and_then(|record| record.name.clone()).unwrap_or_else(|| id.to_string())
     }
 
-    fn describe_claim(&self, Claim { commit, key_epoch, holders, .. }: &Claim) -> String {
-        let format_holder = |id| self.format_organization(id);
+    fn format_holders(&self, claim: &Claim) -> String {
+        Vec::from_iter(claim.holders.iter().map(|id| self.format_organization(id))).join(", ")
+    }
+
+    fn describe_claim(&self, claim: &Claim) -> String {
+        let Claim { commit, key_epoch, .. } = claim;
         let text = format!("commit {} ({}) of key epoch {key_epoch}", commit.number, commit.hash);
-        match Vec::from_iter(holders.iter().map(format_holder)).join(", ") {
+        match self.format_holders(claim) {
             names if names.is_empty() => text,
             names => format!("{text}, reported by {names}"),
         }

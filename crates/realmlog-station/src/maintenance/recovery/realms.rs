@@ -246,7 +246,7 @@ impl Node {
                     .await
             }
             Action::ConfirmDeparture => self.confirm_departure(realm, step.revision).await,
-            Action::Stop(claim, _) if claim.last_transfer.is_some() => {
+            Action::Stop(claim, _) if claim.last_transfer.is_some() && !claim.is_denial() => {
                 self.answer_holders(realm, &opening, &claim).await
             }
             _ => Ok(()),

@@ -43,7 +43,8 @@ async fn request_reports(node: Arc<Node>, jobs: &ReportJobs) -> Result<(), Rejec
         jobs.cancel_other_jobs([]);
         return Ok(());
     }
-    if !node.read_state().openings.has_begun {
+    // The adoption begins the recovery itself if it has claims, and can be interrupted after that.
+    if !node.read_state().openings.has_begun || node.require_adopted_archive().is_err() {
         jobs.cancel_other_jobs([]);
         node.adopt_archive().await?;
         node.update_openings(OpeningUpdate::BeginRecovery).await?;
@@ -96,6 +97,9 @@ impl Node {
         let mut result = self.recover_revocations(peer).await;
         if result.is_ok() {
             result = self.check_used_keys(peer).await;
+        }
+        if result.is_ok() {
+            result = self.collect_denials(peer).await;
         }
         let nodes = self.transport.directory().list_nodes(&peer);
         let has_gateway_answered = result.is_ok();
@@ -152,7 +156,7 @@ impl Node {
     }
 
     /// The only node of an organization is its gateway, which need not accept connections.
-    fn select_report_link(&self, node: NodeId) -> Link {
+    pub(super) fn select_report_link(&self, node: NodeId) -> Link {
         if node.organization == self.organization {
             return Link::Sibling(node.index);
         }

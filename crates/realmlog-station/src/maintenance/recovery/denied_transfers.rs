@@ -1,0 +1,149 @@
+//! Keeps a backup from reviving a tenure whose transfer the former station has lost and replaced.
+//!
+//! That takes two restores of the new station: an older backup, with which it reports no transfer to the
+//! former station's recovery, and then a newer one.
+
+use std::collections::BTreeSet;
+
+use realmlog_ledger::{CommitId, Ledgers};
+use realmlog_protocol::{
+    Hash, KeyEpoch, OrganizationId, RealmId, Rejection, decode, encode, reject,
+};
+use realmlog_transport::{Link, TransportError};
+
+use super::local_log::list_tenures;
+use crate::errors::convert_ledger_error;
+use crate::machine::{
+    Claim, RealmMark, RecoveryProgress, read_late_transfers, read_succession_headers,
+};
+use crate::maintenance::transfer_messages::{SOURCE_CHANNEL, SourceRequest, SourceResponse};
+use crate::maintenance::transfer_records::SignedLeaf;
+use crate::node::Node;
+
+/// Keeps a request within the channel's payload limit.
+const MAX_TRANSFERS_PER_REQUEST: usize = 128;
+/// Stands for the commit that replaces a denied transfer, which may not exist yet.
+const DENIAL_HASH: Hash = Hash([0xff; 32]);
+
+impl Claim {
+    /// Returns a claim that conflicts with the transfer in commit `number`, and that no key outranks.
+    fn create_denial(former_station: OrganizationId, number: u64) -> Self {
+        let commit = CommitId { number, hash: DENIAL_HASH };
+        Self {
+            fork: Some(commit),
+            last_transfer: Some(commit),
+            holders: BTreeSet::from([former_station]),
+            ..Self::new(commit, KeyEpoch::default())
+        }
+    }
+
+    pub(super) fn is_denial(&self) -> bool {
+        self.commit.hash == DENIAL_HASH
+    }
+}
+
+impl Node {
+    /// Stops each closed realm of this station whose transfer `peer`, a former station, denies.
+    pub(super) async fn collect_denials(&self, peer: OrganizationId) -> Result<(), Rejection> {
+        let mut transfers = Vec::new();
+        for realm in self.list_openings(|_| true) {
+            transfers.extend(self.find_transfer_by(realm, peer).await.map(|it| (realm, it)));
+        }
+        for transfers in transfers.chunks(MAX_TRANSFERS_PER_REQUEST) {
+            let request = encode(&SourceRequest::Denials(transfers.to_vec()));
+            let (link, timeout) = (Link::Organization(peer), self.config.request_timeout);
+            let response = match self.transport.call(link, SOURCE_CHANNEL, &request, timeout).await
+            {
+                Err(TransportError::NoResponse) => return Ok(()),
+                response => response.ok().and_then(|bytes| decode(&bytes).ok()),
+            };
+            let Some(SourceResponse::Denials(realms)) = response else {
+                return Err(reject!(
+                    StationUnavailable,
+                    "organization {peer} has not answered about its transfers to this station"
+                ));
+            };
+            for (realm, commit) in transfers.iter().filter(|(realm, _)| realms.contains(realm)) {
+                tracing::error!(%realm, %peer, "a former station has continued a realm without its transfer");
+                let _guard = self.maintenance.recovery.lock_realm(*realm).await;
+                self.add_claims(*realm, [Claim::create_denial(peer, commit.number)]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the commit that ends the last tenure of `former_station`, if this station governs `realm`.
+    async fn find_transfer_by(
+        &self,
+        realm: RealmId,
+        former_station: OrganizationId,
+    ) -> Option<CommitId> {
+        self.ledgers.governed.is_governed_by(&realm, &self.organization).then_some(())?;
+        let tenures = list_tenures(&self.ledgers.governed, &realm);
+        let number = tenures.windows(2).rfind(|pair| pair[0].1 == former_station)?[1].0 - 1;
+        // The operator can have skipped the archive that holds the commit.
+        let hash = self.read_ledgers(move |it| it.governed.read_commit_hash(&realm, number)).await;
+        let log_error =
+            |rejection: &_| tracing::warn!(%realm, %rejection, "cannot read a transfer");
+        Some(CommitId { number, hash: hash.inspect_err(log_error).ok()?? })
+    }
+
+    /// Answers [`SourceRequest::Denials`]. A transfer that a report of `caller` can still return is not
+    /// denied: this station then imports it, or stops its own branch.
+    pub(in crate::maintenance) async fn list_denied_transfers(
+        &self,
+        caller: OrganizationId,
+        transfers: Vec<(RealmId, CommitId)>,
+    ) -> Result<Vec<RealmId>, Rejection> {
+        self.require_leadership()?;
+        let will_ask = || {
+            let is_halted = self.read_state().is_halted;
+            is_halted
+                || !self.has_reported(&caller)
+                || self.find_unreported_key_epochs(&caller).is_some()
+        };
+        if will_ask() {
+            return Ok(Vec::new());
+        }
+        let mut realms = Vec::new();
+        for (realm, commit) in transfers {
+            if self.knows_transfer(realm, commit).await? {
+                continue;
+            }
+            // The recovery does not end meanwhile.
+            let _guard = self.maintenance.recovery.planning_lock.lock().await;
+            let is_recovering = self.read_state().recovery.is_some();
+            let is_closed = self.get_opening(&realm).is_some_and(|opening| opening.is_closed());
+            let is_continued = !is_closed && self.has_continued_realm(realm, commit.number)?;
+            if is_continued || (is_closed && !is_recovering) {
+                realms.push(realm);
+            } else if is_recovering && self.has_reported(&caller) {
+                self.advance_recovery(RecoveryProgress::OrganizationLost(caller)).await?;
+            }
+        }
+        Ok(realms)
+    }
+
+    /// Returns whether this station holds or claims its transfer `commit`, or has stopped `realm` for one.
+    async fn knows_transfer(&self, realm: RealmId, commit: CommitId) -> Result<bool, Rejection> {
+        let governed = &self.ledgers.governed;
+        if self.has_signature_record(SignedLeaf::TransferCommit(commit.hash))?
+            || self.get_opening(&realm).is_some_and(|it| it.find_claim(&commit).is_some())
+            || !read_late_transfers(governed, &realm).is_empty()
+            || RealmMark::check_lost_transfer(governed, &realm).is_err()
+        {
+            return Ok(true);
+        }
+        let list_transfers =
+            move |ledgers: &Ledgers| ledgers.list_transfers(&realm, commit.number..=commit.number);
+        Ok(self.read_ledgers(list_transfers).await?.iter().any(|it| it.hash == commit.hash))
+    }
+
+    /// Returns whether this station orders `realm`, or has begun a branch of it up to commit `number`.
+    fn has_continued_realm(&self, realm: RealmId, number: u64) -> Result<bool, Rejection> {
+        let governed = &self.ledgers.governed;
+        let headers = read_succession_headers(governed, realm).map_err(convert_ledger_error)?;
+        Ok(governed.is_governed_by(&realm, &self.organization)
+            || headers.iter().any(|header| header.number <= number))
+    }
+}
