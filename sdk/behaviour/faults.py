@@ -1,6 +1,7 @@
 """An HTTP proxy that loses, delays or refuses chosen requests."""
 
 import json
+import struct
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -19,11 +20,18 @@ FORBIDDEN_PROBLEM = {
     "retryable": False,
 }
 
+MALFORMED_PROBLEM = FORBIDDEN_PROBLEM | {"status": 400, "code": "malformed"}
 OVERLOADED_PROBLEM = FORBIDDEN_PROBLEM | {"status": 429, "code": "overloaded", "retryable": True}
 UNAVAILABLE_PROBLEM = OVERLOADED_PROBLEM | {"status": 503, "code": "authority_unavailable"}
 OVERLOADED_STREAM = (
     f"event: heartbeat\ndata: {{}}\n\nevent: close\ndata: {json.dumps(OVERLOADED_PROBLEM)}\n\n"
 )
+
+OVERTAKEN_MESSAGE = (
+    b"an earlier attempt committed a later event of this request, and did not commit this one"
+)
+# The code of an overtaken event, and the one that a node of 0.3.0 sends.
+OVERTAKEN_CODES = {"overtake": 207, "overtake_as_conflict": 98}
 
 # Per path, the faults of the next requests. A function runs before its request is forwarded.
 FaultQueues = dict[str, deque[str | Callable[[], None]]]
@@ -68,6 +76,12 @@ def run_fault_proxy(
                 self.send_body(503, json.dumps(UNAVAILABLE_PROBLEM).encode())
             elif fault == "forbid":
                 self.send_body(403, json.dumps(FORBIDDEN_PROBLEM).encode())
+            elif fault == "reject_malformed":
+                self.send_body(400, json.dumps(MALFORMED_PROBLEM).encode())
+            elif fault in OVERTAKEN_CODES:
+                header = struct.pack("<BBI", 1, OVERTAKEN_CODES[fault], len(OVERTAKEN_MESSAGE))
+                (event_count,) = struct.unpack_from("<I", body)
+                self.send_body(200, body[:4] + (header + OVERTAKEN_MESSAGE) * event_count)
             elif fault == "close_stream":
                 self.send_body(200, OVERLOADED_STREAM.encode())
             elif stale_responses and (stale_body := stale_responses.find_body(self.path)):

@@ -40,15 +40,16 @@ pub enum ClientError {
     },
     /// The transaction may have committed or may still commit. To find out, repeat it with its
     /// idempotency key, or pass `submissions` to [`Connection::submit`](crate::Connection::submit).
-    #[error("the outcome of the transaction is unknown: {reason}")]
+    #[error("the outcome of the transaction{} is unknown: {reason}", name_first_event(submissions))]
     UnknownTransaction {
         /// The last failure. It is no verdict on the transaction.
         reason: Rejection,
         /// The signed operations.
         submissions: Vec<Submission>,
     },
-    /// A grant or revocation may have committed or may still commit.
-    #[error("the outcome of the grant or revocation is unknown: {reason}")]
+    /// A change outside a realm's log, such as a grant, a revocation, an acceptance or a label, may
+    /// have taken effect or may still do so.
+    #[error("the outcome of the change is unknown: {reason}")]
     UnknownControl {
         /// The last failure. It is no verdict on the event.
         reason: Rejection,
@@ -81,6 +82,11 @@ pub enum ClientError {
         /// What went wrong.
         reason: String,
     },
+}
+
+fn name_first_event(submissions: &[Submission]) -> String {
+    let name_event = |first: &Submission| format!(" of event {}", first.event.compute_id());
+    submissions.first().map(name_event).unwrap_or_default()
 }
 
 impl fmt::Debug for ClientError {
@@ -131,6 +137,15 @@ impl ClientError {
             ),
             Self::Api(problem) => Rejection::new(problem.code, &problem.detail),
             _ => Rejection::new(self.code(), self.to_string()),
+        }
+    }
+
+    /// Returns whether a node may have acted on the request that has failed with this error.
+    pub(crate) fn may_have_been_processed(&self) -> bool {
+        match self {
+            Self::Api(problem) => problem.status >= 500,
+            Self::Transport { cause, .. } => cause.kind() != io::ErrorKind::ConnectionRefused,
+            _ => true,
         }
     }
 

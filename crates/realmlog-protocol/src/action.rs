@@ -89,19 +89,6 @@ pub enum Action {
 }
 
 impl Action {
-    /// Returns whether a refusal with `code` also holds for a copy that reaches the station later.
-    pub fn is_refusal_permanent(&self, code: crate::ErrorCode) -> bool {
-        use crate::ErrorCode::{
-            BodyMismatch, DuplicateTransaction, IdempotencyConflict, RealmClosed, VersionConflict,
-        };
-        match code {
-            VersionConflict => self.get_expected_version().is_some(),
-            RealmClosed | BodyMismatch | DuplicateTransaction | IdempotencyConflict => true,
-            // A right that V8 found missing can only be gained after the event's basis.
-            _ => matches!(code.get_rule(), Some(1..=3 | 8)),
-        }
-    }
-
     /// Returns the exact record version that the action expects.
     pub const fn get_expected_version(&self) -> Option<u64> {
         match self {

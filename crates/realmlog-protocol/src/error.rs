@@ -146,6 +146,8 @@ define_error_codes! {
     ReplicaBehind = 204 "replica_behind",
     Timeout = 205 "timeout",
     Internal = 206 "internal",
+    // Only clients get this code. See `Outcome::translate_for_client`.
+    Overtaken = 207 "overtaken",
 }
 
 impl ErrorCode {

@@ -22,6 +22,7 @@ mod organization;
 mod policy;
 mod read_token;
 mod receipt;
+mod refusals;
 mod scope;
 mod signature;
 mod state;
@@ -59,6 +60,7 @@ pub use policy::{PolicyWriter, StoredPolicy, WritePolicy};
 pub use read_token::ReadToken;
 pub use realmlog_crypto::{Hash, PublicKey, Signature, SigningKey, VerifyingKey};
 pub use receipt::{Outcome, Receipt, ReceiptBuilder};
+pub use refusals::{CLOSED_REDACTION_SUFFIX, OVERTAKEN_MESSAGE, Permanence};
 pub use scope::{CircleScope, Permission, Scope, Selection};
 pub use signature::{BatchSignature, Signable, Signed, StationSignature};
 pub use state::{

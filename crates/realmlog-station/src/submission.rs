@@ -10,6 +10,7 @@ use realmlog_protocol::{
     Outcome, Rejection, Submission, decode, encode, limits::MAX_BODY_BYTES, reject, require,
 };
 use realmlog_transport::{Channel, Link, Priority, TransportError, create_call_handler};
+use std::borrow::Cow;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -53,6 +54,7 @@ impl Submitter {
         });
         let (weak_node, runtime) = (Arc::downgrade(&node), tokio::runtime::Handle::current());
         let handler = Arc::new(move |token, outcomes: &[Outcome]| {
+            let outcomes = &*translate_outcomes(outcomes.into());
             let node = weak_node.upgrade().filter(|node| node.has_unconfirmed_generation(outcomes));
             let Some(node) = node else { return send_outcomes(token, outcomes) };
             let (send_outcomes, mut outcomes) = (send_outcomes.clone(), outcomes.to_vec());
@@ -93,7 +95,7 @@ impl Node {
         if self.has_unconfirmed_generation(&outcomes) {
             Box::pin(self.confirm_generations(&mut outcomes)).await;
         }
-        outcomes
+        translate_outcomes(outcomes.into()).into_owned()
     }
 
     fn is_single_part(&self, submissions: &[Submission]) -> bool {
@@ -211,6 +213,15 @@ impl Node {
             .and_then(|first| self.evidence.find_person(&first.event.evidence_id));
         self.inbox.push_request(NewRequest::from_submissions(sender, person, submissions), reply);
     }
+}
+
+fn translate_outcomes(mut outcomes: Cow<'_, [Outcome]>) -> Cow<'_, [Outcome]> {
+    for index in 0..outcomes.len() {
+        if let Some(translated) = outcomes[index].translate_for_client() {
+            outcomes.to_mut()[index] = translated;
+        }
+    }
+    outcomes
 }
 
 /// The other events of the request can be sent again without the refused ones.

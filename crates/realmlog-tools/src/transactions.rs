@@ -181,7 +181,12 @@ impl TransactionAccess<'_> {
                 result.await.map_err(|error| self.observe_failure(&operations, error))?
             }
             (Err(error), Some(idempotency)) => {
-                self.client.fetch_first_transaction(self.realm, idempotency).await?.ok_or(error)?
+                let first = match self.client.resolve_earlier_calls(self.realm, idempotency).await?
+                {
+                    None => self.client.fetch_first_transaction(self.realm, idempotency).await?,
+                    first => first,
+                };
+                first.ok_or(error)?
             }
             (Err(error), None) => return Err(error),
         };

@@ -9,11 +9,14 @@ from nacl.signing import SigningKey
 from realmlog import InvalidResponseError, proofs, protocol
 from realmlog.credential import sign_object
 from realmlog.error_codes import ERROR_CODES
+from realmlog.errors import ApiError
 from realmlog.protocol import Domain
 from realmlog.signatures import is_valid_signature
+from realmlog.submission import Failure, Submission, parse_outcome
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/format-1.json").read_bytes())
 SUCCESSIONS = json.loads((Path(__file__).parents[3] / "vectors/successions.json").read_bytes())
+REFUSALS = json.loads((Path(__file__).parents[3] / "vectors/refusals.json").read_bytes())
 OBJECTS, HISTORY = VECTORS["client_objects"], VECTORS["history"]
 EVIDENCE = {
     item["id"]: protocol.EVIDENCE.decode(bytes.fromhex(item["bytes"]))
@@ -84,6 +87,19 @@ def test_hashes_and_error_codes():
     assert protocol.hash_record_key(key["secret"], key["key"]) == key["hash"]
     assert [protocol.compute_evidence_id(item) for item in EVIDENCE.values()] == list(EVIDENCE)
     assert {code: number for number, code in ERROR_CODES.items()} == VECTORS["error_codes"]
+
+
+@pytest.mark.parametrize("expected", [7, "absent", "any"])
+def test_refusal_is_final_only_if_it_is_permanent(expected):
+    action = {"type": "record.put", "expected": expected}
+    submission = Submission("", action, b"", 0, was_unknown=True)
+    for code, number in VECTORS["error_codes"].items():
+        permanence = REFUSALS["permanence"][code]
+        is_final = permanence == "always" or (permanence, expected) == ("with_exact_version", 7)
+        refusal = parse_outcome({"refused": {"code": number, "message": ""}})
+        assert submission.can_still_commit(refusal) != is_final, code
+        request_error = ApiError(code, "", retryable=False, status=400)
+        assert submission.can_still_commit(Failure("refused", request_error)), code
 
 
 @pytest.mark.parametrize("vector", [HISTORY["receipt"], SUCCESSIONS["receipt"]])

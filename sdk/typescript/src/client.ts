@@ -177,7 +177,7 @@ export class Client {
   async #submitNameChange(path: string, body: object, realm?: string): Promise<Author> {
     const request = { path: "/v1/name-version", query: { realm } };
     const query = await this.#signer.fetchJson<{ version?: number }>(this.connection, request);
-    return this.#signer.fetchJson(this.connection, { path, query, body });
+    return this.#signer.fetchJson(this.connection, { path, query, body, isWrite: true });
   }
 
   /** Creates a realm at the signer's organization and returns its root circle. */

@@ -68,4 +68,23 @@ export const ERROR_CODES: Record<number, string> = {
   204: "replica_behind",
   205: "timeout",
   206: "internal",
+  207: "overtaken",
 };
+
+/** The refusals of an event that also hold for a delayed copy of it, as in vectors/refusals.json. */
+export const PERMANENT_CODES = new Set([
+  "malformed",
+  "wrong_realm",
+  "body_too_large",
+  "invalid_evidence",
+  "invalid_signature",
+  "body_mismatch",
+  "not_realm_member",
+  "not_circle_member",
+  "insufficient_role",
+  "role_newer_than_basis",
+  "out_of_scope",
+  "realm_closed",
+  "duplicate_transaction",
+  "idempotency_conflict",
+]);

@@ -73,14 +73,24 @@ export class InvalidResponseError extends RealmlogError {
   }
 }
 
-/** The event `eventId` may have committed or may still commit. Do not repeat it blindly. */
+/**
+ * The event `eventId` may have committed or may still commit. Do not repeat it blindly. `eventId` is
+ * empty for a change that is no event, such as a label or an acceptance.
+ */
 export class UnknownOutcomeError extends RealmlogError {
   constructor(
     readonly eventId: string,
     override readonly cause: unknown,
   ) {
-    super("unknown_outcome", `event ${eventId} may or may not commit (${cause})`);
+    const subject = eventId ? `event ${eventId}` : "the change";
+    super("unknown_outcome", `${subject} may or may not commit (${cause})`);
   }
+}
+
+/** Returns whether a node may have acted on the request that failed with `error`. */
+export function mayHaveBeenProcessed(error: unknown): boolean {
+  if (error instanceof ApiError) return error.status >= 500;
+  return !(error instanceof TransportError) || error.wasSent;
 }
 
 export function isRetryable(error: unknown): boolean {

@@ -3,7 +3,13 @@
 import { encode } from "./borsh.js";
 import type { Connection } from "./connection.js";
 import { Credential } from "./credential.js";
-import { convertParseErrors, isRetryable, RealmlogError, UnknownOutcomeError } from "./errors.js";
+import {
+  convertParseErrors,
+  isRetryable,
+  mayHaveBeenProcessed,
+  RealmlogError,
+  UnknownOutcomeError,
+} from "./errors.js";
 import { SigningKey } from "./keys.js";
 import {
   AGENT,
@@ -19,7 +25,6 @@ import {
 } from "./protocol.js";
 import { generateGrantNonce } from "./signed-lifetime.js";
 import type { Signer } from "./signer.js";
-import { mayHaveBeenProcessed } from "./submission.js";
 import { getTimeAfter } from "./types.js";
 
 /** What an agent may do by default. None of these gives anyone access that outlives the agent. */

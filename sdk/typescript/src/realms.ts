@@ -57,5 +57,9 @@ export async function acceptInvitation(
   const views = pending.length > 0 ? pending : await queryRealms(connection, signer, reference);
   const realm = selectByName("realm", reference, views).id;
   const { signature } = signer.getCredential().key.signObject(REALM_ACCEPTANCE, { realm });
-  return signer.fetchJson(connection, { path: "/v1/acceptances", body: { realm, signature } });
+  return signer.fetchJson(connection, {
+    path: "/v1/acceptances",
+    body: { realm, signature },
+    isWrite: true,
+  });
 }

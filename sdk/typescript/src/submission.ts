@@ -6,14 +6,14 @@ import type { Backoff } from "./backoff.js";
 import { decode, encode, U32 } from "./borsh.js";
 import type { Connection } from "./connection.js";
 import type { Credential } from "./credential.js";
-import { ERROR_CODES } from "./error-codes.js";
+import { ERROR_CODES, PERMANENT_CODES } from "./error-codes.js";
 import {
   ApiError,
   convertParseErrors,
   InvalidResponseError,
+  mayHaveBeenProcessed,
   nameOperation,
   RealmlogError,
-  TransportError,
 } from "./errors.js";
 import { countBatch, MAX_BATCH_BYTES, measureCost, type SendWindow } from "./flow.js";
 import { generateHex } from "./keys.js";
@@ -33,16 +33,9 @@ import {
 
 const MAX_REQUEST_EVENTS = 4096;
 const FIRST_RETRYABLE_CODE = 200;
-/** Refusals that also hold for a delayed copy. The codes of rule Vn are 10n to 10n + 9. */
-const PERMANENT_CODES = new Set([
-  "realm_closed",
-  "body_mismatch",
-  "duplicate_transaction",
-  "idempotency_conflict",
-  ...Object.entries(ERROR_CODES)
-    .filter(([number]) => [1, 2, 3, 8].includes(Math.floor(Number(number) / 10)))
-    .map(([, code]) => code),
-]);
+/** A node of 0.3.0 reports `overtaken` as a `version_conflict` with this message. */
+const OVERTAKEN_MESSAGE =
+  "an earlier attempt committed a later event of this request, and did not commit this one";
 
 /** These only repeat that another operation of the transaction is missing or has failed. */
 const EFFECT_RANKS: Record<string, number> = { invalid_transaction: 1, transaction_aborted: 2 };
@@ -173,16 +166,12 @@ export function canStillCommit({ action, wasUnknown }: Submission, latest: Failu
   if (action.type === "message.redact" && latest.error.code === "realm_closed") return true;
   if (latest.type !== "refused") return latest.type === "unknown";
   if (!wasUnknown) return false;
+  // The error of a whole request is no verdict on its events.
+  if (latest.error instanceof ApiError) return true;
   if (latest.error.code === "version_conflict") {
     return !("expected" in action && typeof action.expected === "number");
   }
   return !PERMANENT_CODES.has(latest.error.code);
-}
-
-/** Returns whether a node may have acted on the request that failed with `error`. */
-export function mayHaveBeenProcessed(error: RealmlogError): boolean {
-  if (error instanceof ApiError) return error.status >= 500;
-  return !(error instanceof TransportError) || error.wasSent;
 }
 
 /** Compresses a large invitation, which cannot be split to fit a proxy's body limit. */
@@ -214,6 +203,12 @@ async function submitOnce(connection: Connection, submissions: Submission[]): Pr
         // The node has sent this copy nowhere, and the realm may be about to reach it.
         return { type: "refused", error: new RealmlogError(name, message, true) };
       }
+      if (name === "version_conflict" && message === OVERTAKEN_MESSAGE) {
+        return { type, error: new RealmlogError("overtaken", message, true) };
+      }
+      // A redaction is `unknown` there, and needs no repetition.
+      if (name === "realm_closed")
+        return { type: "refused", error: new RealmlogError(name, message) };
       return { type, error: new RealmlogError(name, message, code >= FIRST_RETRYABLE_CODE) };
     });
     let offset = 0;
@@ -225,9 +220,19 @@ async function submitOnce(connection: Connection, submissions: Submission[]): Pr
     });
   } catch (error) {
     if (!(error instanceof RealmlogError)) throw error;
-    const type = mayHaveBeenProcessed(error) ? "unknown" : "refused";
-    return submissions.map(() => ({ type, error }));
+    return distributeError(error, submissions);
   }
+}
+
+/** A node that cannot decode a transaction takes the request's other events without it. */
+function distributeError(error: RealmlogError, submissions: Submission[]): Failure[] {
+  const isUndecodable = error.code === "malformed" && submissions.some((item) => item.transaction);
+  const message = "the node could not decode a transaction in the same request";
+  return submissions.map(({ transaction }) =>
+    isUndecodable && !transaction
+      ? { type: "refused", error: new RealmlogError("station_unavailable", message, true) }
+      : { type: mayHaveBeenProcessed(error) ? "unknown" : "refused", error },
+  );
 }
 
 function needsRetry(outcome: Outcome): boolean {

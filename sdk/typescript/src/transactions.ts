@@ -8,7 +8,7 @@ import {
 } from "./bodiless-operations.js";
 import { encode } from "./borsh.js";
 import type { Circle, DeleteOptions } from "./circle.js";
-import { hasCode, nameOperation, RealmlogError } from "./errors.js";
+import { hasCode, nameOperation, RealmlogError, UnknownOutcomeError } from "./errors.js";
 import { computeCursor } from "./generation.js";
 import {
   buildIdempotency,
@@ -150,12 +150,14 @@ export class Committer {
     { idempotencyKey }: IdempotencyOptions,
   ): Promise<CommittedTransaction> {
     const { session } = this.writer;
-    const { descriptions, drafts } = await this.#createDrafts(operations);
+    const descriptions = this.#describeOperations(operations);
     const idempotency =
       idempotencyKey === undefined
         ? undefined
         : await buildIdempotency(session, idempotencyKey, descriptions);
-    const committed = await this.#commitDrafts(drafts, idempotency);
+    const committed = await this.#attemptOperations(operations, descriptions, idempotency).catch(
+      (error) => this.#resolveFailure(idempotency, error),
+    );
     for (const { permission, circle, key, hold_ms } of descriptions) {
       if (permission.startsWith("record.")) {
         session.seenVersions.observeWrite(circle + key, hold_ms !== null);
@@ -183,6 +185,19 @@ export class Committer {
       idempotencyKey === undefined
         ? undefined
         : await buildIdempotency(session, idempotencyKey, encodeContent(request));
+    const result: TransactionResult<T> = await this.#repeatFunction(run, idempotency).catch(
+      async (error) => ({ committed: await this.#resolveFailure(idempotency, error) }),
+    );
+    if (result.committed || !idempotency) return result;
+    const committed = await this.writer.unresolvedTransactions.resolveEarlierCalls(idempotency);
+    return committed ? { committed } : result;
+  }
+
+  async #repeatFunction<T>(
+    run: (transaction: Transaction) => Promise<T> | T,
+    idempotency?: Idempotency,
+  ): Promise<TransactionResult<T>> {
+    const { session } = this.writer;
     const backoff = session.connection.startBackoff();
     for (;;) {
       const result = await this.#runFunction(run, idempotency);
@@ -203,8 +218,8 @@ export class Committer {
     const operations = transaction.listOperations();
     if (output.status === "fulfilled" && operations.length > 0) {
       try {
-        const { drafts } = await this.#createDrafts(operations);
-        const committed = await this.#commitDrafts(drafts, idempotency);
+        const descriptions = this.#describeOperations(operations);
+        const committed = await this.#attemptOperations(operations, descriptions, idempotency);
         return { value: committed.is_repeated ? undefined : output.value, committed };
       } catch (error) {
         if (hasCode(error, "version_conflict")) return error;
@@ -225,17 +240,53 @@ export class Committer {
     return { value: output.value, committed: null };
   }
 
-  async #createDrafts(operations: Operation[]) {
+  /** Commits `operations`, or finds the transaction that holds their key. */
+  async #attemptOperations(
+    operations: Operation[],
+    descriptions: OperationDescription[],
+    idempotency?: Idempotency,
+  ): Promise<CommittedTransaction> {
+    const committed = await this.#createDrafts(operations, descriptions).then(
+      (drafts) => this.#commitDrafts(drafts, idempotency),
+      async (error) => {
+        // A repetition needs no expected version, whatever the client has read since.
+        const first =
+          idempotency && (await resolveRefusal(this.writer.session, idempotency, error));
+        if (first) return first;
+        throw error;
+      },
+    );
+    if (idempotency) this.writer.unresolvedTransactions.removeKey(idempotency);
+    return committed;
+  }
+
+  /** Throws `error`, unless an earlier call with `idempotency` has committed or still may. */
+  async #resolveFailure(idempotency: Idempotency | undefined, error: unknown) {
+    if (!idempotency || error instanceof UnknownOutcomeError) throw error;
+    const first = await this.writer.unresolvedTransactions.resolveEarlierCalls(idempotency);
+    if (first) return first;
+    throw error;
+  }
+
+  #describeOperations(operations: Operation[]): OperationDescription[] {
     if (operations.length < 1 || operations.length > MAX_OPERATIONS) {
       const message = `the transaction has ${operations.length} operations, expected 1 to ${MAX_OPERATIONS}`;
       throw new RealmlogError("invalid_request", message);
     }
-    const descriptions: OperationDescription[] = [];
+    return operations.map((operation, index) => {
+      try {
+        return describeOperation(operation, this.selectCircle(operation.circle).id);
+      } catch (error) {
+        throw error instanceof RealmlogError ? nameOperation(error, index) : error;
+      }
+    });
+  }
+
+  async #createDrafts(operations: Operation[], descriptions: OperationDescription[]) {
     const drafts: Draft[] = [];
     for (const [index, operation] of operations.entries()) {
       try {
         const circle = this.selectCircle(operation.circle);
-        descriptions.push(describeOperation(operation, circle.id));
         drafts.push(await this.#createDraft(operation, circle, descriptions[index]));
         checkBodyLength(drafts[index]);
       } catch (error) {
@@ -247,7 +298,7 @@ export class Committer {
       const message = `the operations have ${byteCount} bytes; the limit is ${MAX_TRANSACTION_BYTES}`;
       throw new RealmlogError("request_too_large", message);
     }
-    return { descriptions, drafts };
+    return drafts;
   }
 
   async #createDraft(

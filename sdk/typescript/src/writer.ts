@@ -2,7 +2,7 @@
 
 import { setImmediate } from "node:timers/promises";
 import type { Backlog } from "./backlog.js";
-import { RealmlogError } from "./errors.js";
+import { RealmlogError, UnknownOutcomeError } from "./errors.js";
 import { countBatch, type StationFlow } from "./flow.js";
 import { type Idempotency, MAX_BODY_BYTES } from "./protocol.js";
 import { submitSigned } from "./receipts.js";
@@ -18,6 +18,7 @@ import {
   signDraft,
 } from "./submission.js";
 import type { Committed, CommittedTransaction } from "./types.js";
+import { UnresolvedTransactions } from "./unresolved-transactions.js";
 
 const MAX_BATCH_EVENTS = 256;
 const MAX_CONCURRENT_BATCHES = 8;
@@ -54,10 +55,13 @@ function getQueueTime(batch: Write[]): number {
 
 /** Writes that start in one event loop iteration, or behind busy requests, share a request. */
 export class Writer {
+  readonly unresolvedTransactions: UnresolvedTransactions;
   readonly #queue: Write[] = [];
   #workerCount = 0;
 
-  constructor(readonly session: RealmSession) {}
+  constructor(readonly session: RealmSession) {
+    this.unresolvedTransactions = new UnresolvedTransactions(session);
+  }
 
   commitDraft(draft: Draft): Promise<Committed> {
     return this.#enqueueWrite(draft) as Promise<Committed>;
@@ -165,7 +169,12 @@ export class Writer {
           : this.session.acceptOutcome(submission, outcomes[index], station, generation);
         if (outcomes[index].type === "committed")
           write.backlog.recordCommit(write.position, write.queueTime);
-        await result.then(write.resolve, write.reject);
+        await result.then(write.resolve, (error) => {
+          if (write.draft.idempotency && error instanceof UnknownOutcomeError) {
+            this.unresolvedTransactions.addTransaction(write.draft.idempotency, submission);
+          }
+          write.reject(error);
+        });
       }
     }
     return replaced;

@@ -8,6 +8,8 @@ import { ERROR_CODES } from "../dist/error-codes.js";
 import { isValidSignature, SigningKey } from "../dist/keys.js";
 import * as proofs from "../dist/proofs.js";
 import * as protocol from "../dist/protocol.js";
+import { ApiError, RealmlogError } from "../src/errors.js";
+import { canStillCommit, type Submission } from "../src/submission.js";
 
 const vectorsUrl = new URL("../../../vectors/format-1.json", import.meta.url);
 const {
@@ -85,6 +87,23 @@ test("hashes and error codes match the vectors", () => {
   }
   const numbers = Object.entries(ERROR_CODES).map(([number, code]) => [code, Number(number)]);
   assert.deepEqual(Object.fromEntries(numbers), error_codes);
+});
+
+test("a refusal is final only if it is permanent", () => {
+  const { permanence } = JSON.parse(readFileSync(new URL("refusals.json", vectorsUrl), "utf8"));
+  for (const expected of [7, "absent", "any"]) {
+    const submission = { action: { type: "record.put", expected }, wasUnknown: true } as Submission;
+    const isFinal = (error: RealmlogError) =>
+      !canStillCommit(submission, { type: "refused", error });
+    for (const code of Object.keys(error_codes)) {
+      const isPermanent =
+        permanence[code] === "always" ||
+        (permanence[code] === "with_exact_version" && expected === 7);
+      assert.equal(isFinal(new RealmlogError(code, "")), isPermanent, code);
+      const problem = JSON.stringify({ code, detail: "", retryable: false, status: 400 });
+      assert.equal(isFinal(new ApiError(problem)), false, code);
+    }
+  }
 });
 
 test("every byte of a receipt is verified", () => {

@@ -98,7 +98,7 @@ fn check_refusal(
         // Without the bundle, another organization cannot tell where to forward the event.
         UnknownEvidence if is_foreign_node => return,
         Overloaded | AuthorityUnavailable | StationUnavailable | StorageUnavailable
-        | ReplicaBehind | Timeout => return,
+        | ReplicaBehind | Timeout | Overtaken => return,
         // These depend on the position at which the station judged the event, which is not reported.
         NotRealmMember | NotCircleMember | InsufficientRole | RoleNewerThanBasis | OutOfScope
         | AlreadyMember | UnknownMember | NotParentMember | VersionConflict | InvalidTransfer

@@ -9,7 +9,7 @@ use realmlog_protocol::{
 };
 
 use super::RealmPosition;
-use super::writes::is_closed_redaction;
+use crate::connection::is_closed_redaction;
 use crate::{
     BodyStatus, CircleView, Citation, Client, ClientError, Committed, Draft, Result,
     collect_write_results,

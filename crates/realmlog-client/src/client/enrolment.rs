@@ -58,7 +58,7 @@ impl Client {
         chunks: std::slice::Chunks<'_, impl serde::Serialize>,
     ) -> Result<()> {
         for chunk in chunks {
-            self.fetch_json::<usize>(Request::post_json(path, &chunk)).await?;
+            self.fetch_json::<usize>(Request::post_change(path, &chunk)).await?;
         }
         Ok(())
     }

@@ -26,6 +26,7 @@ mod shared_reads;
 mod signer;
 mod tasks;
 mod transactions;
+mod unresolved_transactions;
 mod writes;
 
 use std::path::Path;
@@ -50,6 +51,7 @@ use self::shared_reads::SharedReads;
 use self::signer::Signer;
 pub use self::tasks::{ClaimOptions, DEFAULT_MAX_ATTEMPTS, Task, TaskClaim};
 pub use self::transactions::CommittedTransaction;
+use self::unresolved_transactions::UnresolvedTransactions;
 pub use self::writes::{Citation, Committed, Draft};
 use crate::transport::Request;
 use crate::{ClientError, Connection, Credential, Result};
@@ -65,6 +67,7 @@ pub struct Client {
     state: Arc<Mutex<ClientState>>,
     head_reads: Arc<SharedReads<RealmPosition>>,
     secret_reads: Arc<SharedReads<()>>,
+    unresolved_transactions: Arc<Mutex<UnresolvedTransactions>>,
 }
 
 #[derive(Default)]
@@ -99,6 +102,7 @@ impl Client {
             state: Arc::default(),
             head_reads: Arc::default(),
             secret_reads: Arc::default(),
+            unresolved_transactions: Arc::default(),
         }
     }
 

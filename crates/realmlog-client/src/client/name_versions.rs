@@ -35,7 +35,7 @@ impl Client {
     ) -> Result<Author> {
         let version: NameVersion =
             self.get_json("/v1/name-version", &NameVersionQuery { realm }).await?;
-        let mut request = Request::post_json(path, change);
+        let mut request = Request::post_change(path, change);
         request.path = Request::get(path, &version)?.path;
         self.fetch_json(request).await
     }

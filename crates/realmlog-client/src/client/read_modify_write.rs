@@ -154,7 +154,7 @@ impl Transaction {
         let Self { client, realm, .. } = self;
         let operations = if output.is_ok() { self.list_operations() } else { Vec::new() };
         if !operations.is_empty() {
-            let committed = client.commit_operations(*realm, &operations, idempotency).await?;
+            let committed = client.attempt_operations(*realm, &operations, idempotency).await?;
             let build_result = |value| TransactionResult {
                 value: (!committed.is_repeated).then_some(value),
                 committed: Some(committed),
@@ -183,7 +183,7 @@ impl Client {
         &self,
         realm: RealmId,
         request: Option<IdempotentRequest<'_>>,
-        mut function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
+        function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
     ) -> Result<TransactionResult<T>, E> {
         let idempotency = match request {
             Some(IdempotentRequest { key, content }) => {
@@ -191,6 +191,25 @@ impl Client {
             }
             None => None,
         };
+        let result = match self.repeat_function(realm, idempotency, function).await {
+            Err(error) if error.is_outcome_unknown() => return Err(error.into()),
+            result => result.unwrap_or_else(|error| Err(error.into())),
+        };
+        let has_committed = result.as_ref().is_ok_and(|result| result.committed.is_some());
+        let Some(idempotency) = idempotency.filter(|_| !has_committed) else { return result };
+        match Box::pin(self.resolve_earlier_calls(realm, idempotency)).await? {
+            None => result,
+            committed => Ok(TransactionResult { value: None, committed }),
+        }
+    }
+
+    /// Runs `function` until its reads are current. The inner error is that of `function`.
+    async fn repeat_function<T, E>(
+        &self,
+        realm: RealmId,
+        idempotency: Option<Idempotency>,
+        mut function: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
+    ) -> Result<Result<TransactionResult<T>, E>> {
         let mut backoff = self.connection.transport().start_backoff();
         loop {
             let (reads, writes, protections, posts) = Default::default();
@@ -198,14 +217,13 @@ impl Client {
                 Transaction { client: self.clone(), realm, reads, writes, protections, posts };
             let output = function(&mut transaction).await;
             match transaction.finish_run(output, idempotency).await {
-                Ok(result) => return result,
                 Err(error)
                     if error.code() == ErrorCode::VersionConflict && backoff.wait().await =>
                 {
                     // This client's node may lack the commit that has caused the conflict.
                     self.get_station_head(realm).await?;
                 }
-                Err(error) => return Err(error.into()),
+                result => return result,
             }
         }
     }

@@ -54,7 +54,7 @@ impl Client {
     ) -> Result<RealmView> {
         const PATH: &str = "/v1/acceptances";
         let acceptance = RealmAcceptance::new(realm, self.credential().key());
-        let mut request = Request::post_json(PATH, &acceptance);
+        let mut request = Request::post_change(PATH, &acceptance);
         request.path = Request::get(PATH, &query)?.path;
         let view = self.fetch_json(request).await;
         view.inspect(|RealmView { id, head, .. }| _ = self.observe_head(*id, head))

@@ -69,8 +69,44 @@ impl Client {
         operations: &[Operation],
         idempotency: Option<Idempotency>,
     ) -> Result<CommittedTransaction> {
+        match (self.attempt_operations(realm, operations, idempotency).await, idempotency) {
+            (Err(error), Some(idempotency)) if !error.is_outcome_unknown() => {
+                Box::pin(self.resolve_earlier_calls(realm, idempotency)).await?.ok_or(error)
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// Commits `operations`, or finds the transaction that holds their key. An error says nothing of
+    /// earlier calls with `idempotency`.
+    pub(super) async fn attempt_operations(
+        &self,
+        realm: RealmId,
+        operations: &[Operation],
+        idempotency: Option<Idempotency>,
+    ) -> Result<CommittedTransaction> {
         let result = self.submit_operations(realm, operations, idempotency).await;
-        let (Err(error), Some(idempotency)) = (&result, idempotency) else { return result };
+        let Some(idempotency) = idempotency else { return result };
+        let result = self.resolve_refusal(realm, idempotency, result).await;
+        let mut unresolved = self.unresolved_transactions.lock();
+        match &result {
+            Ok(_) => unresolved.remove_key(idempotency),
+            Err(ClientError::UnknownTransaction { submissions, .. }) => {
+                unresolved.add_transaction(idempotency, submissions)
+            }
+            Err(_) => {}
+        }
+        result
+    }
+
+    /// Returns the first transaction if `result` is the refusal of a repetition of it.
+    async fn resolve_refusal(
+        &self,
+        realm: RealmId,
+        idempotency: Idempotency,
+        result: Result<CommittedTransaction>,
+    ) -> Result<CommittedTransaction> {
+        let Err(error) = &result else { return result };
         // A refusal after an unanswered attempt is an unknown outcome.
         let (ClientError::RefusedOperation { reason, .. }
         | ClientError::UnknownTransaction { reason, .. }) = error
@@ -194,7 +230,7 @@ impl Client {
         Ok(position)
     }
 
-    async fn submit_transaction(
+    pub(super) async fn submit_transaction(
         &self,
         RealmPosition { station, .. }: RealmPosition,
         submissions: Vec<Submission>,

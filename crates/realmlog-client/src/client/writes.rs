@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use realmlog_protocol::{
     Action, CircleId, CommitCertificate, CommitHeader, Cursor, ErrorCode, EventId, Generation,
-    OrganizationId, Outcome, RealmId, Receipt, Rejection, Submission,
+    OrganizationId, Outcome, RealmId, Receipt, Submission,
 };
 use tokio::time::Instant;
 
@@ -199,7 +199,6 @@ impl Client {
         generation: Generation,
     ) -> Result<Committed> {
         let reason = match outcome {
-            Outcome::Refused(reason) if is_closed_redaction(&submission, &reason) => reason,
             Outcome::Refused(reason) => return Err(ClientError::Refused(reason)),
             Outcome::Expired(reason) => return Err(ClientError::Expired(reason)),
             Outcome::Unknown(reason) => reason,
@@ -281,12 +280,6 @@ impl Client {
             result => result,
         }
     }
-}
-
-/// Returns whether `submission` is a redaction that may take effect without a commit.
-pub(super) fn is_closed_redaction(submission: &Submission, reason: &Rejection) -> bool {
-    reason.code == ErrorCode::RealmClosed
-        && matches!(submission.event.action, Action::MessageRedact(_))
 }
 
 /// Lists the indexes of the drafts to sign again. It leaves out those whose replacement could

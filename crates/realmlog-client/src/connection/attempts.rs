@@ -1,11 +1,10 @@
 //! Sends the attempts of one request, each when the station's [`SendWindow`] allows it.
 
 use std::borrow::Borrow;
-use std::io::ErrorKind;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, Submission};
+use realmlog_protocol::{ErrorCode, OrganizationId, Outcome, Submission, reject};
 use tokio::sync::OwnedMutexGuard;
 
 use super::flow::{Feedback, Reservation, measure_cost};
@@ -23,6 +22,8 @@ pub struct Attempts<'a> {
     failed_at: Option<u64>,
     backoff: Option<Backoff>,
     probe: Option<OwnedMutexGuard<()>>,
+    /// Whether the last attempt got an outcome per event, and not an error of the whole request.
+    has_verdicts: bool,
 }
 
 impl Connection {
@@ -36,6 +37,7 @@ impl Connection {
             failed_at: None,
             backoff: None,
             probe: None,
+            has_verdicts: false,
         }
     }
 }
@@ -66,6 +68,15 @@ impl Attempts<'_> {
         self.failed_at.is_some()
     }
 
+    pub(super) fn has_verdicts(&self) -> bool {
+        self.has_verdicts
+    }
+
+    /// Lets the next request start as a first attempt.
+    pub(super) fn clear_failure(&mut self) {
+        self.failed_at = None;
+    }
+
     pub(super) async fn wait_for_retry(&mut self) {
         self.backoff.get_or_insert_with(Backoff::without_timeout).wait().await;
         self.probe = self.flow.window.wait_for_retry(self.failed_at.unwrap_or_default()).await;
@@ -76,10 +87,11 @@ impl Attempts<'_> {
         reservation: Reservation<'_>,
         submissions: &[impl Borrow<Submission> + BorshSerialize],
     ) -> Vec<Outcome> {
-        let mut outcomes: Vec<_> = match self.connection.send_batch(self.station, submissions).await
-        {
-            Ok(outcomes) => outcomes.into_iter().map(mark_unsent).collect(),
-            Err(error) => vec![convert_error(&error); submissions.len()],
+        let result = self.connection.send_batch(self.station, submissions).await;
+        self.has_verdicts = result.is_ok();
+        let mut outcomes: Vec<_> = match result {
+            Ok(outcomes) => outcomes.into_iter().map(normalize_outcome).collect(),
+            Err(error) => distribute_error(&error, submissions),
         };
         let mut remaining_outcomes = &mut outcomes[..];
         for group in submissions.chunk_by(|_, next| next.borrow().event.continues_transaction()) {
@@ -120,22 +132,38 @@ pub(super) fn is_unknown_realm(outcome: &Outcome) -> bool {
     matches!(outcome, Outcome::Refused(reason) if reason.code == ErrorCode::UnknownRealm)
 }
 
-/// A node that lacks the realm has sent this copy nowhere. Only earlier copies are in doubt.
-fn mark_unsent(outcome: Outcome) -> Outcome {
-    match outcome {
-        Outcome::Unknown(reason) if reason.code == ErrorCode::UnknownRealm => {
+/// Converts the outcomes that need no repetition, or leave no copy in doubt, to refusals.
+fn normalize_outcome(outcome: Outcome) -> Outcome {
+    // A node of 0.3.0 does not translate.
+    match outcome.translate_for_client().unwrap_or(outcome) {
+        // A node that lacks the realm has sent this copy nowhere, and a closed realm commits nothing.
+        Outcome::Unknown(reason)
+            if matches!(reason.code, ErrorCode::UnknownRealm | ErrorCode::RealmClosed) =>
+        {
             Outcome::Refused(reason)
         }
         outcome => outcome,
     }
 }
 
-pub(super) fn convert_error(error: &ClientError) -> Outcome {
-    let was_not_processed = match error {
-        ClientError::Api(problem) => problem.status < 500,
-        ClientError::Transport { cause, .. } => cause.kind() == ErrorKind::ConnectionRefused,
-        _ => false,
+/// Returns the outcomes of a request that has failed as a whole. A node that cannot decode a
+/// transaction takes the other events without it.
+fn distribute_error(error: &ClientError, submissions: &[impl Borrow<Submission>]) -> Vec<Outcome> {
+    let is_operation = |item: &Submission| item.event.transaction.is_some();
+    let is_undecodable = matches!(error, ClientError::Api(it) if it.code == ErrorCode::Malformed)
+        && submissions.iter().any(|item| is_operation(item.borrow()));
+    let build_outcome = |item: &Submission| match is_undecodable && !is_operation(item) {
+        true => Outcome::Refused(reject!(
+            StationUnavailable,
+            "the node could not decode a transaction in the same request"
+        )),
+        false => convert_error(error),
     };
-    let create_outcome = if was_not_processed { Outcome::Refused } else { Outcome::Unknown };
+    submissions.iter().map(|item| build_outcome(item.borrow())).collect()
+}
+
+pub(super) fn convert_error(error: &ClientError) -> Outcome {
+    let create_outcome =
+        if error.may_have_been_processed() { Outcome::Unknown } else { Outcome::Refused };
     create_outcome(error.to_rejection())
 }

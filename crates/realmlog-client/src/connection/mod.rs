@@ -26,6 +26,7 @@ pub(crate) use self::clock::OrganizationClock;
 pub(crate) use self::control::Issuer;
 use self::flow::SendWindow;
 pub(crate) use self::submit::Order;
+pub(crate) use self::submit::is_closed_redaction;
 pub use self::transactions::{
     align_transaction_outcomes, conclude_transaction, may_precede_key_check,
 };

@@ -146,13 +146,17 @@ impl Connection {
                 {
                     // The station refuses an overtaken event only if it sees the committed successor.
                     true => order == Order::Kept && !retried.is_empty(),
-                    false => needs_retry(&outcome),
+                    // Without its successors, an overtaken event would commit behind them.
+                    false => {
+                        needs_retry(&outcome) && !(order == Order::Kept && is_overtaken(&outcome))
+                    }
                 };
                 is_copying |= is_transfer_copying(&submissions[index].event.action, &outcome);
                 retried.extend(must_repeat.then_some(index));
                 outcomes[index] = Some(match earlier {
                     Some(earlier) => {
-                        merge_outcomes(&submissions[index].event.action, earlier, outcome)
+                        let action = &submissions[index].event.action;
+                        merge_outcomes(action, earlier, outcome, attempts.has_verdicts())
                     }
                     None => outcome,
                 });
@@ -160,6 +164,7 @@ impl Connection {
             if order == Order::Kept {
                 retry_count = retried.len();
                 if retry_count == 0 {
+                    attempts.clear_failure();
                     refuse_blocked_events(submissions, &mut outcomes, &mut pending);
                 }
             }
@@ -170,7 +175,13 @@ impl Connection {
                 failure.clone().unwrap_or_else(|| reject!(Internal, "the event was not sent")),
             )
         };
-        outcomes.into_iter().map(|outcome| outcome.unwrap_or_else(refuse_unsent)).collect()
+        let conclude = |(outcome, submission): (Option<Outcome>, _)| match outcome {
+            Some(Outcome::Refused(reason)) if is_closed_redaction(submission, &reason) => {
+                Outcome::Unknown(reason)
+            }
+            outcome => outcome.unwrap_or_else(refuse_unsent),
+        };
+        outcomes.into_iter().zip(submissions).map(conclude).collect()
     }
 }
 
@@ -221,6 +232,16 @@ fn is_transfer_copying(action: &Action, outcome: &Outcome) -> bool {
     )
 }
 
+/// Returns whether `submission` is a redaction that may take effect without a commit.
+pub(crate) fn is_closed_redaction(submission: &Submission, reason: &Rejection) -> bool {
+    reason.code == ErrorCode::RealmClosed
+        && matches!(submission.event.action, Action::MessageRedact(_))
+}
+
+fn is_overtaken(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Refused(reason) if reason.code == ErrorCode::Overtaken)
+}
+
 fn is_committed(outcome: &Outcome) -> bool {
     matches!(outcome, Outcome::Committed(_))
 }
@@ -256,11 +277,17 @@ pub(super) fn get_reason(outcome: &Outcome) -> Option<&Rejection> {
 }
 
 /// Returns the outcome of all copies so far, given that of the earlier copies and the latest one.
-fn merge_outcomes(action: &Action, earlier: &Outcome, latest: Outcome) -> Outcome {
+/// `is_verdict` is false if `latest` is the error of a whole request.
+fn merge_outcomes(
+    action: &Action,
+    earlier: &Outcome,
+    latest: Outcome,
+    is_verdict: bool,
+) -> Outcome {
     match (earlier, latest) {
         (Outcome::Committed(_), _) => earlier.clone(),
         (Outcome::Unknown(_), Outcome::Refused(reason))
-            if !action.is_refusal_permanent(reason.code) =>
+            if !(is_verdict && action.is_refusal_permanent(reason.code)) =>
         {
             Outcome::Unknown(reason)
         }
@@ -283,6 +310,7 @@ mod tests {
             (ErrorCode::RecordHeld, ExpectedVersion::Any, false),
             (ErrorCode::VersionConflict, ExpectedVersion::Absent, false),
             (ErrorCode::VersionConflict, ExpectedVersion::Exact(1), true),
+            (ErrorCode::Overtaken, ExpectedVersion::Exact(1), false),
             (ErrorCode::NotCircleMember, ExpectedVersion::Any, true),
         ] {
             let action = Action::RecordDelete {
@@ -292,10 +320,11 @@ mod tests {
             };
             let refused = Outcome::Refused(Rejection::new(code, ""));
             assert_eq!(
-                merge_outcomes(&action, &unknown, refused.clone()) == refused,
+                merge_outcomes(&action, &unknown, refused.clone(), true) == refused,
                 is_final,
                 "{code}"
             );
+            assert_ne!(merge_outcomes(&action, &unknown, refused.clone(), false), refused);
         }
     }
 }

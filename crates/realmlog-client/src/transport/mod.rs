@@ -50,6 +50,8 @@ pub(crate) struct Request {
     pub content_type: Option<HeaderValue>,
     pub authorization: Option<HeaderValue>,
     pub body: Bytes,
+    /// Whether it changes state, so that an unanswered attempt leaves its outcome unknown.
+    pub is_write: bool,
 }
 
 impl Request {
@@ -63,18 +65,37 @@ impl Request {
         let path = PathAndQuery::try_from(format!("{path}{separator}{query}"))
             .map_err(|error| create_error(&error))?;
         let body = Bytes::new();
-        Ok(Self { method: Method::GET, path, content_type: None, authorization: None, body })
+        Ok(Self {
+            method: Method::GET,
+            path,
+            content_type: None,
+            authorization: None,
+            body,
+            is_write: false,
+        })
     }
 
     pub fn post(path: &'static str, body: impl Into<Bytes>) -> Self {
         let (path, body) = (PathAndQuery::from_static(path), body.into());
-        Self { method: Method::POST, path, content_type: None, authorization: None, body }
+        Self {
+            method: Method::POST,
+            path,
+            content_type: None,
+            authorization: None,
+            body,
+            is_write: false,
+        }
     }
 
     pub fn post_json(path: &'static str, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("API types serialize to JSON");
         let content_type = Some(HeaderValue::from_static("application/json"));
         Self { content_type, ..Self::post(path, body) }
+    }
+
+    /// Like [`Self::post_json`], for a request that changes state.
+    pub fn post_change(path: &'static str, body: &impl Serialize) -> Self {
+        Self { is_write: true, ..Self::post_json(path, body) }
     }
 
     fn build_http_request(&self, address: &Address) -> http::Request<Bytes> {
@@ -182,12 +203,17 @@ impl Transport {
 
     /// Sends an idempotent request until it succeeds, fails permanently or `retry_timeout` passes.
     pub async fn send(&self, request: &Request) -> Result<Bytes> {
-        let mut backoff = self.start_backoff();
+        let (mut backoff, mut is_in_doubt) = (self.start_backoff(), false);
         loop {
-            match self.send_once(request).await {
-                Err(error) => backoff.wait_or_fail(error).await?,
+            let error = match self.send_once(request).await {
+                Err(error) => error,
                 body => return body,
-            }
+            };
+            is_in_doubt |= request.is_write && error.may_have_been_processed();
+            backoff.wait_or_fail(error).await.map_err(|error| match is_in_doubt {
+                true => ClientError::UnknownControl { reason: error.to_rejection() },
+                false => error,
+            })?;
         }
     }
 

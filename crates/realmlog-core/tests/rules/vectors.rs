@@ -258,6 +258,12 @@ fn the_format_matches_the_golden_vectors() {
 }
 
 #[test]
+fn permanence_of_refusals_matches_the_golden_vectors() {
+    let rows = ErrorCode::ALL.iter().map(|code| (code.as_str(), json!(code.get_permanence())));
+    assert_vectors_match("refusals.json", &json!({ "permanence": Value::from_iter(rows) }));
+}
+
+#[test]
 fn successions_match_the_golden_vectors() {
     let (mut fixture, signers) = Fixture::create();
     let run = build_successions(&mut fixture, &signers);

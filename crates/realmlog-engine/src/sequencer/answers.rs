@@ -1,6 +1,6 @@
 //! The outcomes that a stage has decided, and how a failure becomes an outcome.
 
-use realmlog_protocol::{ErrorCode, Outcome, Rejection, reject};
+use realmlog_protocol::{ErrorCode, OVERTAKEN_MESSAGE, Outcome, Rejection, reject};
 
 use super::{Job, Slot};
 
@@ -55,9 +55,6 @@ pub fn convert_to_outcome(rejection: Rejection) -> Outcome {
     }
 }
 
-const OVERTAKEN_MESSAGE: &str =
-    "an earlier attempt committed a later event of this request, and did not commit this one";
-
 /// Refuses an event that would commit behind the events that follow it in its batch.
 pub fn build_overtaken_rejection() -> Rejection {
     Rejection::new(ErrorCode::VersionConflict, OVERTAKEN_MESSAGE)
@@ -67,7 +64,7 @@ pub fn build_overtaken_rejection() -> Rejection {
 /// may still commit, so a refusal of the later one proves nothing.
 pub fn weaken_refusal(outcome: Outcome) -> Outcome {
     let rejection = match outcome {
-        // Every copy of an overtaken event's batch gets the same refusal.
+        // This node's attempts have the same events, so each gets this refusal.
         Outcome::Refused(rejection) if rejection.message != OVERTAKEN_MESSAGE => rejection,
         // This code tells the client that its copy has gone nowhere.
         Outcome::Unknown(rejection) if rejection.code == ErrorCode::UnknownRealm => rejection,

@@ -38,8 +38,7 @@ async fn refused_event_of_a_repeated_request_does_not_commit_behind_its_successo
         let batch = sign_deletion_and_put(signer, realm, &format!("repeated {route}")).await;
         let first = entry.connection().submit(&batch).await;
         let second = entry.connection().submit(&batch).await;
-        for (outcomes, code) in
-            [(first, ErrorCode::UnknownRecord), (second, ErrorCode::VersionConflict)]
+        for (outcomes, code) in [(first, ErrorCode::UnknownRecord), (second, ErrorCode::Overtaken)]
         {
             let is_expected = matches!(&outcomes[..], [Outcome::Refused(reason), Outcome::Committed(_)] if reason.code == code);
             assert!(is_expected, "route {route}: {outcomes:?}");
@@ -120,7 +119,7 @@ async fn refused_event_does_not_commit_behind_its_successor_in_an_abandoned_prop
     else {
         panic!("{outcomes:?}")
     };
-    assert_eq!(reason.code, ErrorCode::VersionConflict);
+    assert_eq!(reason.code, ErrorCode::Overtaken);
 }
 
 async fn submit_request(client: &Client, batch: &[Submission]) -> Vec<Option<Cursor>> {

@@ -168,7 +168,8 @@ class Client:
         """Send the current version, so that a delayed copy cannot undo a later change."""
         request = Request("/v1/name-version", {"realm": body.get("realm")})
         query = await self._signer.fetch_json(self.connection, request)
-        author: Author = await self._signer.fetch_json(self.connection, Request(path, query, body))
+        request = Request(path, query, body, is_write=True)
+        author: Author = await self._signer.fetch_json(self.connection, request)
         return author
 
     async def create_realm(self, name: str) -> Circle:

@@ -22,7 +22,9 @@ from .errors import (
     InvalidResponseError,
     RealmlogError,
     TransportError,
+    UnknownOutcomeError,
     convert_parse_errors,
+    may_have_been_processed,
 )
 from .flow import StationFlow
 from .health import NodeHealth
@@ -48,6 +50,8 @@ class Request:
     query: Fields = field(default_factory=dict)
     body: Any = None
     authorization: str | None = None
+    is_write: bool = False
+    """Whether it changes state, so that an unanswered attempt leaves its outcome unknown."""
 
 
 def parse_problem(document: bytes, status: int = 0) -> ApiError:
@@ -180,14 +184,18 @@ class Connection:
 
     async def fetch_json(self, request: Request) -> Any:
         """Repeat an idempotent request until it succeeds, fails permanently or times out."""
-        backoff = self.start_backoff()
+        backoff, is_in_doubt = self.start_backoff(), False
         while True:
             try:
                 body = await self.send_once(request)
                 with convert_parse_errors(f"the response to {request.path}"):
                     return json.loads(body)
             except RealmlogError as error:
-                await backoff.wait_or_raise(error)
+                is_in_doubt |= request.is_write and may_have_been_processed(error)
+                if not is_in_doubt:
+                    await backoff.wait_or_raise(error)
+                elif not (error.retryable and await backoff.wait()):
+                    raise UnknownOutcomeError("", error) from error
 
     async def get_station(self, certificate_id: str) -> Station:
         """Fetch a station certificate and verify it from its organization's genesis."""

@@ -55,12 +55,23 @@ class InvalidResponseError(RealmlogError):
 
 
 class UnknownOutcomeError(RealmlogError):
-    """The event `event_id` may have committed or may still commit. Do not repeat it blindly."""
+    """The event `event_id` may have committed or may still commit. Do not repeat it blindly.
+
+    `event_id` is empty for a change that is no event, such as a label or an acceptance.
+    """
 
     def __init__(self, event_id: str, reason: BaseException) -> None:
-        super().__init__("unknown_outcome", f"event {event_id} may or may not commit ({reason})")
+        subject = f"event {event_id}" if event_id else "the change"
+        super().__init__("unknown_outcome", f"{subject} may or may not commit ({reason})")
         self.event_id = event_id
         self.reason = reason
+
+
+def may_have_been_processed(error: RealmlogError) -> bool:
+    """Return whether a node may have acted on the request that failed with `error`."""
+    if isinstance(error, ApiError):
+        return error.status >= 500
+    return not isinstance(error, TransportError) or error.was_sent
 
 
 @contextmanager

@@ -9,11 +9,15 @@ from nacl.signing import SigningKey
 
 from .connection import Connection, Request
 from .credential import Credential, sign_object
-from .errors import RealmlogError, UnknownOutcomeError, convert_parse_errors
+from .errors import (
+    RealmlogError,
+    UnknownOutcomeError,
+    convert_parse_errors,
+    may_have_been_processed,
+)
 from .protocol import CONTROL_EVENT, GRANT, Domain, Fields, compute_hash
 from .signed_lifetime import generate_grant_nonce
 from .signer import Signer
-from .submission import may_have_been_processed
 from .types import get_time_after
 
 T = TypeVar("T")

@@ -56,5 +56,6 @@ async def accept_invitation(connection: Connection, signer: Signer, reference: s
     realm_id = select_by_name("realm", reference, views)["id"]
     key = signer.get_credential().key
     _, signature = sign_object(key, Domain.REALM_ACCEPTANCE, bytes.fromhex(realm_id))
-    request = Request("/v1/acceptances", body={"realm": realm_id, "signature": signature.hex()})
+    body = {"realm": realm_id, "signature": signature.hex()}
+    request = Request("/v1/acceptances", body=body, is_write=True)
     return dict(await signer.fetch_json(connection, request))

@@ -12,13 +12,13 @@ from typing import Any, Literal, TypeVar
 from .borsh import U32
 from .connection import Connection, Request
 from .credential import Credential, sign_object
-from .error_codes import ERROR_CODES
+from .error_codes import ERROR_CODES, PERMANENT_CODES
 from .errors import (
     ApiError,
     InvalidResponseError,
     RealmlogError,
-    TransportError,
     convert_parse_errors,
+    may_have_been_processed,
     name_operation,
 )
 from .flow import MAX_BATCH_BYTES, Feedback, SendWindow, count_batch, measure_cost
@@ -36,13 +36,10 @@ T = TypeVar("T")
 
 MAX_REQUEST_EVENTS = 4096
 FIRST_RETRYABLE_CODE = 200
-# Refusals that also hold for a delayed copy. The codes of rule Vn are 10n to 10n + 9.
-PERMANENT_CODES = {
-    "realm_closed",
-    "body_mismatch",
-    "duplicate_transaction",
-    "idempotency_conflict",
-} | {code for number, code in ERROR_CODES.items() if number // 10 in (1, 2, 3, 8)}
+# A node of 0.3.0 reports `overtaken` as a `version_conflict` with this message.
+OVERTAKEN_MESSAGE = (
+    "an earlier attempt committed a later event of this request, and did not commit this one"
+)
 # These only repeat that another operation of the transaction is missing or has failed.
 EFFECT_RANKS = {"invalid_transaction": 1, "transaction_aborted": 2}
 
@@ -99,6 +96,9 @@ class Submission:
             return latest.status == "unknown"
         if not self.was_unknown:
             return False
+        if isinstance(latest.error, ApiError):
+            # The error of a whole request is no verdict on its events.
+            return True
         if latest.error.code == "version_conflict":
             return not isinstance(self.action.get("expected"), int)
         return latest.error.code not in PERMANENT_CODES
@@ -187,16 +187,14 @@ def parse_outcome(outcome: dict[Any, Fields]) -> Fields | Failure:
     if (status, code) == ("unknown", "unknown_realm"):
         # The node has sent this copy nowhere, and the realm may be about to reach it.
         return Failure("refused", RealmlogError(code, payload["message"], retryable=True))
+    if (code, payload["message"]) == ("version_conflict", OVERTAKEN_MESSAGE):
+        return Failure(status, RealmlogError("overtaken", OVERTAKEN_MESSAGE, retryable=True))
+    if code == "realm_closed":
+        # A redaction is `unknown` there, and needs no repetition.
+        status = "refused"
     return Failure(
         status, RealmlogError(code, payload["message"], retryable=number >= FIRST_RETRYABLE_CODE)
     )
-
-
-def may_have_been_processed(error: RealmlogError) -> bool:
-    """Return whether a node may have acted on the request that failed with `error`."""
-    if isinstance(error, ApiError):
-        return error.status >= 500
-    return not isinstance(error, TransportError) or error.was_sent
 
 
 def count_events(submissions: list[Submission]) -> int:
@@ -229,8 +227,17 @@ async def submit_once(
             for item in submissions
         ]
     except RealmlogError as error:
-        failure = Failure("unknown" if may_have_been_processed(error) else "refused", error)
+        return distribute_error(error, submissions)
+
+
+def distribute_error(error: RealmlogError, submissions: list[Submission]) -> list[Fields | Failure]:
+    """A node that cannot decode a transaction takes the request's other events without it."""
+    failure = Failure("unknown" if may_have_been_processed(error) else "refused", error)
+    if error.code != "malformed" or not any(item.operations for item in submissions):
         return [failure for _ in submissions]
+    message = "the node could not decode a transaction in the same request"
+    unsent = Failure("refused", RealmlogError("station_unavailable", message, retryable=True))
+    return [failure if item.operations else unsent for item in submissions]
 
 
 async def submit_events(

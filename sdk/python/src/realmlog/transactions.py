@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Generic, TypeVar
 
-from .errors import RealmlogError, name_operation
+from .errors import RealmlogError, UnknownOutcomeError, name_operation
 from .generation import compute_cursor
 from .idempotency import (
     build_idempotency,
@@ -104,15 +104,19 @@ class Committer:
     async def commit_transaction(
         self, operations: Sequence[Operation], idempotency_key: str | None
     ) -> CommittedTransaction:
-        descriptions, drafts = await self.create_drafts(operations)
-        idempotency = None
+        descriptions, idempotency = self._describe_operations(operations), None
         if idempotency_key is not None:
             try:
                 idempotency = await build_idempotency(self.session, idempotency_key, descriptions)
             except (ValueError, TypeError, OverflowError) as error:
                 message = f"cannot encode the operations: {error!r}"
                 raise RealmlogError("invalid_request", message) from error
-        committed = await self.commit_drafts(drafts, idempotency)
+        try:
+            committed = await self._attempt_operations(operations, descriptions, idempotency)
+        except RealmlogError as error:
+            if not (first := await self._resolve_earlier_calls(idempotency, error)):
+                raise
+            committed = first
         for fields in descriptions:
             if fields["permission"].startswith("record."):
                 record, is_held = (fields["circle"], fields["key"]), fields["hold_ms"] is not None
@@ -128,21 +132,59 @@ class Committer:
                 raise
             raise name_operation(error, None) from None
 
-    async def create_drafts(
-        self, operations: Sequence[Operation]
-    ) -> tuple[list[Fields], list[Draft]]:
+    async def _attempt_operations(
+        self,
+        operations: Sequence[Operation],
+        descriptions: list[Fields],
+        idempotency: Fields | None,
+    ) -> CommittedTransaction:
+        """Commit `operations`, or find the transaction that holds their key."""
+        try:
+            drafts = await self._create_drafts(operations, descriptions)
+        except RealmlogError as error:
+            # A repetition needs no expected version, whatever the client has read since.
+            first = await resolve_refusal(self.session, idempotency, error) if idempotency else None
+            if first is None:
+                raise
+            committed = first
+        else:
+            committed = await self.commit_drafts(drafts, idempotency)
+        if idempotency:
+            self._writer.unresolved_transactions.remove_key(idempotency)
+        return committed
+
+    async def _resolve_earlier_calls(
+        self, idempotency: Fields | None, error: Exception | None
+    ) -> CommittedTransaction | None:
+        """Follows a call that has committed nothing, and has ended with `error`."""
+        if idempotency is None or isinstance(error, UnknownOutcomeError):
+            return None
+        return await self._writer.unresolved_transactions.resolve_earlier_calls(idempotency)
+
+    def _describe_operations(self, operations: Sequence[Operation]) -> list[Fields]:
         if not 1 <= len(operations) <= MAX_OPERATIONS:
             message = (
                 f"the transaction has {len(operations)} operations, expected 1 to {MAX_OPERATIONS}"
             )
             raise RealmlogError("invalid_request", message)
-        descriptions, drafts = [], []
+        descriptions = []
         for index, item in enumerate(operations):
             try:
                 operation = convert_operation(item)
                 circle = self.select_circle(operation.circle)
                 descriptions.append(describe_operation(operation, circle.id))
-                drafts.append(await self._create_draft(operation, circle, descriptions[-1]))
+            except RealmlogError as error:
+                raise name_operation(error, index) from error
+        return descriptions
+
+    async def _create_drafts(
+        self, operations: Sequence[Operation], descriptions: list[Fields]
+    ) -> list[Draft]:
+        drafts = []
+        for index, operation in enumerate(map(convert_operation, operations)):
+            try:
+                circle = self.select_circle(operation.circle)
+                drafts.append(await self._create_draft(operation, circle, descriptions[index]))
                 check_body_length(drafts[-1])
             except RealmlogError as error:
                 raise name_operation(error, index) from error
@@ -151,7 +193,7 @@ class Committer:
                 f"the operations have {byte_count} bytes; the limit is {MAX_TRANSACTION_BYTES}"
             )
             raise RealmlogError("request_too_large", message)
-        return descriptions, drafts
+        return drafts
 
     async def _create_draft(
         self,
@@ -213,6 +255,20 @@ class Committer:
         session, idempotency = self.session, None
         if idempotency_key is not None:
             idempotency = await build_idempotency(session, idempotency_key, encode_content(request))
+        try:
+            result = await self._repeat_function(function, idempotency)
+        except Exception as error:
+            if not (first := await self._resolve_earlier_calls(idempotency, error)):
+                raise
+            return TransactionResult(None, first)
+        if not result.committed and (first := await self._resolve_earlier_calls(idempotency, None)):
+            return TransactionResult(None, first)
+        return result
+
+    async def _repeat_function(
+        self, function: Callable[["Transaction"], Awaitable[T]], idempotency: Fields | None
+    ) -> TransactionResult[T]:
+        session = self.session
         backoff = session.connection.start_backoff()
         while True:
             result = await self._run_function(function, idempotency)
@@ -234,8 +290,8 @@ class Committer:
             failure = error
         if failure is None and (operations := transaction.list_operations()):
             try:
-                _, drafts = await self.create_drafts(operations)
-                committed = await self.commit_drafts(drafts, idempotency)
+                descriptions = self._describe_operations(operations)
+                committed = await self._attempt_operations(operations, descriptions, idempotency)
             except RealmlogError as error:
                 if error.code == "version_conflict":
                     return error

@@ -8,7 +8,7 @@ from itertools import islice
 from typing import Any
 
 from .backlog import Backlog
-from .errors import RealmlogError
+from .errors import RealmlogError, UnknownOutcomeError
 from .flow import SendWindow, count_batch
 from .protocol import MAX_BODY_BYTES, Fields
 from .receipts import submit_signed
@@ -16,6 +16,7 @@ from .session import RealmSession
 from .signer import GRANT_ERROR_CODES
 from .submission import Draft, Failure, Submission, extend_batch, sign_draft
 from .types import Committed, CommittedTransaction
+from .unresolved_transactions import UnresolvedTransactions
 
 MAX_BATCH_EVENTS = 256
 MAX_CONCURRENT_BATCHES = 8
@@ -47,6 +48,7 @@ class Writer:
 
     def __init__(self, session: RealmSession) -> None:
         self._session = session
+        self.unresolved_transactions = UnresolvedTransactions(session)
         self._queue: deque[Write] = deque()
         self._workers: set[asyncio.Task[None] | None] = set()
 
@@ -146,6 +148,9 @@ class Writer:
             try:
                 write.set_result(await accept(submission, outcome, station, generation))
             except RealmlogError as error:
+                if write.draft.idempotency and isinstance(error, UnknownOutcomeError):
+                    unresolved = self.unresolved_transactions
+                    unresolved.add_transaction(write.draft.idempotency, submission)
                 write.set_result(error)
         return replaced
 
