@@ -12,4 +12,4 @@ A fixed bound at the last submission's head would be simpler. The next station i
 
 **Cost.** A read barrier and one small proposal for each request of bodies that were committed since the last submission.
 
-**Tests.** The case.
+**Tests.** The case, and `peers/demoted_next_station_reads_bodies`.
