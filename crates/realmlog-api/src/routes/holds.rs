@@ -8,7 +8,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use crate::access;
-use crate::error::Result;
+use crate::error::{ApiError, Result};
 use crate::extract::{Path, Query, State};
 use crate::reader::{Reader, RealmSource};
 
@@ -35,7 +35,7 @@ async fn list_unreadable_holds(
     };
     let read = |source: &RealmSource<'_>| source.read_state(copy_records);
     let copies = reader.read_realm(&state, realm, query.min_commit, read).await?;
-    let time = reader.authorize(&state).await?.get_time();
+    let time = reader.estimate_station_time(&state, realm).await?;
     let scan = state.read_pool.run_blocking(move || list_held_circles(copies, &identity, time));
     Ok(Json(UnreadableHolds { circles: scan.await? }))
 }
@@ -56,22 +56,25 @@ async fn list_former_realm_holds(
         reader.bundle.grant_id
     );
     let ledgers = state.ledgers.clone();
-    let list_realm_holds = move |realm: RealmId| {
-        let copy_records = |state: &RealmState| {
-            let root = state.get_circle(&realm.get_root_circle());
-            let has_left = root.is_some_and(|root| !root.members.contains_key(&identity));
-            (has_left && !state.is_closed())
-                .then(|| copy_unreadable_records(state, realm, &identity))
-        };
-        let copies =
-            ledgers.select_ledger(&realm).and_then(|it| it.read_state(&realm, copy_records));
-        let circles = list_held_circles(copies.flatten().unwrap_or_default(), &identity, time);
-        circles.into_iter().map(move |circle| CircleReference { realm, circle })
+    let list_holds = move || {
+        let mut references = Vec::new();
+        for realm in ledgers.list_realms_of_organization(&identity.organization) {
+            let copy_records = |state: &RealmState| {
+                let root = state.get_circle(&realm.get_root_circle());
+                let has_left = root.is_some_and(|root| !root.members.contains_key(&identity));
+                (has_left && !state.is_closed())
+                    .then(|| copy_unreadable_records(state, realm, &identity))
+            };
+            // A state that cannot be read is no evidence that it has no hold.
+            let copies = (ledgers.select_ledger(&realm))
+                .and_then(|ledger| ledger.read_state(&realm, copy_records))
+                .ok_or_else(|| ApiError::from_lost_realm(&realm))?;
+            let circles = list_held_circles(copies.unwrap_or_default(), &identity, time);
+            references.extend(circles.into_iter().map(|circle| CircleReference { realm, circle }));
+        }
+        Ok(Json(references))
     };
-    let realms = state.ledgers.list_realms_of_organization(&identity.organization);
-    let scan =
-        state.read_pool.run_blocking(|| realms.into_iter().flat_map(list_realm_holds).collect());
-    Ok(Json(scan.await?))
+    state.read_pool.run_blocking(list_holds).await?
 }
 
 /// Returns the records of each circle of which `person` is no member. A copy shares their memory,

@@ -12,6 +12,7 @@ mod head_log;
 mod hints;
 mod loss_proofs;
 mod offsets;
+mod peer_support;
 mod successions;
 
 use std::sync::Arc;
@@ -52,6 +53,7 @@ pub(crate) fn start_generations(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     tasks.spawn(loss_proofs::complete_head_log(node.clone()));
     tasks.spawn(successions::convert_stored_generations(node.clone()));
     tasks.spawn(confirmation::run_confirmations(node.clone()));
+    tasks.spawn(peer_support::record_peer_support(node.clone()));
 }
 
 impl Node {

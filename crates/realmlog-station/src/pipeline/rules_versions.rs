@@ -76,7 +76,7 @@ fn check_default_max_hold(node: &Node, entry: &VerifiedEntry) -> Result<(), Reje
 }
 
 fn has_support(node: &Node, organization: &OrganizationId) -> bool {
-    *organization == node.organization || node.has_peer_succession_support(organization)
+    *organization == node.organization || node.has_known_peer_support(organization)
 }
 
 fn check_members(node: &Node, entry: &VerifiedEntry, rules_version: u32) -> Result<(), Rejection> {
