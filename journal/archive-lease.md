@@ -24,6 +24,6 @@ as soon as it starts, so no clocks are compared and a real recovery rarely waits
 **A wrong first rule.** "The lease has changed since my last read, so its holder runs" blocked a recovery in place for 10 minutes, because that node's last read was from its own start. Only two reads
 under the same own holder count.
 
-## What remains
+## What remained
 
-A trial while the station is down, cut off from the store or still on 0.3.0 cannot be told from a real recovery. Neither can a clone of all machines that starts without a recovery, since it has the same holder.
+The lease took silence for permission. [A marker and a confirmation](archive-ownership.md) replaced that.

@@ -119,6 +119,25 @@ impl Archive {
         removes_unlisted: bool,
         moved_realms: BTreeMap<RealmId, u64>,
     ) -> Result<ArchiveReport> {
+        self.run_verification(key_epoch, removes_unlisted, false, moved_realms).await
+    }
+
+    /// Like [`Self::verify_volumes`], but only counts the objects with overdue erasures.
+    pub async fn verify_volumes_read_only(
+        self: &Arc<Self>,
+        key_epoch: KeyEpoch,
+        moved_realms: BTreeMap<RealmId, u64>,
+    ) -> Result<ArchiveReport> {
+        self.run_verification(key_epoch, false, true, moved_realms).await
+    }
+
+    async fn run_verification(
+        self: &Arc<Self>,
+        key_epoch: KeyEpoch,
+        removes_unlisted: bool,
+        is_read_only: bool,
+        moved_realms: BTreeMap<RealmId, u64>,
+    ) -> Result<ArchiveReport> {
         self.run_job(async move |session| {
             let mut report = ArchiveReport {
                 volume_count: session.catalog.volume_count,
@@ -127,7 +146,8 @@ impl Archive {
             let start_mark = session.governed.mark_remote_prefixes();
             for number in 0..report.volume_count {
                 let volume = session.read_volume(number)?;
-                let verify = || session.verify_erasures(&volume, &moved_realms, &start_mark);
+                let verify =
+                    || session.verify_erasures(&volume, &moved_realms, &start_mark, is_read_only);
                 let mut result = verify().await;
                 for _ in 0..MAX_ERASURE_RETRIES {
                     if matches!(result, Err(ArchiveError::Unreachable(_))) {

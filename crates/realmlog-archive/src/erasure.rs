@@ -285,12 +285,13 @@ impl Session {
 
     /// Verifies `volume`, and erases the bodies that it should no longer hold, as after its objects were
     /// copied or restored. Returns the number of events, and that of the objects which it has replaced.
-    /// `start_mark` precedes the reading of `volume` from the catalog.
+    /// `start_mark` precedes the reading of `volume` from the catalog. With `is_read_only` it only counts.
     pub async fn verify_erasures(
         &self,
         volume: &Volume,
         moved_realms: &BTreeMap<RealmId, u64>,
         start_mark: &PrefixMark,
+        is_read_only: bool,
     ) -> Result<(u64, u64)> {
         let (mut event_count, mut overdue) = (0, BodyOffsets::new());
         self.verify_volume(volume, |block| {
@@ -312,13 +313,17 @@ impl Session {
         if !self.governed.mark_remote_prefixes().continues(start_mark) {
             return Err(ArchiveError::Catalog("the ledger has been replaced".to_owned()));
         }
-        let mut replaced_count = overdue.len() as u64;
+        let needs_tombstone =
+            self.is_expired(volume, Part::Messages) && self.needs_tombstone(volume).await?;
+        let replaced_count = overdue.len() as u64 + u64::from(needs_tombstone);
+        if is_read_only {
+            return Ok((event_count, replaced_count));
+        }
         for (part, offsets) in overdue {
             self.erase_bodies(volume, part, offsets).await?;
         }
-        if self.is_expired(volume, Part::Messages) && self.needs_tombstone(volume).await? {
+        if needs_tombstone {
             self.write_tombstone(volume).await?;
-            replaced_count += 1;
         }
         // The volume is intact without the copy, and a full store must not fail its verification.
         if let Err(error) = self.repair_manifest_copy(volume.id).await {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_protocol::{KeyEpoch, Timestamp, decode, encode};
+use realmlog_protocol::{KeyEpoch, decode, encode};
 
 use crate::archive::Archive;
 use crate::error::{ArchiveError, Result};
@@ -13,10 +13,12 @@ const LEASE_NAME: &str = "lease";
 /// It is not authenticated, since whoever can forge it can also delete the volumes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lease {
-    /// The key epoch of the holder's last recovery, or zero. No two restores have the same.
+    /// The key epoch of the station's last recovery, or zero. Release 0.3.0 yields to a lower one.
     pub holder: KeyEpoch,
     /// Differs in each renewal.
-    pub time: Timestamp,
+    pub nonce: u32,
+    /// Identifies the node's directories and the boot of its machine.
+    pub writer: u32,
     /// The time between two renewals.
     pub interval_ms: u32,
 }

@@ -32,6 +32,14 @@ impl Archive {
         self.run_job(async |session| session.archive.objects.require_volumes().await).await
     }
 
+    /// Returns whether neither the catalog nor the location has a volume.
+    pub async fn is_unused(self: &Arc<Self>) -> Result<bool> {
+        self.run_job(async |session| {
+            Ok(session.catalog.volume_count == 0 && !session.archive.objects.has_groups().await?)
+        })
+        .await
+    }
+
     /// Fails unless the node `node_index`, which is this one, can write to the station's archive.
     pub async fn check_write_access(self: &Arc<Self>, node_index: u64) -> Result<()> {
         self.run_job(async move |session| {

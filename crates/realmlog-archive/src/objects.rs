@@ -124,7 +124,7 @@ impl Objects {
         self.has_groups().await?.then_some(()).ok_or_else(ArchiveError::describe_empty_location)
     }
 
-    async fn has_groups(&self) -> Result<bool> {
+    pub async fn has_groups(&self) -> Result<bool> {
         self.require_directory().await?;
         match run_request("listing", READ_TIMEOUT, self.store.list_with_delimiter(None)).await {
             Err(ArchiveError::Damaged { .. }) => Err(describe_failure("the bucket does not exist")),

@@ -149,7 +149,7 @@ impl Node {
             transport.clone(),
         )?;
         let station = Station::start(StationParts {
-            config: build_station_config(&config),
+            config: build_station_config(&config, options.is_restored)?,
             consensus,
             keys: secret.to_station_keys(),
             governed_corruption,
@@ -310,10 +310,18 @@ fn watch_mirror(mirror: &Ledger) -> Arc<Notify> {
     mirror_failed
 }
 
-fn build_station_config(config: &NodeConfig) -> StationConfig {
+fn build_station_config(config: &NodeConfig, is_restored: bool) -> Result<StationConfig> {
     let hosted_realm_limits = config.hosted_realm_limits.clone();
     let mut station = StationConfig { hosted_realm_limits, ..StationConfig::default() };
     station.head_log_path = Some(config.identity().get_head_log_path());
+    let (identity_directory, address) = (&config.identity_directory, config.peer_listen_address);
+    let site =
+        realmlog_station::NodeSite::identify(identity_directory, &config.data_directory, address);
+    let mut site = site.context("cannot examine identity_directory and data_directory")?;
+    if is_restored {
+        site.mark_as_restored().context("cannot write to identity_directory")?;
+    }
+    station.site = Some(site);
     if let Some(thread_count) = config.worker_threads {
         station.core_count = thread_count.0 as usize;
     }
@@ -323,7 +331,7 @@ fn build_station_config(config: &NodeConfig) -> StationConfig {
     if let Some(realm_count) = config.max_hosted_realms_per_organization {
         station.max_hosted_realms_per_organization = realm_count;
     }
-    station
+    Ok(station)
 }
 
 fn build_consensus_config(

@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use realmlog_archive::Annotation;
 use realmlog_consensus::Priority;
-use realmlog_protocol::{Domain, ErrorCode, Hash, Rejection, require};
+use realmlog_protocol::{Domain, ErrorCode, Hash, KeyEpoch, Rejection, require};
 
 use crate::Station;
 use crate::control::check_annotation_limits;
+use crate::errors::convert_ledger_error;
 use crate::leader_requests::LeaderRequest;
-use crate::machine::{Command, StationState};
+use crate::machine::{Command, RecordKey, StationState, read_last_recovery};
 use crate::node::Node;
 
 /// The name of a log.
@@ -32,11 +33,49 @@ pub struct LogEnd {
 impl Station {
     /// Reads the end of `log`, with a number of lookups that is logarithmic in its length.
     pub fn read_log_end(&self, log: AnnotationLog) -> Result<LogEnd, Rejection> {
+        self.node.read_log_end(log)
+    }
+
+    /// Appends `value`, unless the log has grown beyond `end`. It passes on a full disk, which a setting
+    /// may relieve. On return this node has applied the value that follows `end`.
+    pub async fn append_to_log(&self, end: &LogEnd, value: Vec<u8>) -> Result<(), Rejection> {
+        self.node.append_to_log(end, value).await
+    }
+
+    /// Returns the key epoch of the station's current or last recovery, or zero without one. Fails while
+    /// the station is halted or the archive may hold annotations that it lacks.
+    pub fn read_adopted_recovery_epoch(&self) -> Result<KeyEpoch, Rejection> {
+        self.node.read_adopted_recovery_epoch()
+    }
+}
+
+impl Node {
+    /// Returns the key epoch of the station's current or last recovery, or zero without one.
+    pub fn read_recovery_epoch(&self) -> Result<KeyEpoch, Rejection> {
+        let state = self.read_state();
+        let recovery_epoch = state.recovery.as_ref().and(state.get_key_epoch());
+        drop(state);
+        let last = read_last_recovery(&self.ledgers.governed).map_err(convert_ledger_error)?;
+        Ok(recovery_epoch.or(last.map(|(key_epoch, _)| key_epoch)).unwrap_or_default())
+    }
+
+    pub fn read_adopted_recovery_epoch(&self) -> Result<KeyEpoch, Rejection> {
+        let recovery_epoch = self.read_recovery_epoch()?;
+        let state = self.read_state();
+        if state.is_halted || state.recovery.is_none() {
+            state.check_operational()?;
+        }
+        drop(state);
+        self.require_adopted_archive().map(|()| recovery_epoch)
+    }
+
+    pub fn read_log_end(&self, log: AnnotationLog) -> Result<LogEnd, Rejection> {
         let mut end = LogEnd { log, value_count: 0, last_value: None };
         let (mut step, mut is_growing) = (1u32, true);
         while step > 0 {
             let value_count = end.value_count.saturating_add(step);
-            match self.read_annotation(&log.compute_key(value_count - 1))? {
+            let key = RecordKey::Annotation(log.compute_key(value_count - 1));
+            match key.read_value(&self.ledgers.governed).map_err(convert_ledger_error)? {
                 None => is_growing = false,
                 last_value => end = LogEnd { log, value_count, last_value },
             }
@@ -45,8 +84,6 @@ impl Station {
         Ok(end)
     }
 
-    /// Appends `value`, unless the log has grown beyond `end`. It passes on a full disk, which a setting
-    /// may relieve. On return this node has applied the value that follows `end`.
     pub async fn append_to_log(&self, end: &LogEnd, value: Vec<u8>) -> Result<(), Rejection> {
         let annotation = Annotation {
             key: end.log.compute_key(end.value_count),
@@ -56,14 +93,23 @@ impl Station {
         match self.write_annotations(vec![annotation.clone()]).await {
             Err(rejection) if rejection.code == ErrorCode::StorageUnavailable => {
                 let request = LeaderRequest::WriteAnnotationInReserve(annotation);
-                self.node.call_leader_and_apply(request).await
+                self.call_leader_and_apply(request).await
             }
             result => result,
         }
     }
-}
 
-impl Node {
+    pub async fn write_annotations(&self, annotations: Vec<Annotation>) -> Result<(), Rejection> {
+        check_annotation_limits(&annotations)?;
+        let request = match self.has_machine_version(StationState::SUCCESSION_VERSION)? {
+            true => LeaderRequest::WriteAnnotations(annotations),
+            false => LeaderRequest::WriteUnloggedAnnotations(
+                annotations.into_iter().map(|it| (it.key, it.value)).collect(),
+            ),
+        };
+        self.call_leader_and_apply(request).await
+    }
+
     pub async fn commit_annotation_in_reserve(
         &self,
         annotation: Annotation,

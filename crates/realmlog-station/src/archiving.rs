@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use realmlog_archive::{Archive, ErasureContext, Round, VolumeSigner};
 use realmlog_consensus::Priority;
-use realmlog_protocol::{ErrorCode, Hash, KeyEpoch, RealmId, Rejection, decode, reject};
+use realmlog_protocol::{ErrorCode, Hash, RealmId, Rejection, decode, reject};
 use realmlog_transport::Link;
 
 use crate::Station;
@@ -45,7 +45,6 @@ impl Station {
             write_rounds(&self.node, &archive),
             recheck_damaged_volumes(&archive),
             copy_manifests(&self.node, &archive),
-            self.node.renew_archive_lease(&archive),
             self.repeat_unlisted_erasure(&archive),
             self.node.maintenance.archive_gaps.poll_outage_end(&archive),
         );
@@ -59,23 +58,6 @@ impl Station {
         realms
     }
 
-    /// Returns the key epoch of the station's current or last recovery, or zero without one. Fails while
-    /// the station is halted or the archive may hold annotations that it lacks.
-    pub fn read_recovery_epoch(&self) -> Result<KeyEpoch, Rejection> {
-        let recovery_epoch = self.node.read_lease_holder()?;
-        let state = self.node.read_state();
-        if state.is_halted || state.recovery.is_none() {
-            state.check_operational()?;
-        }
-        drop(state);
-        self.node.require_adopted_archive().map(|()| recovery_epoch)
-    }
-
-    /// Fails if the station from before this one's recovery still uses `archive`.
-    pub async fn require_archive_lease(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
-        self.node.require_archive_lease(archive).await
-    }
-
     /// See [`Archive::erase_unlisted_bodies`].
     pub async fn erase_unlisted_bodies(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
         let barrier = self.node.consensus.wait_for_read_barrier().await;
@@ -83,7 +65,7 @@ impl Station {
         // A recovery has yet to list the later volumes.
         let secret = self.node.require_adopted_archive().and(self.node.read_archive_secret());
         let Ok(secret) = secret else { return Ok(()) };
-        self.node.require_archive_lease(archive).await?;
+        self.node.require_archive_ownership(archive).await?;
         let key_epoch = self.node.read_state().get_key_epoch().unwrap_or_default();
         let context = ErasureContext {
             key_epoch,
@@ -121,7 +103,7 @@ impl Station {
 async fn copy_manifests(node: &Node, archive: &Arc<Archive>) {
     while !node.is_leader()
         || node.require_adopted_archive().is_err()
-        || node.require_archive_lease(archive).await.is_err()
+        || node.require_archive_ownership(archive).await.is_err()
         || archive.write_missing_manifest_copies().await.is_err()
     {
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -217,10 +199,15 @@ impl Node {
 
     /// Like [`Self::begin_round`], also during an adoption.
     pub async fn create_round(&self) -> Result<Round, Rejection> {
-        let secret = self.read_archive_secret()?;
         if let Some(archive) = self.maintenance.archive.get() {
-            self.require_archive_lease(archive).await?;
+            self.require_archive_ownership(archive).await?;
         }
+        self.build_round().await
+    }
+
+    /// The caller must check the ownership before it changes the archive.
+    async fn build_round(&self) -> Result<Round, Rejection> {
+        let secret = self.read_archive_secret()?;
         let barrier =
             self.consensus.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
         let (signing_key, identity, checkpoint) = {
@@ -248,7 +235,8 @@ impl Node {
     pub async fn write_round(&self, archive: &Arc<Archive>) -> Result<Option<String>, Rejection> {
         let _round_guard = self.maintenance.round_lock.lock().await;
         let is_provisional = self.is_history_provisional()?;
-        let mut round = self.begin_round().await?;
+        let mut round = self.build_round().await?;
+        self.require_adopted_archive()?;
         let (mut grants, mut annotations) = Default::default();
         // A recovery may ignore the grants and annotations of these volumes, so a later round archives them.
         if !is_provisional {
@@ -266,7 +254,9 @@ impl Node {
             self.require_leadership()?;
             archive.set_unsettled_realms(self.list_unsettled_realms());
             round.set_moved_realms(self.list_moved_realms());
+            // A station that only reads the archive must notice its rollback too.
             self.halt_after_rollback(archive, &mut round).await?;
+            self.require_archive_ownership(archive).await?;
             let update = archive.prepare_update(&mut round).await.map_err(convert_archive_error)?;
             let Some(update) = update else {
                 return Ok(round

@@ -30,6 +30,8 @@ pub struct StationConfig {
     pub max_machine_version: u32,
     /// A file outside the data directory, with which a recovery can prove that it has lost no commit.
     pub head_log_path: Option<PathBuf>,
+    /// Where the node runs. Without it the node only reads an archive.
+    pub site: Option<crate::NodeSite>,
 }
 
 impl Default for StationConfig {
@@ -44,6 +46,7 @@ impl Default for StationConfig {
             max_rules_version: RULES_VERSION,
             max_machine_version: StationState::LATEST_VERSION,
             head_log_path: None,
+            site: None,
         }
     }
 }

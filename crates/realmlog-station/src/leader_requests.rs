@@ -56,6 +56,7 @@ pub(crate) enum LeaderRequest {
     RecordLateTransfer(RealmId, realmlog_ledger::LateTransfer),
     ConfirmLateTransfer(RealmId, Hash),
     WriteAnnotationInReserve(Annotation),
+    TakeOverArchive,
 }
 
 pub(crate) fn register_leader_handler(node: &Arc<Node>) {
@@ -124,6 +125,7 @@ impl Node {
             LeaderRequest::WriteAnnotations(annotations) => {
                 encode(&self.commit_annotations(annotations).await?)
             }
+            LeaderRequest::TakeOverArchive => encode(&self.confirm_archive_ownership().await?),
             LeaderRequest::WriteAnnotationInReserve(annotation) => {
                 encode(&self.commit_annotation_in_reserve(annotation).await?)
             }

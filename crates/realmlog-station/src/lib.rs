@@ -13,7 +13,7 @@
 //! clients name its positions after a recovery.
 
 mod annotation_log;
-mod archive_lease;
+mod archive_ownership;
 mod archiving;
 mod budget;
 mod catch_up_check;
@@ -41,6 +41,7 @@ mod submission;
 mod workers;
 
 pub use annotation_log::{AnnotationLog, LogEnd};
+pub use archive_ownership::NodeSite;
 pub use config::StationConfig;
 pub use control::{AuthorityView, ControlReceipt, MAX_CONTROL_EVENTS, RevocationReport};
 pub use counters::StationCounters;

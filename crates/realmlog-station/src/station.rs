@@ -18,13 +18,13 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::budget::Budget;
-use crate::control::{check_annotation_limits, register_notice_handler, run_notice_sender};
+use crate::control::{register_notice_handler, run_notice_sender};
 use crate::counters::Counters;
 use crate::errors::{convert_check_error, convert_ledger_error};
 use crate::generations::{Generations, HeadLog, start_generations};
 use crate::keys::KeyRing;
 use crate::leader_requests::{LeaderRequest, register_leader_handler};
-use crate::machine::{Machine, RecordKey, SharedState, StationState};
+use crate::machine::{Machine, RecordKey, SharedState};
 use crate::maintenance::start_maintenance;
 use crate::node::Node;
 use crate::pipeline::{Inbox, register_intake, run_sequencer};
@@ -206,14 +206,7 @@ impl Station {
     /// Replicates values of up to 1 KiB. The first value of a key stays. On return this node has
     /// applied them.
     pub async fn write_annotations(&self, annotations: Vec<Annotation>) -> Result<(), Rejection> {
-        check_annotation_limits(&annotations)?;
-        let request = match self.node.has_machine_version(StationState::SUCCESSION_VERSION)? {
-            true => LeaderRequest::WriteAnnotations(annotations),
-            false => LeaderRequest::WriteUnloggedAnnotations(
-                annotations.into_iter().map(|it| (it.key, it.value)).collect(),
-            ),
-        };
-        self.node.call_leader_and_apply(request).await
+        self.node.write_annotations(annotations).await
     }
 
     /// Has the station of each partner organization store every revocation committed so far, and

@@ -49,6 +49,9 @@ pub struct StationStatus {
     /// What this node, as the leader, has given up of the archive in the current key epoch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped_archive_errors: Vec<String>,
+    /// Whether this node only reads the archive until `realmlog archive take-over`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_archive_take_over_awaited: bool,
 }
 
 /// The progress of a recovery.
@@ -140,6 +143,7 @@ impl Node {
         let awaiting =
             closed_realms.iter().filter(|it| it.state == ClosedRealmState::MissingCommits);
         let realms_awaiting_commits = awaiting.map(|closed| closed.realm).collect();
+        let is_archive_take_over_awaited = self.is_archive_take_over_awaited();
         let skipped_archive_errors = self.get_skipped_errors().list_errors();
         let state = self.read_state();
         StationStatus {
@@ -163,6 +167,7 @@ impl Node {
             closed_realms,
             realms_awaiting_commits,
             skipped_archive_errors,
+            is_archive_take_over_awaited,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! `realmlog archive`: checks the station's archive against its catalog.
+//! `realmlog archive`: checks the station's archive against its catalog, and takes it over.
 
 use std::time::Duration;
 
@@ -11,6 +11,8 @@ use crate::setup::ConfigArgument;
 
 /// A verification reads the whole archive.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
+/// The station first watches the lease.
+const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -27,19 +29,41 @@ pub enum Command {
         #[command(flatten)]
         config: ConfigArgument,
     },
+    /// Confirm that this restored or copied station is the real one, so that it writes and erases in the
+    /// archive. Never run it on a trial that shares the real station's archive
+    TakeOver {
+        #[command(flatten)]
+        config: ConfigArgument,
+    },
 }
 
 pub async fn run(command: Command, json: bool) -> Result<()> {
-    let Command::Verify { remove_unlisted, accept_empty_location, config } = command;
-    let request = VerificationRequest {
-        removes_unlisted: remove_unlisted,
-        accepts_empty_location: accept_empty_location,
-    };
+    match command {
+        Command::Verify { remove_unlisted, accept_empty_location, config } => {
+            let request = VerificationRequest {
+                removes_unlisted: remove_unlisted,
+                accepts_empty_location: accept_empty_location,
+            };
+            verify_archive(request, config, json).await
+        }
+        Command::TakeOver { config } => {
+            let operator = config.connect()?.with_timeout(TAKE_OVER_TIMEOUT);
+            operator.post::<()>("/operator/archive/take-over", &()).await?;
+            Output { json }.print(&serde_json::json!({}), "this station owns the archive")
+        }
+    }
+}
+
+async fn verify_archive(
+    request: VerificationRequest,
+    config: ConfigArgument,
+    json: bool,
+) -> Result<()> {
     let operator = config.connect()?.with_timeout(VERIFICATION_TIMEOUT);
     let report: ArchiveReport = operator.post("/operator/archive/verification", &request).await?;
     let is_intact = report.damaged_volume_count == 0;
     let unlisted_name =
-        if remove_unlisted && is_intact { "removed objects" } else { "unlisted objects" };
+        if request.removes_unlisted && is_intact { "removed objects" } else { "unlisted objects" };
     let fields = format_fields([
         ("volumes", report.volume_count.to_string()),
         ("verified events", report.event_count.to_string()),

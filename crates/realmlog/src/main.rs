@@ -82,7 +82,7 @@ enum Command {
     Doctor(setup::doctor::Arguments),
     /// Show a node's disk use by realm
     Disk(disk::Arguments),
-    /// Check the station's archive of old history
+    /// Check or take over the station's archive of old history
     #[command(subcommand)]
     Archive(archive::Command),
     /// Export a realm or prove an event, and verify either offline

@@ -1,7 +1,7 @@
 """A trial restore with the station's own `[archive]` table must change no volume while that station runs.
 
-The trial redacts a post and verifies the archive. With --control the station is stopped first, so that the restore is a
-real one, which must erase the body.
+The trial tries to take the archive over, redacts a post and verifies the archive. With --control the station is stopped first, and `archive take-over`
+makes the restore a real one, which must erase the body.
 """
 
 import shutil
@@ -52,6 +52,7 @@ def run_scenario():
     trial.run_command("station", "restore", "alpha.backup")
     trial.start_server()
     recover_station(trial, "alpha")
+    take_over = trial.run_command("archive", "take-over", check=IS_CONTROL)
     options = ["-c", "alpha", "--endpoint", trial.url]
     assert read_body_status(realm, event_id, "alpha", trial) == "available"
     retry_cli("message", "redact", realm, event_id, *options)
@@ -62,9 +63,9 @@ def run_scenario():
 
     is_unchanged, finding = read_volumes() == volumes, get_doctor_line(trial, "archive")
     post_status = run_cli("post", realm, "after the trial", "-c", "alpha", check=False).returncode
-    return is_unchanged and "still runs" in finding and post_status == 0, (
+    return is_unchanged and "still runs" in finding and take_over.returncode != 0 and post_status == 0, (
         f"the volumes are unchanged: {is_unchanged}; the body is erased: {is_erased}; the trial's doctor: {finding}; "
-        f"a post at the station exited with {post_status}"
+        f"take-over exited with {take_over.returncode}; a post at the station exited with {post_status}"
     )
 
 

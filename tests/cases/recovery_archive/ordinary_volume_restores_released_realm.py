@@ -57,6 +57,7 @@ def run_scenario():
     restore_backup(alpha, "newer.backup" if IS_CONTROL else "older.backup")
     # A member list would name beta.
     alpha.run_command("station", "recover", certify_key(alpha, "alpha"), "--skip-unreachable", "--reopen-all")
+    alpha.run_command("archive", "take-over")
     if not IS_CONTROL:
         wait_until(lambda: find_files_with("archive", MARKER), 60, "the archiving of the post")
     alpha.run_command("consortium", "update", "consortium.json")

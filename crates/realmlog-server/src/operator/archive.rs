@@ -1,9 +1,11 @@
 //! The state of the station's archive, and its verification.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
-use realmlog_archive::{ArchiveReport, Catalog};
-use realmlog_protocol::reject;
+use realmlog_archive::{Archive, ArchiveReport, Catalog};
+use realmlog_protocol::{Rejection, reject};
 use serde::{Deserialize, Serialize};
 
 use super::routes::{NodeState, RouteResult};
@@ -20,16 +22,24 @@ pub struct VerificationRequest {
     pub accepts_empty_location: bool,
 }
 
+fn get_archive(node: &Node) -> Result<&Arc<Archive>, Rejection> {
+    node.archive.as_ref().ok_or_else(|| reject!(InvalidRequest, "node.toml has no [archive] table"))
+}
+
+pub(super) async fn take_over_archive(State(node): NodeState) -> RouteResult<()> {
+    node.station.take_over_archive(get_archive(&node)?).await?;
+    tracing::warn!("an operator has confirmed that this station owns the archive");
+    Ok(Json(()))
+}
+
 pub(super) async fn verify_archive(
     State(node): NodeState,
     Json(request): Json<VerificationRequest>,
 ) -> RouteResult<ArchiveReport> {
-    let archive = node.archive.as_ref();
-    let archive =
-        archive.ok_or_else(|| reject!(InvalidRequest, "node.toml has no [archive] table"))?;
+    let archive = get_archive(&node)?;
     // A catalog that is behind would not list the newest volumes.
     node.station.read_authority().await?;
-    node.station.require_archive_lease(archive).await?;
+    let ownership = node.station.require_archive_ownership(archive).await;
     let key_epoch = node.station.read_control_state(|control| {
         control.get_identity().map(|identity| identity.certificate.key_epoch)
     });
@@ -39,6 +49,17 @@ pub(super) async fn verify_archive(
     let mut moved_realms = node.station.list_released_realms();
     moved_realms.extend(heads.iter().map(|head| (head.realm, head.number)));
     let convert_error = |error| reject!(StorageUnavailable, "{error}");
+    if let Err(rejection) = ownership {
+        if request.removes_unlisted || request.accepts_empty_location {
+            return Err(rejection.into());
+        }
+        let verify = archive.verify_volumes_read_only(key_epoch.unwrap_or_default(), moved_realms);
+        let mut report = verify.await.map_err(convert_error)?;
+        let has_pending_erasure = report.erased_object_count > 0;
+        report.errors.extend((!has_pending_erasure).then(|| rejection.message.clone()));
+        report.erasure_error = has_pending_erasure.then_some(rejection.message);
+        return Ok(Json(report));
+    }
     if request.accepts_empty_location {
         archive.accept_location().await.map_err(convert_error)?;
     }

@@ -38,6 +38,7 @@ pub(crate) fn build_router(node: &Arc<Node>, operator_token: &str) -> Router {
         .route("/feed", get(feed::open_feed).layer(axum::Extension(feed::FeedHub::attach(node))))
         .route("/audit/pages", post(audit::read_page))
         .route("/audit/proofs", post(audit::prove_event))
+        .route("/archive/take-over", post(super::archive::take_over_archive))
         .route("/archive/verification", post(super::archive::verify_archive))
         .route("/disk", get(disk::get_disk_usage))
         .route("/scrub", get(async |State(node): NodeState| Json(node.scrubber.get_status())))

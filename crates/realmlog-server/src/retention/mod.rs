@@ -87,7 +87,7 @@ impl RecordFollower {
                 let barrier = station.get_consensus().wait_for_read_barrier().await;
                 barrier.map_err(|error| reject!(AuthorityUnavailable, "{error}"))?;
             }
-            let recovery_epoch = station.read_recovery_epoch().inspect_err(|_| {
+            let recovery_epoch = station.read_adopted_recovery_epoch().inspect_err(|_| {
                 self.set_policy(self.node.ledgers.governed.get_retention_policy().suspend())
             })?;
             let end = station.read_log_end(RECORD_LOG)?;

@@ -55,7 +55,7 @@ pub(crate) struct Maintenance {
     /// Held for a whole round, before `archive_lock`. A round ends only when the last volume names
     /// its revocation count, so two rounds with different counts would write volumes without end.
     pub round_lock: Mutex<()>,
-    pub lease_observer: crate::archive_lease::LeaseObserver,
+    pub archive_ownership: crate::archive_ownership::ArchiveOwnership,
     pub round_failures: archive_access::RoundFailures,
     adoption: archive_adoption::AdoptionProgress,
     pub archive_gaps: archived_bodies::ArchiveGaps,
@@ -78,7 +78,7 @@ impl Default for Maintenance {
             archive: OnceLock::new(),
             archive_lock: Mutex::default(),
             round_lock: Mutex::default(),
-            lease_observer: Default::default(),
+            archive_ownership: Default::default(),
             round_failures: Default::default(),
             adoption: Default::default(),
             archive_gaps: Default::default(),

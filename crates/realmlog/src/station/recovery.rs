@@ -192,7 +192,11 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         0 => "\na revocation or redaction after the backup is in force only if a peer that has reported or the archive had it; check recent ones".to_owned(),
         count => format!("\n{count} revocations after the backup are not in force; repeat them now"),
     };
+    if status.is_archive_take_over_awaited {
+        text += "\nthe station archives and erases nothing in the archive yet; unless this is a trial, run `realmlog archive take-over`";
+    }
     let result = json!({
+        "is_archive_take_over_awaited": status.is_archive_take_over_awaited,
         "key_epoch": key_epoch,
         "unreported_organizations": recovery.unreported_organizations,
         "is_member_list_awaited": recovery.is_member_list_awaited,

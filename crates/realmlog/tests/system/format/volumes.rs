@@ -60,6 +60,7 @@ pub async fn check_volumes(path: &Path, source: Source) {
     node.start().unwrap();
     retry_until_ok(TIMEOUT, || node.get_status()).await.unwrap();
     replace_key(&cli, &federation, &node, "--root-key root.key", "recover").await;
+    run_on_node(&cli, &node, "archive take-over").await;
 
     let (realm, answers): (RealmId, Value) =
         read_json_file(&cli.directory().join(EXPECTED_FILE_NAME)).unwrap();
