@@ -15,7 +15,7 @@ could not join the successor.
 | Pairing circles | Equal digests of the creating bodies. The first copy by a member wins, and a loser leaves its duplicate | Names, which are not unique. A lock: idempotency keys are per actor, and `circle.create` is in no transaction |
 | The circle's secret | The same | A new one: the reservation of an absent key, and an erased record, have only a hashed key |
 | Who verifies | The reader's node, which has verified the old log | The client: a read of the old realm per record, in three SDKs |
-| Progress | In the log: members come last, and then the copier sets their own role | A local file: a second machine would restore deleted records. With members first, a writer can take a protected key |
+| Progress | In the log: [one mark](bugs/successor-copy-mixes-states.md) follows the records, and one the members | A local file: a second machine would restore deleted records. With members first, a writer can take a protected key |
 | A circle that changed after the named commit | Refused without `--allow-differences` | Copying each copier's latest state silently: two copiers would divide a transaction. The state at an earlier commit: a node keeps only the latest |
 | The old station's persons | Left out by default | Kept: the first transaction waits for their organization's announcement, so no protection could be copied |
 | Ending writes | One annotation per person, checked at admission. A marker makes that one lookup per admission for an organization without successors | Per organization: one person would lock out colleagues. In the API: relayed events bypass it. `realm_closed`: clients take it as permanent, but an earlier copy can still commit |

@@ -77,6 +77,13 @@ impl RealmSource<'_> {
             Ok((is_listed_in_scope(state, bundle), membership.get_join_number()))
         })?;
         let acceptance = AnnotationKey::RealmAcceptance(identity.person, realm);
+        // Even its creator uses the predecessor's name until the acceptance.
+        if !is_listed && let Some(predecessor) = self.find_continued_realm()? {
+            return Ok(match self.api.station.find_successor(identity.person, predecessor)? {
+                Some(successor) => successor != realm,
+                None => self.api.read_annotation::<bool>(acceptance)?.is_none(),
+            });
+        }
         let is_accepted = is_listed
             || member_since == 0
             || self.api.read_annotation::<bool>(acceptance)?.is_some()

@@ -7,16 +7,16 @@ use std::collections::BTreeMap;
 use std::ops::Bound::Included;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use realmlog_client::{
-    CircleDifferences, Continuation, ContinuedCircle, Head, KeyReservation, MemberDifference,
-    NamedHeadStatus, RealmView, combine_policies,
+    CircleDifferences, Continuation, ContinuedCircle, CopyStage, Head, KeyReservation,
+    MemberDifference, NamedHeadStatus, RealmView, combine_policies,
 };
 use realmlog_core::{RealmState, RecordMap, RecordTable, VerifiedBundle};
 use realmlog_ledger::StoredEntry;
 use realmlog_protocol::{
-    Action, CircleId, EventId, Hash, Identity, OrganizationId, Predecessor, RealmId, RecordKey,
-    Role, StoredPolicy, WritePolicy, reject, require,
+    Action, CircleId, ErrorCode, EventId, Hash, Identity, OrganizationId, Predecessor, RealmId,
+    RecordKey, Role, StoredPolicy, WritePolicy, reject, require,
 };
 
 use crate::error::{ApiError, Result};
@@ -36,7 +36,6 @@ struct Snapshot {
     predecessor: Option<Predecessor>,
     /// Parents first.
     visible_circles: Vec<CircleId>,
-    /// The circles that have a member.
     circles: HashMap<CircleId, CircleSnapshot>,
     protections: RecordTable<StoredPolicy>,
     reservations: RecordTable<StoredPolicy>,
@@ -45,6 +44,7 @@ struct Snapshot {
 #[derive(Default)]
 struct CircleSnapshot {
     parent: Option<CircleId>,
+    has_members: bool,
     /// Empty unless the caller's person is a member.
     members: BTreeMap<Identity, Role>,
     /// `None` unless the caller may read the circle.
@@ -62,8 +62,9 @@ impl Snapshot {
     fn take(state: &RealmState, bundle: &VerifiedBundle) -> Result<Self> {
         access::check_realm(state, bundle)?;
         let mut circles = HashMap::default();
-        for (id, circle) in state.list_circles().filter(|(_, circle)| !circle.members.is_empty()) {
-            let mut snapshot = CircleSnapshot { parent: circle.parent, ..Default::default() };
+        for (id, circle) in state.list_circles() {
+            let (parent, has_members) = (circle.parent, !circle.members.is_empty());
+            let mut snapshot = CircleSnapshot { parent, has_members, ..Default::default() };
             if circle.members.contains_key(&bundle.get_identity()) {
                 snapshot.members = circle.members.iter().map(|(id, it)| (*id, it.role)).collect();
                 snapshot.records =
@@ -83,7 +84,16 @@ impl Snapshot {
     }
 
     fn get_circle(&self, id: CircleId) -> Result<&CircleSnapshot> {
-        Ok(self.circles.get(&id).ok_or_else(|| reject!(Internal, "circle {id} has no member"))?)
+        Ok(self.circles.get(&id).ok_or_else(|| reject!(Internal, "circle {id} does not exist"))?)
+    }
+
+    fn list_reservations(
+        &self,
+        circle: CircleId,
+    ) -> impl Iterator<Item = (RecordKey, &WritePolicy)> {
+        let get_bound = |byte| Included((circle, RecordKey(Hash([byte; 32]))));
+        let reservations = self.reservations.range((get_bound(0), get_bound(255)));
+        reservations.map(|((_, key), stored)| (*key, &stored.policy))
     }
 
     fn combine_policies(&self, circle: CircleId, key: RecordKey) -> Option<WritePolicy> {
@@ -119,10 +129,14 @@ impl RealmSource<'_> {
         })
     }
 
-    /// Lists the circles whose state the commits after `number` through `head` change. Returns `None`
-    /// beyond [`MAX_SEARCHED_ENTRIES`].
-    fn list_changed_circles(&self, number: u64, head: &Head) -> Result<Option<HashSet<CircleId>>> {
-        let (mut circles, mut entry_count) = (HashSet::default(), 0);
+    /// Returns each circle's last change in the commits after `number` through `head`, or `None` beyond
+    /// [`MAX_SEARCHED_ENTRIES`].
+    fn find_last_changes(
+        &self,
+        number: u64,
+        head: &Head,
+    ) -> Result<Option<HashMap<CircleId, u64>>> {
+        let (mut circles, mut entry_count) = (HashMap::default(), 0);
         for number in number + 1..=head.commit_number {
             let commit = self.ledger.read_commit_without_bodies(&self.realm, number)?;
             let commit = commit.ok_or_else(|| ApiError::from_lost_realm(&self.realm))?;
@@ -135,8 +149,8 @@ impl RealmSource<'_> {
                     | Action::RealmClose
                     | Action::RealmUpgrade { .. }
                     | Action::RealmTransfer(_) => None,
-                    Action::CircleCreate => Some(CircleId(event.compute_id().0)),
-                    _ => Some(event.circle),
+                    Action::CircleCreate => Some((CircleId(event.compute_id().0), number)),
+                    _ => Some((event.circle, number)),
                 });
             }
             entry_count += commit.entries.len();
@@ -154,32 +168,39 @@ struct Comparison<'a> {
     successor: &'a Snapshot,
 }
 
-impl Comparison<'_> {
+impl<'a> Comparison<'a> {
     fn build_continuation(&self, realm: RealmId, named: Predecessor) -> Result<Continuation> {
         let Self { api, original, successor, .. } = *self;
         let (original_source, source) =
             (RealmSource::open(api, named.realm)?, RealmSource::open(api, realm)?);
         let named_head_status = original_source.check_named_head(named, &original.head)?;
-        let changed_circles = match named_head_status {
+        let last_changes = match named_head_status {
             NamedHeadStatus::Verified => {
-                original_source.list_changed_circles(named.commit_number, &original.head)?
+                original_source.find_last_changes(named.commit_number, &original.head)?
             }
             _ => None,
         };
         let mut candidates = HashMap::<_, BTreeMap<_, _>>::default();
+        let mut creators = HashMap::default();
         for (id, circle) in &successor.circles {
             let StoredEntry { position, entry, .. } = source.read_creation(*id)?;
             let key = (circle.parent, entry.event.body.map(|digest| digest.hash));
             let creator = api.get_author(&entry.event.evidence_id)?;
+            creators.insert(*id, creator.get_identity());
             candidates.entry(key).or_default().insert(position, (*id, creator));
         }
+        let stages = source.read_copy_stages(&creators, &successor.head)?;
+        // A copy that its members have left after its records stays the copy, so nothing restores them.
+        let is_live = |id: &CircleId| {
+            stages.contains_key(id) || successor.circles.get(id).is_some_and(|it| it.has_members)
+        };
         let root = source.read_creation(realm.get_root_circle())?;
         let owner = api.get_author(&root.entry.event.evidence_id)?;
 
         let (mut copies, mut circles) = (HashMap::default(), Vec::new());
         let mut reservation_limit = MAX_LISTED_RESERVATIONS;
         for &id in &original.visible_circles {
-            let CircleSnapshot { parent, members, records } = original.get_circle(id)?;
+            let CircleSnapshot { parent, members, records, .. } = original.get_circle(id)?;
             let body_hash = original_source.read_body_hash(id)?;
             let parent_copy = parent.map(|parent| copies.get(&parent).copied());
             let siblings = match parent_copy {
@@ -188,6 +209,7 @@ impl Comparison<'_> {
             };
             // The copy is the first one that a member has created.
             let copy = (siblings.into_iter().flat_map(BTreeMap::values))
+                .filter(|it| is_live(&it.0))
                 .find(|it| parent.is_none() || members.contains_key(&it.1.get_identity()));
             copies.extend(copy.map(|(copy, _)| (id, *copy)));
             if records.is_none() {
@@ -195,15 +217,19 @@ impl Comparison<'_> {
             }
             let mut circle = ContinuedCircle {
                 original: id,
-                is_changed: changed_circles.as_ref().is_none_or(|changed| changed.contains(&id)),
+                is_changed: last_changes.as_ref().is_none_or(|changes| changes.contains_key(&id)),
+                unchanged_since: last_changes.as_ref().map_or(original.head.commit_number, |it| {
+                    it.get(&id).copied().unwrap_or(named.commit_number)
+                }),
+                stage: copy.and_then(|(copy, _)| stages.get(copy)).copied().unwrap_or_default(),
                 copy: copy.map(|(copy, _)| *copy),
                 copier: copy.map(|(_, creator)| creator.clone()),
                 salt: original_source.read_creation(id)?.body.get_present().map(|body| body.salt),
                 differences: None,
-                missing_reservations: Vec::new(),
+                reservation_changes: Vec::new(),
             };
             self.compare_circle(&mut circle, reservation_limit)?;
-            reservation_limit -= circle.missing_reservations.len();
+            reservation_limit -= circle.reservation_changes.len();
             circles.push(circle);
         }
         let root_members = &original.get_circle(named.realm.get_root_circle())?.members;
@@ -219,7 +245,7 @@ impl Comparison<'_> {
         })
     }
 
-    /// Sets the `differences` and `missing_reservations` of `circle`, if the caller may read its copy.
+    /// Sets the `differences` and `reservation_changes` of `circle`, if the caller may read its copy.
     fn compare_circle(&self, circle: &mut ContinuedCircle, reservation_limit: usize) -> Result<()> {
         let Some(copy_id) = circle.copy else { return Ok(()) };
         let original_id = circle.original;
@@ -244,22 +270,28 @@ impl Comparison<'_> {
             differences.changed_record_count += usize::from(copied_body != Some(record.body));
             differences.changed_policy_count += usize::from(has_other_policy(*key));
         }
-        let get_bound = |byte| Included((original_id, RecordKey(Hash([byte; 32]))));
-        for (&(_, key), stored) in self.original.reservations.range((get_bound(0), get_bound(255)))
-        {
-            if records.get(&key).is_some()
-                || (self.successor.reservations.get(&(copy_id, key)))
-                    .is_some_and(|copied| copied.policy == stored.policy)
-            {
-                continue;
-            }
-            differences.changed_policy_count += 1;
+        let find_policy = |snapshot: &'a Snapshot, circle, key| {
+            snapshot.reservations.get(&(circle, key)).map(|stored| &stored.policy)
+        };
+        // The reservation of a record that is yet to be copied comes with its put.
+        let missing = self.original.list_reservations(original_id).filter(|(key, policy)| {
+            records.get(key).is_none() && find_policy(self.successor, copy_id, *key) != Some(policy)
+        });
+        let surplus = self.successor.list_reservations(copy_id).filter(|(key, _)| {
+            copied_records.get(key).is_none()
+                && (records.get(key).is_some()
+                    || find_policy(self.original, original_id, *key).is_none())
+        });
+        let changes = missing.map(|(key, policy)| (key, Some(policy)));
+        for (key, policy) in changes.chain(surplus.map(|(key, _)| (key, None))) {
+            differences.changed_policy_count += usize::from(records.get(&key).is_none());
             if copy.members.len() == 1
+                && circle.stage == CopyStage::Records
                 && copied_records.get(&key).is_none()
-                && circle.missing_reservations.len() < reservation_limit
+                && circle.reservation_changes.len() < reservation_limit
             {
-                let policy = stored.policy.clone();
-                circle.missing_reservations.push(KeyReservation { hashed_key: key, policy });
+                let change = KeyReservation { hashed_key: key, policy: policy.cloned() };
+                circle.reservation_changes.push(change);
             }
         }
         circle.differences = Some(differences);
@@ -318,7 +350,9 @@ impl Reader {
             let read_body_hash = |realm: RealmId| {
                 RealmSource::open(&state, realm)?.read_body_hash(realm.get_root_circle())
             };
-            if read_body_hash(realm)? != read_body_hash(named.realm)? {
+            if read_body_hash(realm)? != read_body_hash(named.realm)?
+                || RealmSource::open(&state, realm)?.find_continued_realm()?.is_none()
+            {
                 return Ok(None);
             }
             let (original, successor) = (&original, &successor);
@@ -339,7 +373,8 @@ impl Reader {
             return Ok(());
         };
         let (realm, person) = (view.id, self.bundle.get_identity().person);
-        if api.station.find_successor(person, predecessor)? == Some(realm) {
+        let mut accepted_successor = api.station.find_successor(person, predecessor)?;
+        if accepted_successor == Some(realm) {
             return Ok(());
         }
         let Some(continuation) = self.read_continuation(api, realm, None).await? else {
@@ -352,6 +387,7 @@ impl Reader {
             continuation.owner.get_identity(),
             continuation.predecessor_head.commit_number
         );
+        continuation.check_token_offset(realm)?;
         if continuation.has_differences() && !allow_differences {
             return Err(reject!(
                 Forbidden,
@@ -361,6 +397,25 @@ impl Reader {
             )
             .into());
         }
-        Ok(api.station.store_successor(person, predecessor, realm).await?)
+        if let Some(accepted) = accepted_successor
+            && !self.has_ended(api, accepted).await?
+        {
+            accepted_successor = None;
+        }
+        Ok(api.station.store_successor(person, predecessor, realm, accepted_successor).await?)
+    }
+
+    /// Returns whether `realm` is closed, or the reader's person is no longer its member.
+    async fn has_ended(&self, api: &Arc<ApiState>, realm: RealmId) -> Result<bool> {
+        let is_closed = |source: &RealmSource<'_>| {
+            source.read_state(|state| {
+                access::check_realm(state, &self.bundle)?;
+                Ok(state.is_closed())
+            })
+        };
+        match self.read_stored_realm(api, realm, None, is_closed).await {
+            Err(error) if error.0.code == ErrorCode::NotRealmMember => Ok(true),
+            result => result,
+        }
     }
 }

@@ -5,13 +5,13 @@ use std::io;
 use std::time::Duration;
 
 use http::HeaderValue;
-use realmlog_protocol::{ErrorCode, reject};
+use realmlog_protocol::{ErrorCode, Scope, reject};
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use crate::transport::{Backoff, Message, MessageDecoder, OpenStream, Request, read_chunk};
-use crate::{Client, ClientError, HEARTBEAT_INTERVAL, Result};
+use crate::{Client, ClientError, Credential, HEARTBEAT_INTERVAL, Result};
 
 /// A stream counts as broken after this time without data.
 const IDLE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
@@ -24,6 +24,8 @@ pub(crate) struct ResumingStream {
     stream: Option<MessageReader>,
     /// The token with which the stream was last opened.
     authorization: Option<HeaderValue>,
+    /// The credential of `authorization`, or a later one with the same scopes.
+    credential: Option<Credential>,
     /// When the first message since the last failure arrived.
     first_message_time: Option<Instant>,
     /// Runs from the first failure since a stream was served.
@@ -47,12 +49,28 @@ impl ResumingStream {
         client: &Client,
         create_request: impl FnOnce() -> Result<Request>,
     ) -> Result<Message> {
+        if self.stream.as_ref().is_some_and(|reader| reader.messages.is_empty())
+            && self.observe_scope_change(client)
+        {
+            self.stream = None;
+        }
         let result = self.decode_message(client, create_request).await;
         match result {
             Ok(_) => _ = self.first_message_time.get_or_insert_with(Instant::now),
             Err(_) => self.stream = None,
         }
         result
+    }
+
+    /// An open stream keeps the scope of its token for as long as that grant is live.
+    fn observe_scope_change(&mut self, client: &Client) -> bool {
+        let credential = client.credential();
+        let is_changed = self.credential.as_ref().is_some_and(|used| {
+            used.evidence_id() != credential.evidence_id()
+                && !list_scopes(used).eq(list_scopes(&credential))
+        });
+        self.credential = Some(credential);
+        is_changed
     }
 
     /// Gives the next failure a whole retry timeout.
@@ -88,6 +106,7 @@ impl ResumingStream {
             Some(open) => open,
             closed => {
                 if self.opening.is_empty() {
+                    self.credential = Some(client.credential());
                     self.authorization = Some(client.get_authorization());
                     let request =
                         Request { authorization: self.authorization.clone(), ..create_request()? };
@@ -135,6 +154,10 @@ impl MessageReader {
         self.decoder.push_chunk(&chunk.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
+}
+
+fn list_scopes(credential: &Credential) -> impl Iterator<Item = &Scope> {
+    credential.bundle().list_grants().map(|grant| &grant.scope)
 }
 
 /// Returns whether `message` is an event whose `transaction` has `has_more`. A node renders that field

@@ -84,7 +84,7 @@ impl Generation {
         require!(
             token >= first_commit + offset,
             InvalidCursor,
-            "commit {token} is of a lost history: the station was restored to commit {}; read the realm again",
+            "commit {token} is of a lost history or of the realm's predecessor: only tokens through commit {} are still valid; read the realm again",
             first_commit.saturating_sub(1)
         );
         Ok(token - offset)

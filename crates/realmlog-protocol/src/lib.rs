@@ -7,6 +7,7 @@ mod action;
 mod admission;
 mod body;
 mod commit;
+pub mod continuation;
 mod control;
 mod encoding;
 mod error;

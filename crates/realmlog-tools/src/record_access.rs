@@ -183,7 +183,7 @@ impl RecordAccess<'_> {
     async fn resolve_unread_version(&self, key: &str) -> Result<ExpectedVersion> {
         let heads = self.find_listing_heads(key)?;
         if heads.is_empty() {
-            return Ok(ExpectedVersion::Any);
+            return self.resolve_original_read(key).await;
         }
         self.client.get_station_head(self.realm).await?;
         let Some(view) = self.client.get_record(self.realm, self.circle, key).await? else {
@@ -201,6 +201,42 @@ impl RecordAccess<'_> {
             );
         }
         Ok(ExpectedVersion::Exact(view.version))
+    }
+
+    /// Like [`Self::resolve_unread_version`] without a listing. A successor realm takes the name of its
+    /// predecessor, so the caller may have read the record there.
+    async fn resolve_original_read(&self, key: &str) -> Result<ExpectedVersion> {
+        let mut expected = ExpectedVersion::Any;
+        for circle in self.client.list_original_circles(self.realm, self.circle).await? {
+            let original = Self { circle, ..*self };
+            if !matches!(original.find_read_state(key)?, ReadState::Unread) {
+                return Err(report_original_read(key));
+            }
+            if !original.find_listing_heads(key)?.is_empty() {
+                expected = ExpectedVersion::Absent;
+            }
+        }
+        Ok(expected)
+    }
+
+    /// Fails, once, if a worker has last seen another value of the record in a predecessor realm.
+    async fn check_original_value(&self, key: &str, view: &RecordView) -> Result<()> {
+        if !self.seen_versions.is_worker()
+            || !matches!(self.find_read_state(key), Ok(ReadState::Unread))
+        {
+            return Ok(());
+        }
+        let circles = self.client.list_original_circles(self.realm, self.circle).await?;
+        let find_seen = |circle| match (Self { circle, ..*self }).find_read_state(key) {
+            Ok(ReadState::Seen(seen)) => Some(seen),
+            _ => None,
+        };
+        let fingerprint = circles.into_iter().find_map(find_seen).and_then(|seen| seen.fingerprint);
+        if fingerprint.is_some_and(|seen| seen != compute_fingerprint(&view.value)) {
+            self.store_outcome(key, Observation::ClaimConflict { fingerprint: None });
+            return Err(report_original_read(key));
+        }
+        Ok(())
     }
 
     /// A caller without a worker name may have listed under any name or none.
@@ -362,6 +398,7 @@ impl RecordAccess<'_> {
             "record {key:?} is held until {hold_end}; if that is your claim, extend it instead"
         );
         if options.expected.is_none() && !options.is_extension {
+            self.check_original_value(key, view).await?;
             self.check_claim_listings(key, version).await?;
         }
         let is_own_claim =
@@ -550,6 +587,12 @@ pub fn require_value(key: &str, view: Option<RecordView>) -> Result<(RecordView,
         _ => reject!(NotFound, "the value of version {} of record {key:?} is gone", view.version),
     })?;
     Ok((view, value))
+}
+
+fn report_original_read(key: &str) -> anyhow::Error {
+    let message =
+        "was last seen in the realm that this one continues; read it again before you write";
+    reject!(VersionConflict, "record {key:?} {message}").into()
 }
 
 fn describe_read(record: Option<(u64, &Option<Content>)>) -> Observation {

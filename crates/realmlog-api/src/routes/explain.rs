@@ -56,9 +56,13 @@ async fn explain_action(
         verdict.as_ref() == error.as_ref().map(|error| &error.0)
     };
     let commit_number = judged_commit.into_inner().filter(is_verdict).map(|(number, _)| number);
-    let stop_reason = state.node.check_realm(&request.realm).err().map(ApiError);
-    let stop_reason = stop_reason.filter(|_| commit_number.is_some() && request.action.is_some());
-    match (commit_number, stop_reason.or(error)) {
+    let check_admission = |action| {
+        state.station.check_successor(bundle.get_identity().person, request.realm, action)?;
+        state.node.check_realm(&request.realm)
+    };
+    let action = request.action.as_ref().filter(|_| commit_number.is_some());
+    let refusal = action.and_then(|action| check_admission(action).err()).map(ApiError);
+    match (commit_number, refusal.or(error)) {
         (_, Some(error))
             if error.0.code.is_retryable() || error.0.code == ErrorCode::InvalidCursor =>
         {
@@ -197,7 +201,9 @@ fn get_remedy(code: ErrorCode) -> &'static str {
         LimitExceeded => {
             "Shorten the hold, remove items, let idempotency keys expire, or use another circle or realm."
         }
-        Forbidden => "Ask your organization's operator to change the mirror policy or quota.",
+        Forbidden => {
+            "Write to the successor that the message names, or ask your organization's operator to change the mirror policy or quota."
+        }
         UpgradeRequired => "Ask your organization's operator to upgrade the nodes.",
         Quarantined => {
             "Wait until the station resumes the realm, or continue in a successor realm."

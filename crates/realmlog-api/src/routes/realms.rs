@@ -441,8 +441,16 @@ fn build_circle_list(
             let readable = state.check_read(bundle, &id).is_ok();
             let may_hold_secret = access::may_hold_secret(state, bundle, &id);
             let max_hold_ms = may_hold_secret.then(|| state.get_max_hold(id));
-            let view =
-                CircleView { id, parent, name: None, role, readable, secret: None, max_hold_ms };
+            let view = CircleView {
+                id,
+                parent,
+                name: None,
+                role,
+                readable,
+                secret: None,
+                max_hold_ms,
+                original_ids: Vec::new(),
+            };
             Some((view, may_hold_secret))
         };
         let circles = access::list_visible_circles(state, bundle).into_iter().filter_map(describe);
@@ -458,6 +466,8 @@ fn build_circle_list(
         }
         circles.push(view);
     }
+    // A predecessor that cannot be read fails no read of this realm.
+    let _ = source.add_original_ids(bundle.get_identity(), &mut circles);
     Ok((CircleList { head, circles }, lacks_descriptor))
 }
 

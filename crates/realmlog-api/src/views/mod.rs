@@ -4,6 +4,7 @@
 mod authors;
 mod bodies;
 mod labels;
+mod lineage;
 mod names;
 mod origins;
 mod realm_names;

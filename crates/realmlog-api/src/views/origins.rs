@@ -9,17 +9,17 @@ use std::sync::Arc;
 use realmlog_client::{OriginStatus, RecordOrigin, RecordView};
 use realmlog_core::VerifiedBundle;
 use realmlog_ledger::StoredEntry;
+use realmlog_protocol::continuation::MAX_OMITTED_COMMITS;
 use realmlog_protocol::{
     Action, CircleDescriptor, CircleId, Cursor, Event, ExpectedVersion, Identity,
 };
 
+use super::lineage::MAX_COPY_DEPTH;
 use crate::error::Result;
 use crate::reader::RealmSource;
 
 /// No realm has more commits. One random nonce in 65,536 is below it.
 const MAX_CITED_COMMIT: u64 = 1 << 36;
-/// The origin of a record that was copied more often stays `unverified`.
-const MAX_COPY_DEPTH: usize = 8;
 
 /// The put of one realm with which `view`, or a copy that it cites, cites an earlier put.
 struct CitingPut<'a> {
@@ -42,9 +42,7 @@ impl RealmSource<'_> {
         let predecessor =
             self.read_state(|state| Ok(state.get_settings().and_then(|it| it.predecessor)))?;
         let cited_realm = predecessor.filter(|named| {
-            position.commit_number <= named.commit_number
-                || (self.api.ledgers.get_head(&named.realm))
-                    .is_some_and(|head| position.commit_number <= head.number)
+            position.commit_number <= named.commit_number.saturating_add(MAX_OMITTED_COMMITS)
         });
         Ok(cited_realm.map(|named| RecordOrigin {
             status: OriginStatus::Unverified,

@@ -1,8 +1,8 @@
 //! Creates and finds the successor of a realm, and moves grants to it.
 
 use realmlog_protocol::{
-    CircleDescriptor, CircleScope, ErrorCode, EventId, GrantKind, OrganizationId, Predecessor,
-    RealmId, Role, Scope, Selection, encode, reject,
+    CircleDescriptor, CircleId, CircleScope, ErrorCode, EventId, GrantKind, OrganizationId,
+    Predecessor, RealmId, Role, Scope, Selection, encode, reject,
 };
 
 use crate::{Citation, Client, ClientError, Continuation, Head, ReadQuery, Result};
@@ -25,6 +25,20 @@ impl Client {
             Err(error) if error.code() == ErrorCode::InvalidRequest => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    /// Lists the circles that `circle` continues, latest first. For a realm that cannot be a successor,
+    /// it requests only the head that a write needs anyway.
+    pub async fn list_original_circles(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+    ) -> Result<Vec<CircleId>> {
+        if self.get_recent_position(realm).await?.generation.first_commit != 1 {
+            return Ok(Vec::new());
+        }
+        let mut views = self.list_circles(realm).await?.circles.into_iter();
+        Ok(views.find(|view| view.id == circle).map(|view| view.original_ids).unwrap_or_default())
     }
 
     /// Lists this person's open realms that an owner of `realm` has created as its successor.

@@ -107,7 +107,7 @@ impl Client {
     }
 
     /// Signs with `credential` from now on, and stops following a file. Subscriptions switch to it
-    /// when the old grant ends.
+    /// when the old grant ends, or soon if its scope differs.
     pub fn set_credential(&self, credential: Credential) {
         let mut signer = self.signer.lock();
         signer.file = None;

@@ -2,8 +2,8 @@
 
 use realmlog_protocol::limits::MAX_POLICY_WRITERS;
 use realmlog_protocol::{
-    CircleId, Cursor, EventId, PolicyWriter, Predecessor, RealmId, RecordKey, Role, Selection,
-    StoredPolicy, Timestamp, WritePolicy,
+    CircleId, Cursor, EventId, PolicyWriter, Predecessor, RealmId, RecordKey, Rejection, Role,
+    Selection, StoredPolicy, Timestamp, WritePolicy, require,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -65,6 +65,16 @@ pub struct Continuation {
 }
 
 impl Continuation {
+    /// Fails if the station of `successor` has given it the same tokens as its predecessor.
+    pub fn check_token_offset(&self, successor: RealmId) -> Result<(), Rejection> {
+        require!(
+            !self.head.generation.is_original(),
+            UpgradeRequired,
+            "realm {successor} would take its predecessor's cursors and versions for its own; upgrade all nodes of its station, close it, and repeat `realmlog realm continue`"
+        );
+        Ok(())
+    }
+
     /// Returns whether an acceptance needs `allow_differences`.
     pub fn has_differences(&self) -> bool {
         let mut differences = self.circles.iter().filter_map(|circle| circle.differences.as_ref());
@@ -96,6 +106,10 @@ pub struct ContinuedCircle {
     pub salt: Option<[u8; 16]>,
     /// Whether its members or records may differ from those at the named commit.
     pub is_changed: bool,
+    /// No commit after this one, through `predecessor_head`, has changed its members or records.
+    pub unchanged_since: u64,
+    /// What the copier does next.
+    pub stage: CopyStage,
     /// The successor's circle, once it exists.
     #[schema(value_type = Option<String>)]
     pub copy: Option<CircleId>,
@@ -103,9 +117,23 @@ pub struct ContinuedCircle {
     pub copier: Option<Author>,
     /// Null unless the caller may read `copy`.
     pub differences: Option<CircleDifferences>,
-    /// Reservations of absent records that `copy` lacks, while the caller is its only member. A
-    /// response has at most 4,096.
-    pub missing_reservations: Vec<KeyReservation>,
+    /// The reservations of keys without a record that `copy` must set or remove, while the caller is
+    /// its only member. A response has at most 4,096.
+    pub reservation_changes: Vec<KeyReservation>,
+}
+
+/// How far a copy is, by the marks of its creator in the successor's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyStage {
+    /// It may lack records and policies, or have outdated ones.
+    #[default]
+    Records,
+    /// It has the records and policies of one commit, and may lack members.
+    Members,
+    /// Nothing is copied to it any more.
+    Complete,
 }
 
 /// The reservation of one key.
@@ -113,8 +141,9 @@ pub struct ContinuedCircle {
 pub struct KeyReservation {
     #[schema(value_type = String)]
     pub hashed_key: RecordKey,
-    #[schema(value_type = Object)]
-    pub policy: WritePolicy,
+    /// Null removes the reservation.
+    #[schema(value_type = Option<Object>)]
+    pub policy: Option<WritePolicy>,
 }
 
 /// How a copy differs from its original, by the copier's fault or by later writes to either.

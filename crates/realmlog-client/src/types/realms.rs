@@ -178,6 +178,11 @@ pub struct CircleView {
     /// How many milliseconds a hold may last. Null where `secret` is, and from a node of 0.3.0.
     #[serde(default)]
     pub max_hold_ms: Option<u64>,
+    /// In a successor realm, the circles that this one continues. A read of their records counts as an
+    /// outdated read of its own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub original_ids: Vec<CircleId>,
 }
 
 /// The circles in the caller's scope and their ancestors, parents first.

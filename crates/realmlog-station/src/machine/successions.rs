@@ -164,7 +164,13 @@ impl Machine {
                 let mut entries = entries.iter();
                 let genesis =
                     entries.find(|it| matches!(it.get_event().action, Action::RealmCreate(_)));
-                genesis.and_then(|genesis| self.create_genesis_generation(&state, realm, genesis))
+                let is_continuation = genesis
+                    .is_some_and(|it| it.get_event().begins_continuation())
+                    && state
+                        .has_machine_version(&self.ledger, StationState::RELEASE_0_4_VERSION)?;
+                // The predecessor's name passes to this realm, so its tokens must be invalid here.
+                (genesis.and_then(|genesis| self.create_genesis_generation(&state, realm, genesis)))
+                    .or(is_continuation.then(|| Generation::default().create_successor(1, realm.0)))
             } else if state.scheduled_realms.contains(realm) {
                 read_scheduled_generation(&self.ledger, realm)
             } else {

@@ -39,7 +39,7 @@ impl AgentTools {
             after.map_or(Some((0, None)), parse_token).ok_or_else(reject_token)?;
         let (mut list, mut next) = (self.budget.start_list(), None);
         'realms: for realm in &realms[first_realm..] {
-            let views = match self.client.list_circles(realm.id).await {
+            let mut views = match self.client.list_circles(realm.id).await {
                 Err(error) if realm.stop_reason.is_some() && !error.is_retryable() => {
                     let item = json!({ "circle": realm.id, "readable": false, "error": error.to_rejection() });
                     if list.items.len() == limit || !list.push_item(&item, None) {
@@ -52,6 +52,10 @@ impl AgentTools {
                 Err(error) if error.code() == ErrorCode::NotRealmMember => Vec::new(),
                 result => result?.circles,
             };
+            // The name of a continued realm has passed to its successor.
+            if let Some(root) = views.first_mut().filter(|_| realm.successor.is_some()) {
+                root.name = Some(realm.id.to_string());
+            }
             let paths = list_paths(&views);
             let first_index = match first_circle.take().filter(|_| !paths.is_empty()) {
                 Some(id) => {

@@ -8,12 +8,13 @@ use anyhow::{Context, Result};
 use clap::Args;
 use realmlog_client::files::save_bundle;
 use realmlog_client::{
-    AcceptanceQuery, Client, Continuation, CopyObstacle, CopyOptions, Credential, EventQuery,
-    EventView, GrantQuery, NamedHeadStatus, RealmView, is_id_prefix, select_by_name, verify_grant,
+    AcceptanceQuery, Client, Continuation, CopyObstacle, CopyOptions, CopyStage, Credential,
+    EventQuery, EventView, GrantQuery, NamedHeadStatus, RealmView, is_id_prefix, select_by_name,
+    verify_grant,
 };
 use realmlog_protocol::{
-    CircleId, Cursor, ErrorCode, GrantKind, RealmId, Role, Selection, SigningKey, limits, reject,
-    require,
+    CircleId, Cursor, ErrorCode, GrantKind, Predecessor, RealmId, Role, Selection, SigningKey,
+    limits, reject, require,
 };
 use serde_json::json;
 
@@ -84,12 +85,15 @@ pub async fn continue_realm(
     })?;
     let predecessor = continuation.predecessor.realm;
     if !is_id_prefix(&arguments.realm, successor)
-        && client.get_realm(predecessor).await?.successor.is_none()
+        && client.get_realm(predecessor).await?.successor != Some(successor)
     {
-        // Another owner can have created one meanwhile, and an acceptance is final.
+        // Another owner can have created one meanwhile.
         select_successor(predecessor, &client.list_successors(predecessor).await?)?;
     }
-    client.submit_acceptance(successor, AcceptanceQuery { allow_differences: true }).await?;
+    // `copy_circles` has checked a complete copy, which lacks erased values and the old station's persons.
+    let circles = client.get_continuation(successor).await?.circles;
+    let is_complete = circles.first().is_some_and(|root| root.stage == CopyStage::Complete);
+    accept_realm(client, successor, allow_differences || is_complete, session).await?;
     let review = Review::read(client, successor).await?;
     let mut text = format!(
         "{}\ncopied {} circles and {} records",
@@ -116,24 +120,37 @@ async fn find_realms(
     arguments: &ContinueArguments,
 ) -> Result<(RealmView, Option<RealmId>)> {
     let reference = &arguments.realm;
-    let mut views = client.find_realms(reference).await?;
-    // Until its creator has accepted a successor, the name matches both realms.
-    let ids = Vec::from_iter(views.iter().map(|view| view.id));
-    views.retain(|view| view.settings.predecessor.is_none_or(|it| !ids.contains(&it.realm)));
+    let views = client.find_realms(reference).await?;
     let view = select_by_name("realm", reference, views, |it| (it.id, it.name.as_deref()))?;
-    if view.successor.is_some() {
-        return Ok((view.clone(), view.successor));
+    if let Some(successor) = view.successor
+        && !is_replaceable(client, successor).await?
+    {
+        return Ok((view, Some(successor)));
     }
     let successor = select_successor(view.id, &client.list_successors(view.id).await?)?;
     if successor.is_none()
-        && let Some(named) = view.settings.predecessor
-        && !view.settings.closed
+        && let Some(Predecessor { realm, .. }) = view.settings.predecessor
         && !arguments.new_successor
         && client.find_continuation(view.id).await?.is_some()
     {
-        return Ok((client.get_realm(named.realm).await?, Some(view.id)));
+        // A closed successor has made way for its rival, if it has one.
+        let successor = match view.settings.closed {
+            true => select_successor(realm, &client.list_successors(realm).await?)?,
+            false => Some(view.id),
+        };
+        if successor.is_some() {
+            return Ok((client.get_realm(realm).await?, successor));
+        }
     }
     Ok((view, successor))
+}
+
+/// Returns whether the acceptance of another realm can replace that of `successor`.
+async fn is_replaceable(client: &Client, successor: RealmId) -> Result<bool> {
+    match client.get_realm(successor).await {
+        Err(error) if error.code() == ErrorCode::NotRealmMember => Ok(true),
+        result => Ok(result.map(|view| view.settings.closed && view.successor.is_none())?),
+    }
 }
 
 fn select_successor(realm: RealmId, successors: &[RealmId]) -> Result<Option<RealmId>> {
@@ -174,7 +191,9 @@ async fn create_successor(
 
 fn describe_obstacle(obstacle: CopyObstacle) -> &'static str {
     match obstacle {
-        CopyObstacle::OtherCopier => "another member has created the copy, and has not added you",
+        CopyObstacle::OtherCopier => {
+            "its copy is not complete yet, or you are no longer a member of it"
+        }
         CopyObstacle::MissingParent => "you are in no copy of its parent",
         CopyObstacle::LowerRole => "a member with a higher role copies it, or pass --ignore-roles",
         CopyObstacle::NotParentAdmin => "you need the admin role in the copy of its parent",

@@ -102,7 +102,7 @@ pub struct RevokeArguments {
     /// A subject's name, or a grant's id or id prefix. Any grant of an agent, even an expired one,
     /// stands for the agent
     grant: String,
-    /// End only this grant; an agent keeps its other grants and can be renewed
+    /// End only this grant's key; an agent keeps its other keys and can be renewed
     #[arg(long)]
     single_grant: bool,
     /// Also wait until the other organizations' stations have stored the revocation
@@ -141,7 +141,13 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         }
         Command::Move(arguments) => super::continuation::move_grants(arguments, session).await,
         Command::Revoke(arguments) => {
-            let (grant_ids, person) = resolve_grants(&arguments, session).await?;
+            let (mut grant_ids, person) = resolve_grants(&arguments, session).await?;
+            // The root key needs no credential, without which no grants can be listed.
+            if arguments.single_grant
+                && (arguments.root_key.is_none() || session.create_client().is_ok())
+            {
+                grant_ids = list_grants_of_key(grant_ids[0], session).await?;
+            }
             let create_action = match arguments.single_grant {
                 true => ControlAction::RevokeOnly,
                 false => ControlAction::Revoke,
@@ -341,6 +347,16 @@ async fn resolve_grants(
         ),
         result => Ok((vec![result?.id], None)),
     }
+}
+
+/// Returns `id` and the other live grants of its agent and key, which `grant move` issues.
+async fn list_grants_of_key(id: GrantId, session: &Session) -> Result<Vec<GrantId>> {
+    let query = GrantQuery { kind: Some(GrantKind::Agent), ..GrantQuery::default() };
+    let views = session.create_client()?.list_grants(query).await?;
+    let get_key = |view: &GrantView| (view.grant.get_actor(), view.grant.subject_key);
+    let key = views.iter().find(|view| view.id == id).map(get_key);
+    let others = views.iter().filter(|view| view.id != id && Some(get_key(view)) == key);
+    Ok([id].into_iter().chain(others.map(|view| view.id)).collect())
 }
 
 /// Commits `action` with `root_key`, or else with the session's credential. The outer error is local.

@@ -1,39 +1,36 @@
 //! Copies circles into a successor realm. All progress is in that realm's log, so a repeated call
 //! resumes.
 //!
-//! A copy is created, gets its records and policies while the copier is its only member, then gets
-//! its members, and ends with the copier's `member.set_role` of themselves. Nobody can therefore take
-//! a key before its protection, and a repeated call restores nothing that was deleted after the end.
+//! A copy is created, and gets its records and policies while the copier is its only member. Once the
+//! node confirms that no original has changed meanwhile, the copier sets a mark, adds the members and
+//! sets a second mark. Nobody can therefore take a key before its protection, the copies of one call
+//! are of one commit, and a repeated call restores nothing that was deleted after the first mark.
+
+mod records;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use realmlog_protocol::continuation::{MEMBERS_END_NONCE, RECORDS_END_NONCE};
 use realmlog_protocol::limits::{DEFAULT_MAX_HOLD_MILLISECONDS, MAX_TRANSACTION_OPERATIONS};
 use realmlog_protocol::{
-    Action, Actor, CircleDescriptor, CircleId, ErrorCode, ExpectedVersion, Generation, Identity,
-    Permission, RealmId, RecordBody, Role, TaskAttempt, encode, reject,
+    Action, CircleDescriptor, CircleId, ErrorCode, Identity, RealmId, Role, encode, reject,
 };
 use serde::Serialize;
 
+use self::records::estimate_event_bytes;
+use crate::transport::MAX_BATCH_BYTES;
 use crate::{
-    BodyStatus, CircleView, Citation, Client, ClientError, Continuation, ContinuedCircle, Draft,
-    EventQuery, RecordListQuery, RecordPage, RecordView, Result, collect_write_results,
-    combine_policies,
+    CircleView, Citation, Client, ClientError, Continuation, ContinuedCircle, CopyStage, Draft,
+    Result, collect_write_results,
 };
 
 const MAX_CONCURRENT_CIRCLES: usize = 8;
-/// With one more body of the maximum size, a batch still fits a transaction.
-const MAX_BATCH_BYTES: usize = 2 << 20;
-/// A reservation, a put, a protection and a claim.
-const MAX_DRAFTS_PER_RECORD: usize = 4;
-/// A batch of an interrupted call can commit after the next call has listed the copy.
+/// An original can change during a copy, and a batch of an interrupted call can commit after the next
+/// call has listed the copy.
 const MAX_COPY_ATTEMPTS: usize = 3;
-const BODY_POLL_INTERVAL: Duration = Duration::from_millis(1_500);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// The body of a protected record whose value is erased or lost. It keeps the key taken.
-const PLACEHOLDER_BODY: &[u8] = &[0];
 
 type Members = BTreeMap<Identity, Role>;
 
@@ -64,7 +61,7 @@ pub struct CopyReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CopyObstacle {
-    /// Another member has created the copy, and has not added this person.
+    /// The circle has a copy of which this person is no member, yet or any more.
     OtherCopier,
     /// This person is no member of a copy of the parent circle.
     MissingParent,
@@ -84,6 +81,8 @@ struct Copier<'a> {
     person: Identity,
     successor: RealmId,
     continuation: Continuation,
+    /// The predecessor's head before this attempt has read anything of it.
+    start_commit: u64,
     original_views: BTreeMap<CircleId, CircleView>,
     original_members: BTreeMap<CircleId, Members>,
 }
@@ -97,7 +96,21 @@ impl Client {
         options: CopyOptions,
     ) -> Result<CopyReport> {
         self.get_station_head(successor).await?;
+        let mut report = CopyReport::default();
+        for _ in 0..MAX_COPY_ATTEMPTS {
+            if self.create_copier(successor, options).await?.copy_circles(&mut report).await? {
+                return Ok(report);
+            }
+        }
+        Err(ClientError::Refused(reject!(
+            VersionConflict,
+            "the predecessor of realm {successor} has changed during each of {MAX_COPY_ATTEMPTS} copies; close it or pause its writers"
+        )))
+    }
+
+    async fn create_copier(&self, successor: RealmId, options: CopyOptions) -> Result<Copier<'_>> {
         let continuation = self.get_continuation(successor).await?;
+        continuation.check_token_offset(successor).map_err(ClientError::Refused)?;
         let realm = continuation.predecessor.realm;
         if !continuation.is_owner_valid {
             return Err(ClientError::Refused(reject!(
@@ -107,35 +120,37 @@ impl Client {
         }
         let original_views = self.index_circles(realm).await?;
         let circles = continuation.circles.iter().map(|circle| circle.original);
-        let original_members = self.index_members(realm, circles.collect()).await?;
-        let person = self.credential().identity();
-        let copier = Copier {
+        let mut original_members = self.index_members(realm, circles.collect()).await?;
+        self.remove_offboarded_persons(&mut original_members).await?;
+        Ok(Copier {
             client: self,
             options,
-            person,
+            person: self.credential().identity(),
             successor,
+            start_commit: continuation.predecessor_head.commit_number,
             continuation,
             original_views,
             original_members,
-        };
-        copier.copy_circles().await
+        })
     }
 
-    /// Unlike [`Self::list_records`], it also returns the records whose bodies are in transit.
-    async fn list_record_states(&self, realm: RealmId, circle: CircleId) -> Result<RecordPage> {
-        let path = format!("/v1/realms/{realm}/circles/{circle}/record-states");
-        let (mut records, mut after) = (Vec::new(), None);
-        loop {
-            let min_commit = self.get_min_commit(realm);
-            let query = RecordListQuery { after, min_commit, ..Default::default() };
-            let mut page: RecordPage = self.get_from_upgraded_node(&path, &query).await?;
-            self.observe_head(realm, &page.head);
-            records.append(&mut page.records);
-            after = page.next;
-            if after.is_none() {
-                return Ok(RecordPage { records, ..page });
-            }
+    /// An offboarding cannot end the memberships in a realm without a station. Only a person's own
+    /// organization knows of it.
+    async fn remove_offboarded_persons(
+        &self,
+        members: &mut BTreeMap<CircleId, Members>,
+    ) -> Result<()> {
+        let mut persons = BTreeSet::from_iter(members.values().flat_map(Members::keys).copied());
+        persons.retain(|it| it.organization == self.credential().organization_id());
+        let read_status = |identity: Identity| async move {
+            Result::Ok((identity, self.get_person_status(identity.person).await?.is_revoked))
+        };
+        let statuses = stream::iter(persons).map(read_status).buffered(MAX_CONCURRENT_CIRCLES);
+        let is_revoked: BTreeMap<_, _> = statuses.try_collect().await?;
+        for members in members.values_mut() {
+            members.retain(|member, _| is_revoked.get(member) != Some(&true));
         }
+        Ok(())
     }
 
     async fn index_circles(&self, realm: RealmId) -> Result<BTreeMap<CircleId, CircleView>> {
@@ -157,24 +172,20 @@ impl Client {
 }
 
 impl Copier<'_> {
-    async fn copy_circles(mut self) -> Result<CopyReport> {
+    /// Returns `false`, and completes no copy, if an original has changed meanwhile.
+    async fn copy_circles(mut self, report: &mut CopyReport) -> Result<bool> {
         let (client, successor) = (self.client, self.successor);
         let root = successor.get_root_circle();
-        let finished_copies = self.list_finished_copies().await?;
         let mut views = client.index_circles(successor).await?;
-        let is_unfinished = |views: &BTreeMap<_, CircleView>, copy: &CircleId| {
-            views.get(copy).is_some_and(|view| view.role == Role::Owner)
-                && !finished_copies.contains(copy)
-        };
-        let root_members = match self.continuation.owner.get_identity() == self.person {
-            true if is_unfinished(&views, &root) => self.select_root_members(),
+        let root_members = match self.list_incomplete_copies(&views).first() {
+            Some(circle) if circle.copy == Some(root) => self.select_root_members(),
             _ => client
                 .index_members(successor, [root].into())
                 .await?
                 .remove(&root)
                 .unwrap_or_default(),
         };
-        let obstacles = loop {
+        report.obstacles = loop {
             let (drafts, obstacles) = self.plan_creations(&views, &root_members);
             if drafts.is_empty() {
                 break obstacles;
@@ -183,41 +194,70 @@ impl Copier<'_> {
             self.continuation = client.get_continuation(successor).await?;
             views = client.index_circles(successor).await?;
         };
-        self.leave_duplicates(&views, &finished_copies).await?;
+        self.leave_duplicates(&views).await?;
 
-        let mut circles = self.continuation.circles.clone();
-        circles.retain(|circle| {
-            circle.copier.as_ref().is_some_and(|copier| copier.get_identity() == self.person)
-                && circle.copy.is_some_and(|copy| is_unfinished(&views, &copy))
-        });
+        let circles = self.list_incomplete_copies(&views);
         let copies =
             BTreeMap::from_iter(circles.iter().filter_map(|it| Some((it.original, it.copy?))));
         self.check_unchanged(&self.continuation, |original| copies.contains_key(original))?;
-        let parents = copies.values().filter_map(|copy| views[copy].parent);
-        let listed_circles = copies.values().copied().chain(parents).collect();
-        let members = client.index_members(successor, listed_circles).await?;
-        let mut private_copies = copies.clone();
-        private_copies.retain(|_, copy| members[copy].len() == 1);
-        let copied_record_count = stream::iter(private_copies.clone())
+        let unmarked_circles = circles.iter().filter(|circle| circle.stage == CopyStage::Records);
+        let private_copies =
+            BTreeMap::from_iter(unmarked_circles.filter_map(|it| Some((it.original, it.copy?))));
+        self.check_private(&private_copies).await?;
+        self.copy_max_holds(&private_copies, &views).await?;
+        // An outdated reservation would refuse a put, and a deleted record can leave a key to reserve.
+        self.copy_reservations(self.continuation.clone(), &private_copies).await?;
+        report.copied_record_count += stream::iter(private_copies.clone())
             .map(|(original, copy)| self.copy_records(original, copy))
             .buffer_unordered(MAX_CONCURRENT_CIRCLES)
             .try_fold(0, |sum, count| async move { Ok(sum + count) })
             .await?;
-        self.copy_policies(&private_copies, &views).await?;
+        let current = client.get_continuation(successor).await?;
+        let current = self.copy_reservations(current, &private_copies).await?;
+        let is_selected = |original: &CircleId| copies.contains_key(original);
+        self.check_unchanged(&current, is_selected)?;
+        if has_later_change(&current, self.start_commit, is_selected) {
+            return Ok(false);
+        }
+        self.check_private(&private_copies).await?;
+        let marks = private_copies.values();
+        let marks = marks.map(|it| create_mark(*it, self.person, Role::Owner, RECORDS_END_NONCE));
+        self.commit_drafts(marks.collect()).await?;
+
+        let parents = copies.values().filter_map(|copy| views[copy].parent);
+        let listed_circles = copies.values().copied().chain(parents).collect();
+        let members = client.index_members(successor, listed_circles).await?;
         self.copy_members(&circles, &views, members, root_members).await?;
-        Ok(CopyReport { copied_circle_count: circles.len(), copied_record_count, obstacles })
+        report.copied_circle_count = circles.len();
+        Ok(true)
     }
 
-    /// Lists the circles in which this person has set their own role.
-    async fn list_finished_copies(&self) -> Result<BTreeSet<CircleId>> {
-        let query = EventQuery { action: Some(Permission::MemberSetRole), ..EventQuery::default() };
-        let mut events =
-            self.client.collect_events(self.successor, &query, usize::MAX).await?.events;
-        events.retain(|event| {
-            event.author.get_identity() == self.person
-                && matches!(event.action, Action::MemberSetRole { member, .. } if member == self.person)
-        });
-        Ok(events.iter().map(|event| event.circle).collect())
+    /// Lists the circles whose copies this person has created and must still complete, parents first.
+    fn list_incomplete_copies(
+        &self,
+        views: &BTreeMap<CircleId, CircleView>,
+    ) -> Vec<ContinuedCircle> {
+        let is_incomplete = |circle: &&ContinuedCircle| {
+            let view = circle.copy.and_then(|copy| views.get(&copy));
+            circle.stage != CopyStage::Complete
+                && circle.copier.as_ref().is_some_and(|it| it.get_identity() == self.person)
+                && view.is_some_and(|view| view.role == Role::Owner)
+        };
+        self.continuation.circles.iter().filter(is_incomplete).cloned().collect()
+    }
+
+    /// Fails if one of `copies` has a second member, who could take keys and see a partial state.
+    async fn check_private(&self, copies: &BTreeMap<CircleId, CircleId>) -> Result<()> {
+        let circles = copies.values().copied().collect();
+        let members = self.client.index_members(self.successor, circles).await?;
+        let Some((copy, _)) = members.iter().find(|(_, members)| members.len() > 1) else {
+            return Ok(());
+        };
+        Err(ClientError::Refused(reject!(
+            InvalidRequest,
+            "circle {copy} of realm {} has got a member before all its records; run `realmlog member remove` for each other member, and repeat the command",
+            self.successor
+        )))
     }
 
     fn select_root_members(&self) -> Members {
@@ -296,17 +336,13 @@ impl Copier<'_> {
     }
 
     /// Leaves the empty circles that this person has created after another copy of the same original.
-    async fn leave_duplicates(
-        &self,
-        views: &BTreeMap<CircleId, CircleView>,
-        finished_copies: &BTreeSet<CircleId>,
-    ) -> Result<()> {
+    async fn leave_duplicates(&self, views: &BTreeMap<CircleId, CircleView>) -> Result<()> {
         let get_secret = |circle: &ContinuedCircle| {
             Some((self.original_views.get(&circle.original)?.secret?.0, circle.copy?))
         };
         let copies = BTreeSet::from_iter(self.continuation.circles.iter().filter_map(get_secret));
         let secrets = BTreeSet::from_iter(copies.iter().map(|(secret, _)| *secret));
-        for view in views.values().filter(|view| !finished_copies.contains(&view.id)) {
+        for view in views.values() {
             let Some(secret) = view.secret.map(|secret| secret.0) else { continue };
             if secrets.contains(&secret)
                 && !copies.contains(&(secret, view.id))
@@ -338,78 +374,7 @@ impl Copier<'_> {
         )))
     }
 
-    /// A value can be lost with the station, so it waits only briefly for one in transit.
-    async fn list_original_records(&self, original: CircleId) -> Result<RecordPage> {
-        let (realm, mut attempt_count) = (self.continuation.predecessor.realm, 0);
-        loop {
-            attempt_count += 1;
-            let page = self.client.list_record_states(realm, original).await?;
-            let records = page.records.iter();
-            let count = records.filter(|it| it.body_status == BodyStatus::Unavailable).count();
-            if count > 0 && attempt_count < MAX_COPY_ATTEMPTS {
-                tokio::time::sleep(BODY_POLL_INTERVAL).await;
-            } else if count == 0 || self.options.allow_differences {
-                return Ok(page);
-            } else {
-                return Err(ClientError::Refused(reject!(
-                    ReplicaBehind,
-                    "the node has not received {count} values of circle {original}; if no other member can supply them, `--allow-differences` copies the rest"
-                )));
-            }
-        }
-    }
-
-    /// Returns the number of records that it has written.
-    async fn copy_records(&self, original: CircleId, copy: CircleId) -> Result<usize> {
-        let Self { client, successor, continuation, .. } = self;
-        let mut page = self.list_original_records(original).await?;
-        // The pages of one listing can have different heads.
-        if client.get_min_commit(continuation.predecessor.realm)
-            > Some(continuation.predecessor_head.get_min_commit())
-        {
-            let current = client.get_continuation(*successor).await?;
-            self.check_unchanged(&current, |circle| *circle == original)?;
-        }
-        // A queue is in the order of its versions.
-        page.records.sort_unstable_by_key(|record| record.version);
-        let (actor, mut record_count) = (client.credential().grant().get_actor(), 0);
-        for attempt in 1.. {
-            let copies = client.list_record_states(*successor, copy).await?.records;
-            let copied_keys = BTreeSet::from_iter(copies.into_iter().map(|it| it.hashed_key));
-            let (mut batch, mut byte_count, mut batch_record_count) = (Vec::new(), 0, 0);
-            let mut records =
-                page.records.iter().filter(|it| !copied_keys.contains(&it.hashed_key)).peekable();
-            let mut result = Ok(());
-            while result.is_ok()
-                && let Some(record) = records.next()
-            {
-                let drafts = create_record_drafts(record, page.head.generation, copy, &actor)?;
-                batch_record_count += usize::from(!drafts.is_empty());
-                byte_count += record.body_digest.length as usize;
-                batch.extend(drafts);
-                if batch.len() + MAX_DRAFTS_PER_RECORD > MAX_TRANSACTION_OPERATIONS
-                    || byte_count >= MAX_BATCH_BYTES
-                    || records.peek().is_none()
-                {
-                    result = self.commit_drafts(std::mem::take(&mut batch)).await;
-                    record_count += if result.is_ok() { batch_record_count } else { 0 };
-                    (byte_count, batch_record_count) = (0, 0);
-                }
-            }
-            match result.as_ref().map_err(ClientError::code) {
-                Err(ErrorCode::VersionConflict | ErrorCode::NotAuthor)
-                    if attempt < MAX_COPY_ATTEMPTS =>
-                {
-                    client.get_station_head(*successor).await?;
-                }
-                _ => return result.map(|()| record_count),
-            }
-        }
-        unreachable!("the last attempt returns")
-    }
-
-    /// Copies the maximum holds, and the reservations of absent records.
-    async fn copy_policies(
+    async fn copy_max_holds(
         &self,
         copies: &BTreeMap<CircleId, CircleId>,
         views: &BTreeMap<CircleId, CircleView>,
@@ -423,20 +388,33 @@ impl Copier<'_> {
                 drafts.push(Draft::new(*copy, Action::CircleSetMaxHold { max_hold_ms }, ""));
             }
         }
+        self.commit_drafts(drafts).await
+    }
+
+    /// Sets and removes the reservations of absent records. Returns the first comparison, from
+    /// `continuation` on, in which `copies` need no such change or their originals have changed.
+    async fn copy_reservations(
+        &self,
+        mut continuation: Continuation,
+        copies: &BTreeMap<CircleId, CircleId>,
+    ) -> Result<Continuation> {
+        let is_selected = |original: &CircleId| copies.contains_key(original);
         loop {
-            let continuation = self.client.get_continuation(self.successor).await?;
-            self.check_unchanged(&continuation, |original| copies.contains_key(original))?;
-            for circle in continuation.circles {
+            self.check_unchanged(&continuation, is_selected)?;
+            let mut drafts = Vec::new();
+            for circle in &continuation.circles {
                 let Some(copy) = copies.get(&circle.original) else { continue };
-                drafts.extend(circle.missing_reservations.into_iter().map(|item| {
-                    let policy = Some(item.policy);
-                    Draft::new(*copy, Action::RecordReserve { key: item.hashed_key, policy }, "")
+                drafts.extend(circle.reservation_changes.iter().map(|item| {
+                    let (key, policy) = (item.hashed_key, item.policy.clone());
+                    Draft::new(*copy, Action::RecordReserve { key, policy }, "")
                 }));
             }
-            if drafts.is_empty() {
-                return Ok(());
+            if drafts.is_empty() || has_later_change(&continuation, self.start_commit, is_selected)
+            {
+                return Ok(continuation);
             }
-            self.commit_drafts(std::mem::take(&mut drafts)).await?;
+            self.commit_drafts(drafts).await?;
+            continuation = self.client.get_continuation(self.successor).await?;
         }
     }
 
@@ -463,83 +441,62 @@ impl Copier<'_> {
                 copy_members.iter().any(|(id, role)| *id != self.person && *role == Role::Owner);
             let role =
                 if has_other_owner { self.original_views[&original].role } else { Role::Owner };
-            let action = Action::MemberSetRole { member: self.person, role };
-            last_events.push(Draft::new(copy, action, ""));
+            last_events.push(create_mark(copy, self.person, role, MEMBERS_END_NONCE));
             members.insert(copy, copy_members);
         }
         self.commit_drafts(additions).await?;
         self.commit_drafts(last_events).await
     }
 
-    /// Commits `drafts` in order, in batches. A batch is a transaction only if an action needs that,
-    /// so that a realm of rules version 1 keeps its members of release 0.3.0.
+    /// Commits `drafts` in order, in batches.
     async fn commit_drafts(&self, drafts: Vec<Draft>) -> Result<()> {
+        let max_event_bytes = drafts.iter().map(estimate_event_bytes).max().unwrap_or(1);
+        let batch_size = (MAX_BATCH_BYTES / max_event_bytes).clamp(1, MAX_TRANSACTION_OPERATIONS);
+        for batch in drafts.chunks(batch_size) {
+            self.commit_batch(batch.to_vec()).await?;
+        }
+        Ok(())
+    }
+
+    /// The batch is a transaction only if an action needs that, so that a realm of rules version 1
+    /// keeps its members of release 0.3.0.
+    async fn commit_batch(&self, batch: Vec<Draft>) -> Result<()> {
         let Self { client, successor, .. } = *self;
-        for batch in drafts.chunks(MAX_TRANSACTION_OPERATIONS) {
-            let mut backoff = client.connection.transport().start_backoff();
-            loop {
-                let result = match batch.iter().any(|draft| draft.action.needs_transaction()) {
-                    true => client
-                        .submit_drafts(successor, batch.to_vec(), None)
-                        .await
-                        .map(|_| Vec::new()),
-                    false => client.send_all(successor, batch.to_vec()).await,
-                };
-                match result {
-                    // Nothing was sent: the other circles' batches fill the client's backlog.
-                    Err(ClientError::Refused(reason))
-                        if reason.code == ErrorCode::Overloaded && backoff.wait().await =>
-                    {
-                        tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
-                    }
-                    result => break collect_write_results(result?).map(drop)?,
+        let mut backoff = client.connection.transport().start_backoff();
+        while !batch.is_empty() {
+            let result = match batch.iter().any(|draft| draft.action.needs_transaction()) {
+                true => {
+                    client.submit_drafts(successor, batch.clone(), None).await.map(|_| Vec::new())
                 }
+                false => client.send_all(successor, batch.clone()).await,
+            };
+            match result {
+                // Nothing was sent: the other circles' batches fill the client's backlog.
+                Err(ClientError::Refused(reason))
+                    if reason.code == ErrorCode::Overloaded && backoff.wait().await =>
+                {
+                    tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
+                }
+                result => return collect_write_results(result?).map(drop),
             }
         }
         Ok(())
     }
 }
 
-/// Returns the events with which `copier` writes `record` to `circle`.
-fn create_record_drafts(
-    record: &RecordView,
-    generation: Generation,
-    circle: CircleId,
-    copier: &Actor,
-) -> Result<Vec<Draft>> {
-    let key = record.hashed_key;
-    let combined_policy = combine_policies(record.protection.as_ref(), record.reservation.as_ref());
-    let expected = ExpectedVersion::Absent;
-    let put = Action::RecordPut { key, expected, hold_until: None, override_hold: false };
-    let put = match (&record.key, &record.value) {
-        (Some(key), Some(value)) if RecordBody::check_key(key.as_bytes()).is_ok() => {
-            let nonce = generation.decode_version(record.version).map_err(ClientError::Refused)?;
-            let content = encode(&RecordBody { key: key.clone(), value: value.0.clone() });
-            let citation = Some(Citation { nonce, salt: record.salt });
-            Draft { citation, ..Draft::new(circle, put, content) }
-        }
-        _ if combined_policy.is_some() => Draft::new(circle, put, PLACEHOLDER_BODY),
-        _ => return Ok(Vec::new()),
-    };
-    let may_claim =
-        combined_policy.as_ref().is_none_or(|it| it.has_writer(copier) && !it.is_immutable);
-    // A reservation cannot follow the put, and would refuse the put of a copier whom it excludes.
-    let (reservation, protection) = match &record.reservation {
-        Some(stored) if stored.policy.has_writer(copier) => {
-            (Some(stored.policy.clone()), record.protection.clone().map(|stored| stored.policy))
-        }
-        _ => (None, combined_policy),
-    };
-    let create_draft = |action| Draft::new(circle, action, Bytes::new());
-    let reserve = reservation.map(|it| Action::RecordReserve { key, policy: Some(it) });
-    let protect = protection.map(|policy| Action::RecordProtect { key, policy });
-    // A last attempt whose hold has ended keeps a dead task dead.
-    let claim = (may_claim && record.task.is_some_and(|task| task.is_last_attempt)).then(|| {
-        let task = TaskAttempt { key, expected: ExpectedVersion::Any, attempt: 1 };
-        Action::TaskClaim { task, hold_until: 0, is_last_attempt: true }
-    });
-    let mut drafts = Vec::from_iter(reserve.map(create_draft));
-    drafts.push(put);
-    drafts.extend(protect.into_iter().chain(claim).map(create_draft));
-    Ok(drafts)
+/// Returns whether a selected circle may have changed after commit `number` of the predecessor.
+fn has_later_change(
+    continuation: &Continuation,
+    number: u64,
+    is_selected: impl Fn(&CircleId) -> bool,
+) -> bool {
+    let Continuation { circles, predecessor_head, .. } = continuation;
+    predecessor_head.commit_number > number
+        && circles.iter().any(|it| it.unchanged_since > number && is_selected(&it.original))
+}
+
+/// Returns a `member.set_role` of the copier whose `nonce` ends a stage of the copy.
+fn create_mark(copy: CircleId, member: Identity, role: Role, nonce: u64) -> Draft {
+    let citation = Some(Citation { nonce, salt: rand::random() });
+    Draft { citation, ..Draft::new(copy, Action::MemberSetRole { member, role }, "") }
 }
