@@ -143,6 +143,7 @@ impl Station {
         self.node.consensus.shut_down().await;
         let mut tasks = std::mem::take(&mut *self.tasks.lock());
         tasks.shutdown().await;
+        self.node.end_delegation().await;
     }
 
     /// Returns the id of this station's organization.

@@ -75,6 +75,8 @@ pub(super) async fn supervise_delegation(node: Arc<Node>) {
                 && Instant::now() >= next_trial_at
                 && !node.delegate_to_leader(sync_duration / MIN_SPEEDUP).await
             {
+                // A former leader may be gone, and a start would then count the floors as lost.
+                node.set_delegate(None);
                 next_trial_at = deadline;
             }
         }
@@ -120,6 +122,17 @@ impl Node {
             state.floors.set_header(Header { delegate, ..header });
             self.read_gate.sync_requested.notify_one();
         }
+    }
+
+    /// Makes the next start independent of the delegate. Call it after the gate's tasks have ended.
+    pub(crate) async fn end_delegation(&self) {
+        self.set_delegate(None);
+        let (gate, mirror) = (self.read_gate.clone(), self.ledgers.mirror.clone());
+        // A failed sync is logged, and leaves the delegate in the file.
+        let _ = tokio::task::spawn_blocking(move || {
+            gate.sync_floors(|| mirror.flush().map_err(std::io::Error::other))
+        })
+        .await;
     }
 
     async fn raise_delegated_floors(&self, counts: &[(RealmId, u64)]) -> bool {
