@@ -30,6 +30,8 @@ such time, the elected node applies its log and then runs the check before it re
 It asks every node of every organization in the directory, since the lost commit may be the invitation of a new partner. Only the station's own signature counts, on a commit or on a longer
 revocation log, so a dishonest member can cost the 3 s of the timeout and nothing more. With such a proof, `Halt` is the term's first proposal. The check ends early if the silent voter speaks.
 
+In the same 3 s it searches the archive for a volume that its catalog lacks, as each round of archiving does (`node_snapshot_loses_archived_commit`). The first round would come only after the first new receipt.
+
 An ordinary failover costs nothing: the dead leader was heard after its siblings had started. A barrier takes one more uncontended lock.
 
 ## Comparing logs after a start
@@ -55,10 +57,10 @@ It waits up to 20 s for a connected one, which may be replaying its log. Without
 
 ## What remains
 
-The position is reused if no organization that answers within 3 s holds the commit: in a realm without another member, if the commit had not left the station, or while its holders are down.
+The position is reused if A stays disconnected for 3 s, and neither the archive nor an organization that answers within 3 s holds the commit: in a realm without another member, if the commit had not left the station, or while its holders are down.
 That is the script `node_snapshot_loses_commit` as it was reported, with one organization. It needs two faults among three nodes, one of them undeclared; `--restored` declares it.
 
-The failure is visible afterwards. A exits when it returns, with its files unchanged (`node_with_a_commit_that_the_station_lost_halts_and_keeps_it`), a late partner proves the fork, and the next
-archive round halts the station if the commit was archived. [The earlier note](bugs/undetected-rollback.md) lists the cases in which A notices nothing.
+The failure is visible afterwards. A exits when it returns, with its files unchanged (`node_with_a_commit_that_the_station_lost_halts_and_keeps_it`), a late partner proves the fork, and a later
+archive round halts the station if the archive was unreachable and holds the commit. [The earlier note](bugs/undetected-rollback.md) lists the cases in which A notices nothing.
 
 Waiting for all partners instead of 3 s was rejected: among 300 organizations one is always down.

@@ -1,8 +1,11 @@
 //! Finds proof in the archive that the station has lost committed state, as after a start from
 //! snapshots of all its disks.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+
+use realmlog_protocol::{RealmId, Signed, StationCertificate};
 
 use crate::archive::{Archive, Session};
 use crate::checking::ArchiveReport;
@@ -32,15 +35,30 @@ impl Archive {
         self: &Arc<Self>,
         round: &Round,
     ) -> Result<Option<RollbackProof>> {
-        let round = round.clone();
-        self.run_job(async move |session| session.find_rollback_proof(&round).await).await
+        let certificate = round.signer.identity.certificate.clone();
+        self.find_rollback_proof_for_key(certificate, round.moved_realms.clone()).await
+    }
+
+    /// The same without a round, for the station's current `certificate`. See [`Round::set_moved_realms`].
+    pub async fn find_rollback_proof_for_key(
+        self: &Arc<Self>,
+        certificate: Signed<StationCertificate>,
+        moved_realms: BTreeMap<RealmId, u64>,
+    ) -> Result<Option<RollbackProof>> {
+        self.run_job(async move |session| {
+            session.find_rollback_proof(&certificate, &moved_realms).await
+        })
+        .await
     }
 }
 
 impl Session {
-    async fn find_rollback_proof(&self, round: &Round) -> Result<Option<RollbackProof>> {
-        let (next_number, certificate) =
-            (self.catalog.volume_count, &round.signer.identity.certificate);
+    async fn find_rollback_proof(
+        &self,
+        certificate: &Signed<StationCertificate>,
+        moved_realms: &BTreeMap<RealmId, u64>,
+    ) -> Result<Option<RollbackProof>> {
+        let next_number = self.catalog.volume_count;
         for number in [next_number, next_number + 1] {
             let mut attempts = self.list_attempts(&VolumeId::format_directory_name(number)).await?;
             // A recovery has adopted those of earlier keys, or its operator has skipped them.
@@ -56,8 +74,7 @@ impl Session {
                 } else {
                     let mut report = ArchiveReport::default();
                     let find_loss = async {
-                        self.report_lost_commits(id, &parts, &round.moved_realms, &mut report)
-                            .await?;
+                        self.report_lost_commits(id, &parts, moved_realms, &mut report).await?;
                         let Some(loss) = report.lost_commits.pop_first() else { return Ok(None) };
                         let name = id.get_name(Part::Commits);
                         let bytes = self.archive.objects.read_object(&name).await?;

@@ -299,7 +299,7 @@ impl Node {
     }
 
     /// Returns the last commit number of each realm that the station has released after a transfer.
-    fn list_moved_realms(&self) -> BTreeMap<RealmId, u64> {
+    pub fn list_moved_realms(&self) -> BTreeMap<RealmId, u64> {
         let state = self.read_state();
         let ends = state.incomplete_realms.iter();
         ends.filter_map(|(realm, end)| Some((*realm, end.checked_sub(1)?))).collect()

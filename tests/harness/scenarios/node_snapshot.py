@@ -24,8 +24,8 @@ from harness import (
 class NodeSnapshot:
     """alpha has three nodes and shares `realm` with `partner`. Node 2 is down, and node 1 has a block-level snapshot."""
 
-    def __init__(self):
-        self.alpha = Organization("alpha", 3, prepare_node=self.prepare_node)
+    def __init__(self, tables=""):
+        self.alpha = Organization("alpha", 3, tables, prepare_node=self.prepare_node)
         self.alpha.add_person("carol")
         (self.partner,) = create_organization("beta")
         self.realm, self.nodes = create_realm("project", "alpha", "beta", "carol"), self.alpha.nodes

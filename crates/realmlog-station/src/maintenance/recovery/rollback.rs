@@ -1,10 +1,11 @@
-//! Asks the other organizations whether this station has signed something that its state lacks, before a
-//! new leader signs without a voter that could reveal a rollback.
+//! Asks the other organizations and the archive whether this station has signed something that its state
+//! lacks, before a new leader signs without a voter that could reveal a rollback.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use realmlog_core::VerifiedStation;
 use realmlog_protocol::{KeyEpoch, KeyStanding, Rejection, decode};
@@ -28,7 +29,7 @@ pub(super) fn register_rollback_check(node: &Arc<Node>) {
 }
 
 impl Node {
-    /// Returns the payload that halts the station, if another node proves a rollback.
+    /// Returns the payload that halts the station, if another node or the archive proves a rollback.
     async fn check_for_rollback(&self) -> Option<Bytes> {
         self.read_state().check_operational().ok()?;
         let log_error = |rejection| tracing::error!(%rejection, "cannot check for a rollback");
@@ -37,7 +38,8 @@ impl Node {
         let records = self.transport.directory().list_organizations();
         let others = records.iter().filter(|it| it.id != self.organization && !it.is_withdrawn());
         let nodes = others.flat_map(|record| self.transport.directory().list_nodes(&record.id));
-        let queries = nodes.map(|node| self.ask_for_proof(Link::Bulk(node), &key));
+        let queries = nodes.map(|node| self.ask_for_proof(Link::Bulk(node), &key).left_future());
+        let queries = queries.chain([self.find_archived_proof().right_future()]);
         let mut proofs = FuturesUnordered::from_iter(queries).filter_map(std::future::ready);
         let proof = timeout(CHECK_TIMEOUT, proofs.next()).await.ok()??;
         tracing::error!(proof, "the station has been rolled back; halting");
@@ -51,6 +53,21 @@ impl Node {
         let id = self.read_state().control.get_checkpoint().station_certificate;
         self.load_evidence(&id)?;
         self.evidence.get_station(&id).map_err(convert_check_error)
+    }
+
+    /// Repeats the search for as long as the archive fails. An elected node has applied every committed
+    /// entry, so one search suffices.
+    async fn find_archived_proof(&self) -> Option<String> {
+        let archive = self.maintenance.archive.get()?;
+        let certificate = self.read_state().control.get_identity()?.certificate.clone();
+        loop {
+            let moved_realms = self.list_moved_realms();
+            match archive.find_rollback_proof_for_key(certificate.clone(), moved_realms).await {
+                Ok(proof) => return proof.map(|proof| proof.to_string()),
+                Err(error) => tracing::debug!(%error, "cannot check the archive for a rollback"),
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
     }
 
     /// Repeats the queries for as long as the node at `link` is connected and cannot answer them.
