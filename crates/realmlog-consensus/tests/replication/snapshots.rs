@@ -149,6 +149,8 @@ async fn entries_that_a_reachable_follower_lacks_outlive_a_short_age_limit() {
     let station =
         Station::start_with(3, |config| config.checkpoint_interval = Duration::from_millis(500))
             .await;
+    // A small budget has a small send window, so most entries wait in the log.
+    station.list_nodes().iter().for_each(|node| node.disk.get_budget().set_usage(10, 100));
 
     assert_catch_up_without_snapshot(&station, MAX_LAG, 1 << 20).await;
 }
