@@ -319,6 +319,18 @@ impl<'a> Comparison<'a> {
     }
 }
 
+impl ApiState {
+    /// Fails if this node has lost commits of `realm`, whose absence then proves nothing.
+    pub(crate) fn check_not_refetching(&self, realm: RealmId) -> Result<()> {
+        require!(
+            !self.station.list_realms_below_floor().contains(&realm),
+            ReplicaBehind,
+            "this node is fetching realm {realm} again"
+        );
+        Ok(())
+    }
+}
+
 impl Reader {
     /// Returns `None` unless the genesis of `realm` names a realm of the reader's person and repeats
     /// its body.
@@ -336,12 +348,7 @@ impl Reader {
         let Some(named) = successor.predecessor else { return Ok(None) };
         // A read would refuse an outsider only once the predecessor's station has confirmed that.
         if !api.ledgers.has_member(&named.realm, &caller) {
-            require!(
-                !api.station.list_realms_below_floor().contains(&named.realm),
-                ReplicaBehind,
-                "this node is fetching realm {} again",
-                named.realm
-            );
+            api.check_not_refetching(named.realm)?;
             return Ok(None);
         }
         let original = self.read_stored_realm(api, named.realm, None, take_snapshot).await?;

@@ -26,6 +26,8 @@ const FILE_VERSION = 1;
 export class Credential {
   readonly grant: Grant;
   readonly grantId: string;
+  /** The scopes of the chain's grants, as text that can be compared. */
+  readonly scopeText: string;
   /** The unverified proof that the organization has committed `grant`. */
   readonly proof: StateProof;
   readonly evidenceId: string;
@@ -45,6 +47,9 @@ export class Credential {
     if (!(lastObject && "grant" in lastObject)) throw new TypeError("the bundle has no last grant");
     this.grant = lastObject.grant.grant.content;
     this.grantId = computeHash(GRANT, this.grant);
+    this.scopeText = JSON.stringify(
+      objects.flatMap((object) => ("grant" in object ? object.grant.grant.content.scope : [])),
+    );
     this.proof = lastObject.grant.proof;
     this.evidenceId = computeHash(EVIDENCE, lastObject);
     this.identity = { organization: this.grant.organization, person: this.grant.person };

@@ -84,6 +84,7 @@ export async function* followMessages(
 ): AsyncGenerator<EventSourceMessage | null> {
   let backoff: Backoff | undefined;
   for (;;) {
+    const { scopeText } = signer.getCredential();
     const request = createRequest();
     let firstMessageTime: number | undefined;
     try {
@@ -91,6 +92,9 @@ export async function* followMessages(
         firstMessageTime ??= performance.now();
         if (eventsResetBackoff && message.event === "event") backoff = undefined;
         yield message;
+        // An open stream keeps the scope of its token for as long as that grant is live.
+        const isContinued = message.data.endsWith(CONTINUED_TRANSACTION_SUFFIX);
+        if (!isContinued && signer.getCredential().scopeText !== scopeText) break;
       }
     } catch (error) {
       if (firstMessageTime && wasServed(performance.now() - firstMessageTime, error)) {

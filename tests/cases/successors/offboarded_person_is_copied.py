@@ -23,10 +23,16 @@ def run_scenario():
     if not IS_CONTROL:
         run_cli("grant", "revoke", "colleague", "-c", "beta-admin")
 
-    project.continue_realm(*(["--ignore-roles"] if IS_CONTROL else []))
-    expected = [{"beta": "owner", "colleague": "admin"}, {"beta": "writer", "colleague": "owner"}]
-    actual = [read_person_roles(circle) for circle in ("project", "project/bids")]
-    return expected if IS_CONTROL else [{"beta": "owner"}] * 2, actual
+    obstacles = list(run_json("realm", "continue", "project", "-c", "beta")["obstacles"].values())
+    project.continue_realm("--ignore-roles")
+    actual = [obstacles, *map(read_person_roles, ("project", "project/bids"))]
+    if IS_CONTROL:
+        return [
+            ["lower_role"],
+            {"beta": "owner", "colleague": "admin"},
+            {"beta": "writer", "colleague": "owner"},
+        ], actual
+    return [[], {"beta": "owner"}, {"beta": "owner"}], actual
 
 
 run_comparison_case(run_scenario)

@@ -1,10 +1,12 @@
 //! Submits a transaction in JSON, and finds the first use of an idempotency key.
 
+use std::sync::Arc;
+
 use axum::{Extension, Json};
 use realmlog_client::{
-    IdempotencyKeyResponse, IdempotencySecret, IdempotentTransaction, OperationReceipt, ReadQuery,
-    TransactionRequest, TransactionResponse, align_transaction_outcomes, conclude_transaction,
-    may_precede_key_check,
+    IdempotencyKeyResponse, IdempotencySecret, IdempotentTransaction, LocalKeyUse,
+    OperationReceipt, ReadQuery, TransactionRequest, TransactionResponse,
+    align_transaction_outcomes, conclude_transaction, may_precede_key_check,
 };
 use realmlog_protocol::{
     Cursor, EventId, Hash, IdempotencyRecord, Outcome, RealmId, Receipt, SignedEvent, Submission,
@@ -28,6 +30,7 @@ pub(super) fn list_routes() -> Routes {
         .routes(routes!(submit_transaction))
         .routes(routes!(get_idempotency_secret))
         .routes(routes!(get_idempotency_key))
+        .routes(routes!(get_local_key_use))
 }
 
 /// Submits the operations of one transaction. A repetition under an idempotency key of the token's
@@ -116,6 +119,26 @@ async fn get_idempotency_key(
 ) -> Result<Json<IdempotencyKeyResponse>> {
     let response = find_key_use(&state, &reader, client, realm, key, query.min_commit).await?;
     Ok(state.encode_response(&realm, response))
+}
+
+/// Returns whether one of the caller's idempotency keys is in use at this node's head. It needs no
+/// station, so it serves the retries by a name that has passed to a successor realm.
+#[utoipa::path(get, path = "/v1/realms/{realm}/idempotency-keys/{key}/local-use",
+    params(("realm" = String, Path), ("key" = String, Path)),
+    responses((status = OK, body = LocalKeyUse)))]
+async fn get_local_key_use(
+    state: State,
+    reader: Reader,
+    Path((realm, key)): Path<(RealmId, Hash)>,
+) -> Result<Json<LocalKeyUse>> {
+    let (time, actor) = (reader.authorize(&state).await?.get_time(), reader.bundle.get_actor());
+    state.check_not_refetching(realm)?;
+    let api = Arc::clone(&state);
+    let read = move || {
+        let ledger = api.ledgers.select_ledger(&realm)?;
+        ledger.read_state(&realm, |it| it.find_idempotency_record(&actor, &key, time).is_some())
+    };
+    Ok(Json(LocalKeyUse { is_used: state.read_pool.run_blocking(read).await? == Some(true) }))
 }
 
 /// The state's record of a key, and the signed headers of its transaction.

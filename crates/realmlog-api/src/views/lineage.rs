@@ -85,7 +85,10 @@ impl RealmSource<'_> {
                 ids_by_secret.extend(source.get_descriptor(id)?.map(|it| (it.secret.0, id)));
             }
             for view in &mut *views {
-                view.original_ids.extend(view.secret.and_then(|it| ids_by_secret.get(&it.0)));
+                view.original_ids.extend(match view.parent {
+                    None => Some(realm.get_root_circle()),
+                    Some(_) => view.secret.and_then(|it| ids_by_secret.get(&it.0).copied()),
+                });
             }
             next_realm = source.find_continued_realm()?;
         }

@@ -1,11 +1,11 @@
 //! Creates and finds the successor of a realm, and moves grants to it.
 
 use realmlog_protocol::{
-    CircleDescriptor, CircleId, CircleScope, ErrorCode, EventId, GrantKind, OrganizationId,
-    Predecessor, RealmId, Role, Scope, Selection, encode, reject,
+    CircleDescriptor, CircleId, CircleScope, ErrorCode, EventId, Generation, GrantKind,
+    OrganizationId, Predecessor, RealmId, Role, Scope, Selection, encode, reject,
 };
 
-use crate::{Citation, Client, ClientError, Continuation, Head, ReadQuery, Result};
+use crate::{CircleList, Citation, Client, ClientError, Continuation, Head, ReadQuery, Result};
 
 impl Client {
     /// Compares `successor` with the node's latest state of the realm that it continues. Fails with
@@ -34,11 +34,26 @@ impl Client {
         realm: RealmId,
         circle: CircleId,
     ) -> Result<Vec<CircleId>> {
-        if self.get_recent_position(realm).await?.generation.first_commit != 1 {
-            return Ok(Vec::new());
+        let position = match self.get_position(realm) {
+            Some(position) => position,
+            None => self.get_recent_position(realm).await?,
+        };
+        let find_ids = || self.state.lock().original_ids.get(&circle).cloned();
+        if may_be_successor(position.generation) && find_ids().is_none() {
+            self.list_circles(realm).await?;
         }
-        let mut views = self.list_circles(realm).await?.circles.into_iter();
-        Ok(views.find(|view| view.id == circle).map(|view| view.original_ids).unwrap_or_default())
+        Ok(find_ids().unwrap_or_default())
+    }
+
+    pub(super) fn observe_original_ids(&self, list: &CircleList) {
+        let mut state = self.state.lock();
+        for view in list.circles.iter().filter(|_| may_be_successor(list.head.generation)) {
+            let ids = state.original_ids.entry(view.id).or_default();
+            // A node that lacks a predecessor lists fewer.
+            if ids.len() < view.original_ids.len() {
+                ids.clone_from(&view.original_ids);
+            }
+        }
     }
 
     /// Lists this person's open realms that an owner of `realm` has created as its successor.
@@ -88,6 +103,10 @@ impl Client {
         let descriptor = encode(&CircleDescriptor { secret, name });
         self.send_genesis(descriptor, Some(citation), station, Some(predecessor)).await
     }
+}
+
+fn may_be_successor(generation: Generation) -> bool {
+    generation.first_commit == 1
 }
 
 impl Continuation {

@@ -8,7 +8,7 @@ use realmlog_protocol::{
 use super::records::count_milliseconds;
 use crate::{
     Client, ClientError, CommittedTransaction, IdempotencyKeyResponse, IdempotencySecret,
-    MAX_IDEMPOTENCY_KEY_BYTES, Operation, ReadQuery, RecordWrite, Result,
+    LocalKeyUse, MAX_IDEMPOTENCY_KEY_BYTES, Operation, ReadQuery, RecordWrite, Result,
 };
 
 /// What the repetitions under one key must have in common.
@@ -69,7 +69,8 @@ impl Client {
         key: &str,
         request: Request<'_>,
     ) -> Result<Idempotency> {
-        let key = self.hash_idempotency_key(realm, key).await?;
+        let (text, key) = (key, self.hash_idempotency_key(realm, key).await?);
+        self.check_predecessors(realm, text).await?;
         let secret = self.get_idempotency_secret().await?;
         let fingerprint = match request {
             Request::Operations(operations) => {
@@ -79,6 +80,23 @@ impl Client {
             Request::Function(content) => Domain::Idempotency.hash(&(secret, 2u8, key, content)),
         };
         Ok(Idempotency { key, fingerprint })
+    }
+
+    /// Fails if `key` is in use in a realm whose name has passed to `realm`. A retry by that name would
+    /// otherwise take effect twice.
+    async fn check_predecessors(&self, realm: RealmId, key: &str) -> Result<()> {
+        for root in self.list_original_circles(realm, realm.get_root_circle()).await? {
+            let predecessor = RealmId(root.0);
+            let hash = self.hash_idempotency_key(predecessor, key).await?;
+            let path = format!("/v1/realms/{predecessor}/idempotency-keys/{hash}/local-use");
+            if self.get_json::<LocalKeyUse>(&path, &()).await?.is_used {
+                return Err(ClientError::Refused(reject!(
+                    IdempotencyConflict,
+                    "the request with this idempotency key has committed in realm {predecessor}, which this realm continues"
+                )));
+            }
+        }
+        Ok(())
     }
 
     async fn get_idempotency_secret(&self) -> Result<Hash> {

@@ -81,6 +81,8 @@ struct ClientState {
     unavailable_commits: HashMap<RealmId, Option<u64>>,
     station_clocks: HashMap<RealmId, Arc<crate::connection::OrganizationClock>>,
     secrets: HashMap<CircleId, CircleSecret>,
+    /// The `original_ids` of the listed circles of realms that can be successors.
+    original_ids: HashMap<CircleId, Vec<CircleId>>,
     idempotency_secret: Option<(Actor, Hash)>,
 }
 

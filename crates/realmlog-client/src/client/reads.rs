@@ -74,6 +74,7 @@ impl Client {
         self.observe_head(realm, &list.head);
         let secrets = list.circles.iter().filter_map(|circle| Some((circle.id, circle.secret?)));
         self.state.lock().secrets.extend(secrets);
+        self.observe_original_ids(&list);
         Ok(list)
     }
 

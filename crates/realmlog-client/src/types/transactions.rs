@@ -74,6 +74,12 @@ pub struct IdempotencyKeyResponse {
     pub transaction: Option<IdempotentTransaction>,
 }
 
+/// The state of one of the caller's idempotency keys at the node's head, which can be outdated.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LocalKeyUse {
+    pub is_used: bool,
+}
+
 /// The signed operations of one transaction, in order.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

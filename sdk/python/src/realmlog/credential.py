@@ -36,6 +36,9 @@ class Credential:
         self.key = key
         self.bundle = bundle
         self.grant: Fields = last_object["grant"]["grant"]["content"]
+        self.scopes: list[Fields] = [
+            item["grant"]["grant"]["content"]["scope"] for item in objects if "grant" in item
+        ]
         self.grant_id = compute_hash(Domain.GRANT, GRANT.encode(self.grant))
         self.proof: Fields = last_object["grant"]["proof"]
         self.evidence_id = compute_evidence_id(last_object)

@@ -99,6 +99,7 @@ async def follow_messages(
     """Yield messages until access ends or `retry_timeout` passes. A name of `None` is a retry."""
     backoff = None
     while True:
+        scopes = signer.get_credential().scopes
         request, first_message_time = create_request(), None
         try:
             async with aclosing(read_messages(connection, request)) as messages:
@@ -107,6 +108,10 @@ async def follow_messages(
                     if events_reset_backoff and message[0] == b"event":
                         backoff = None
                     yield message
+                    # An open stream keeps the scope of its token for as long as that grant is live.
+                    is_continued = message[1].endswith(CONTINUED_TRANSACTION_SUFFIX)
+                    if not is_continued and signer.get_credential().scopes != scopes:
+                        break
         except RealmlogError as error:
             if first_message_time and was_served(time.monotonic() - first_message_time, error):
                 backoff = None
