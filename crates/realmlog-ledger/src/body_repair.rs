@@ -70,7 +70,7 @@ impl Ledger {
 
 impl Content {
     /// Returns `false` if the repair needs `bytes`. The caller holds the maintenance lock.
-    fn repair_body(
+    pub fn repair_body(
         &self,
         realm: &RealmId,
         position: Cursor,

@@ -40,11 +40,21 @@ impl Content {
         content.load_early_redactions()?;
         content.queue_legacy_redactions();
         content.load_missing_bodies()?;
-        let ends = match kind {
-            LedgerKind::Governed => content.store.get_checkpoint_ends(),
+        let (ends, unreadable_bodies) = match kind {
+            LedgerKind::Governed => (content.store.get_checkpoint_ends(), Vec::new()),
             LedgerKind::Mirror => TailReplay::new(&content, evidence_cache).replay_records()?,
         };
         content.store.discard_tail(ends)?;
+        // A power loss can keep the zeros of an erasure and lose its marker.
+        for (realm, position, body, error) in unreadable_bodies {
+            let is_erased = match content.store.has_lost_redaction(&body) {
+                true => content.store.erase_bodies(vec![body]).is_ok(),
+                false => content.repair_body(&realm, position, None).unwrap_or(false),
+            };
+            if !is_erased {
+                content.record_damaged_body(realm, position, &error);
+            }
+        }
         Ok(content)
     }
 
@@ -86,7 +96,10 @@ impl Content {
     }
 }
 
+type UnreadableBody = (RealmId, Cursor, BodyLocation, realmlog_store::StoreError);
+
 struct TailReplay<'a> {
+    unreadable_bodies: Vec<UnreadableBody>,
     content: &'a Content,
     evidence_cache: &'a EvidenceCache,
     reader: StoreReader<'a>,
@@ -100,6 +113,7 @@ impl<'a> TailReplay<'a> {
         let views =
             content.list_realms().into_iter().map(|realm| realm.read().summary.view.clone());
         Self {
+            unreadable_bodies: Vec::new(),
             content,
             evidence_cache,
             reader: content.store.create_reader(),
@@ -110,7 +124,7 @@ impl<'a> TailReplay<'a> {
 
     /// Applies the items before an interrupted write, and returns where they end. Any other invalid
     /// item is corruption, since the items after it may have no other copy.
-    fn replay_records(mut self) -> Result<LogEnds> {
+    fn replay_records(mut self) -> Result<(LogEnds, Vec<UnreadableBody>)> {
         let file_ends = self.content.store.get_ends();
         while self.ends.get_record_end() < file_ends.get_record_end() {
             let location = self.ends.get_record_end();
@@ -127,7 +141,7 @@ impl<'a> TailReplay<'a> {
             tracing::info!(discarded_bytes, "discarding the unfinished end of the mirror's log");
             break;
         }
-        Ok(self.ends)
+        Ok((self.ends, self.unreadable_bodies))
     }
 
     /// Returns whether the record log ends inside the item at `location`.
@@ -189,7 +203,7 @@ impl<'a> TailReplay<'a> {
     ) -> Result<()> {
         match self.reader.read_body(body) {
             Err(error) if error.is_corruption() => {
-                self.content.record_damaged_body(realm, position, &error)
+                self.unreadable_bodies.push((realm, position, *body, error))
             }
             result => drop(result?),
         }

@@ -118,7 +118,9 @@ impl Reader {
             let labels = self.load_labels(api)?;
             let is_superseded =
                 version.is_some() && labels.versions.get(&identity).copied() > version;
-            let is_stored = labels.is_confirmed(&identity)
+            // A confirmation of the stored text must supersede the delayed changes before it too.
+            let is_stored = version.is_none()
+                && labels.is_confirmed(&identity)
                 && labels.texts.get(&identity).map_or("", String::as_str) == text;
             if is_superseded || is_stored {
                 return Ok(());

@@ -158,6 +158,14 @@ impl Client {
             match submit(Issuer { organization: credential.organization_id(), key, grant, basis })
                 .await
             {
+                // The new grant has expired during an outage, which no renewal of this one changes.
+                Err(error)
+                    if error.code() == realmlog_protocol::ErrorCode::GrantExpired
+                        && !credential.is_expired()
+                        && self.reload_credential().evidence_id() == credential.evidence_id() =>
+                {
+                    return Err(error);
+                }
                 Err(error) if self.wait_for_renewal(&credential, error.code()).await => {}
                 result => return result,
             }

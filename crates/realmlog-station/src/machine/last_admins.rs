@@ -4,7 +4,7 @@
 
 use foldhash::HashSet;
 use realmlog_core::RealmState;
-use realmlog_protocol::{Action, CircleId, Identity, Role, Scope, reject};
+use realmlog_protocol::{Action, CircleId, GrantKind, Identity, Role, Scope, reject};
 
 use super::{Applied, Failure, GroupedEntries, Machine, StationState};
 
@@ -21,6 +21,9 @@ impl Machine {
         {
             return Ok(());
         }
+        // This check precedes that of the chain's scopes, so its refusal must not reach an agent.
+        let includes_agents = !(self.shared.state.read())
+            .has_machine_version(&self.ledger, StationState::RELEASE_0_4_VERSION)?;
         let (mut removed_persons, mut removed_organizations) =
             (HashSet::default(), HashSet::default());
         for (member, verdict) in entries.members.iter().zip(&mut applied.entry_verdicts) {
@@ -28,7 +31,10 @@ impl Machine {
             let (bundle, signer) = (entry.get_bundle(), entry.get_bundle().get_identity());
             match entry.get_event().action {
                 _ if verdict.is_err() => {}
-                Action::MemberLeave if bundle.grant.scope == Scope::for_offboarding() => {
+                Action::MemberLeave
+                    if bundle.grant.scope == Scope::for_offboarding()
+                        && (includes_agents || bundle.grant.kind == GrantKind::Person) =>
+                {
                     let is_removed = |admin: &Identity| {
                         removed_persons.contains(&(realm, *admin))
                             || removed_organizations.contains(&(realm, admin.organization))

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::Result;
 use realmlog_client::files::{read_json_file, write_json_file};
-use realmlog_client::{AllRealmsSubscription, Client};
+use realmlog_client::{AllRealmsSubscription, Client, HEARTBEAT_INTERVAL};
 use realmlog_protocol::{Cursor, RealmId};
 
 use crate::output::escape_text;
@@ -22,6 +23,7 @@ pub struct CursorFile<'a> {
     cursors: BTreeMap<RealmId, Cursor>,
     /// Whether `cursors` differs from the last attempt to save it.
     has_changed: bool,
+    save_time: Instant,
 }
 
 impl<'a> CursorFile<'a> {
@@ -32,7 +34,7 @@ impl<'a> CursorFile<'a> {
             _ if from_start => BTreeMap::new(),
             _ => client.get_current_cursors().await?,
         };
-        Ok(Self { path, cursors, has_changed: true })
+        Ok(Self { path, cursors, has_changed: true, save_time: Instant::now() })
     }
 
     pub fn get_cursors(&self) -> BTreeMap<RealmId, Cursor> {
@@ -51,8 +53,13 @@ impl<'a> CursorFile<'a> {
         self.save_cursors()
     }
 
+    /// The node's heartbeat, at which the caller saves too, can wait behind a backlog.
+    pub fn save_cursors_if_due(&mut self) -> Result<()> {
+        if self.save_time.elapsed() < HEARTBEAT_INTERVAL { Ok(()) } else { self.save_cursors() }
+    }
+
     pub fn save_cursors(&mut self) -> Result<()> {
-        self.has_changed = false;
+        (self.has_changed, self.save_time) = (false, Instant::now());
         let Some(path) = self.path else { return Ok(()) };
         let texts = self.cursors.iter().map(|(realm, cursor)| (realm, cursor.to_string()));
         Ok(write_json_file(path, &BTreeMap::from_iter(texts))?)

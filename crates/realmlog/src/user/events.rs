@@ -187,6 +187,7 @@ async fn follow_all_realms(
                 );
                 session.output.print(&event, escape_text(&text))?;
                 cursor_file.set_cursor(event.realm, Some(event.item.cursor));
+                cursor_file.save_cursors_if_due()?;
                 remaining_count = reduce_count(remaining_count, &event.item);
             }
             AllRealmsItem::Progress(InRealm { realm, item }) => {

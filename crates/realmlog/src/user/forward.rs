@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Args;
 use realmlog_access::{create_http_client, parse_secure_url};
-use realmlog_client::{AllRealmsItem, AllRealmsSubscription, get_current_time};
-use realmlog_protocol::{Domain, reject};
+use realmlog_client::{AllRealmsItem, AllRealmsSubscription, EventView, InRealm};
+use realmlog_protocol::reject;
 use serde_json::json;
 use standardwebhooks::Webhook;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -16,13 +16,12 @@ use super::Session;
 use super::cursor_file::CursorFile;
 use super::events::StaleReasons;
 use super::input::read_text_file;
+use super::webhook_receiver::{MIN_RETRY_DELAY, WebhookReceiver};
 
 /// A batch ends with the event that reaches this size.
 const MAX_BATCH_BYTES: usize = 512 << 10;
 /// How long a batch waits for more events after its first.
 const BATCH_DELAY: Duration = Duration::from_millis(20);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// Of the base64 of 24 bytes, the least that Standard Webhooks allows.
 const MIN_SECRET_LENGTH: usize = 32;
 
@@ -60,13 +59,14 @@ pub async fn forward_events(arguments: Arguments, session: &Session) -> Result<(
     })?;
     let ca_certificate =
         arguments.webhook_ca_certificate.as_deref().map(read_text_file).transpose()?;
-    let (http_client, client) =
-        (create_http_client(Some(&url), ca_certificate.as_deref())?, session.create_client()?);
+    let http_client = create_http_client(Some(&url), ca_certificate.as_deref())?;
+    let (receiver, client) =
+        (WebhookReceiver { http_client, url, webhook }, session.create_client()?);
     // A second process would deliver out of order, so it waits as a standby.
     let lock_file = std::fs::File::create(arguments.cursor_file.with_added_extension("lock"))?;
-    let (sender, receiver) = tokio::sync::oneshot::channel();
-    std::thread::spawn(move || _ = sender.send(lock_file.lock().map(|()| lock_file)));
-    let _lock = receiver.await??;
+    let (lock_sender, lock_receiver) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || _ = lock_sender.send(lock_file.lock().map(|()| lock_file)));
+    let _lock = lock_receiver.await??;
     let mut cursor_file =
         CursorFile::open(Some(&arguments.cursor_file), arguments.from_start, &client).await?;
     cursor_file.save_cursors()?;
@@ -94,51 +94,24 @@ pub async fn forward_events(arguments: Arguments, session: &Session) -> Result<(
             }
             result => result?,
         };
-        if !events.is_empty() {
-            let body = format!(r#"{{"type":"realmlog.events","events":[{}]}}"#, events.join(","));
-            let id = format!("msg_{:.32}", Domain::Body.hash(&body));
-            let send_batch = async || {
-                let timestamp = (get_current_time() / 1000) as i64;
-                let request = http_client
-                    .post(url.clone())
-                    .header("content-type", "application/json")
-                    .header("webhook-id", &id)
-                    .header("webhook-timestamp", timestamp)
-                    .header("webhook-signature", webhook.sign(&id, timestamp, body.as_bytes())?);
-                // The URL of a webhook often holds a secret.
-                let status = request
-                    .body(body.clone())
-                    .send()
-                    .await
-                    .map_err(|error| error.without_url())?
-                    .status();
-                ensure!(status.is_success(), "the webhook answered {status}");
-                Ok(())
-            };
-            let mut delay = MIN_RETRY_DELAY;
-            while let Err(error) = send_batch().await {
-                let message = format!("{error:#}");
-                session.output.print_notice(
-                    &json!({ "error": message }),
-                    format!("warning: {message}; retrying in {delay:?}"),
-                );
-                sleep(delay).await;
-                delay = MAX_RETRY_DELAY.min(delay * 2);
-            }
-        }
+        let has_failed = receiver.deliver_events(events, &client, session).await?;
         if subscription.get_cursors() != cursor_file.get_cursors() {
             cursor_file.save_subscription(&subscription)?;
+        }
+        if has_failed {
+            // The stream's buffers may hold bodies that have been redacted meanwhile.
+            subscription = client.subscribe_to_all_realms(cursor_file.get_cursors());
         }
     }
 }
 
-/// Returns the JSON of the next events. A heartbeat ends the batch, also an empty one.
+/// Returns the next events. A heartbeat ends the batch, also an empty one.
 async fn collect_batch(
     subscription: &mut AllRealmsSubscription,
     max_event_count: usize,
     reasons: &mut StaleReasons,
     session: &Session,
-) -> Result<Vec<String>> {
+) -> Result<Vec<InRealm<EventView>>> {
     let (mut events, mut byte_count, mut deadline) = (Vec::new(), 0, None);
     while events.len() < max_event_count && byte_count < MAX_BATCH_BYTES {
         let item = match deadline {
@@ -150,9 +123,8 @@ async fn collect_batch(
         };
         match item? {
             AllRealmsItem::Event(event) => {
-                let json = serde_json::to_string(&event)?;
-                byte_count += json.len();
-                events.push(json);
+                byte_count += serde_json::to_string(&event)?.len();
+                events.push(*event);
                 deadline.get_or_insert(Instant::now() + BATCH_DELAY);
             }
             AllRealmsItem::Progress(progress) => {

@@ -7,6 +7,7 @@ use clap::{Args, Subcommand};
 use encoding_rs::{Encoding, UTF_8};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use realmlog_client::{Client, Draft};
+use realmlog_protocol::limits::MAX_BODY_BYTES;
 use realmlog_protocol::{Action, CircleId, EventId, MessageReference, RealmId, reject, require};
 use realmlog_tools::transactions::post_message;
 use serde_json::json;
@@ -17,6 +18,8 @@ use super::decoding::{DecodingReader, parse_encoding};
 use super::input::{CirclePath, ContentSource};
 use super::redaction::redact_events;
 
+/// A line of this length exceeds a body, also without its byte order mark and line break.
+const MAX_LINE_BYTES: u64 = MAX_BODY_BYTES as u64 + 6;
 /// Lines in one request of `post --lines`.
 const LINES_PER_REQUEST: usize = 1_024;
 
@@ -116,8 +119,13 @@ fn read_lines(reader: impl Read, sender: &mpsc::Sender<Line>) {
     let mut reader = BufReader::new(reader);
     for line_number in 1.. {
         let mut line = Vec::new();
-        let line = match reader.read_until(b'\n', &mut line) {
+        let line = match reader.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line) {
             Ok(0) => return,
+            Ok(_) if line.len() as u64 == MAX_LINE_BYTES => {
+                let error =
+                    reject!(BodyTooLarge, "line {line_number} exceeds {MAX_BODY_BYTES} bytes");
+                return drop(sender.blocking_send((line_number, Err(error.into()))));
+            }
             Ok(_) => trim_line(line_number, line, reader.buffer().first()),
             Err(error) if error.kind() == ErrorKind::InvalidData => {
                 Err(reject!(InvalidRequest, "line {line_number}: {error}").into())

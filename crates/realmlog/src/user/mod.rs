@@ -31,6 +31,7 @@ mod session;
 mod status;
 mod task;
 mod transaction;
+mod webhook_receiver;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};

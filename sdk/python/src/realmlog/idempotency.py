@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+from typing import Any
 
 from .borsh import BOOL, BYTES, STRING, U64, define_option, define_struct, define_vector
 from .connection import Request
@@ -27,17 +28,23 @@ OPERATIONS = define_vector(
 )
 
 
+def has_failed(task: asyncio.Task[Any]) -> bool:
+    return task.done() and (task.cancelled() or task.exception() is not None)
+
+
 async def get_secret(session: RealmSession) -> bytes:
     """Concurrent callers share one request, and a failed request is not reused."""
     signer = session.signer
     evidence_id = signer.get_credential().evidence_id
-    if session.idempotency_secret is None or session.idempotency_secret[0] != evidence_id:
+    used_id, task = session.idempotency_secret or (None, None)
+    # The callers of a failed request may all have been cancelled.
+    if task is None or used_id != evidence_id or has_failed(task):
         request = signer.fetch_json(session.connection, Request("/v1/idempotency-secret"))
-        session.idempotency_secret = evidence_id, asyncio.create_task(request)
+        task = asyncio.create_task(request)
+        session.idempotency_secret = evidence_id, task
     try:
-        return bytes.fromhex((await asyncio.shield(session.idempotency_secret[1]))["secret"])
+        return bytes.fromhex((await asyncio.shield(task))["secret"])
     except RealmlogError as error:
-        session.idempotency_secret = None
         if error.code == "not_found":
             raise build_upgrade_error() from error
         raise
