@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { request as sendRequest } from "node:http";
 import { resolve } from "node:path";
 import { before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { UnauthorizedError } from "@modelcontextprotocol/sdk/client/auth.js";
 import { Client } from "@modelcontextprotocol/sdk/client/index.js";
 import { StreamableHTTPClientTransport } from "@modelcontextprotocol/sdk/client/streamableHttp.js";
@@ -208,16 +209,22 @@ describe("remote MCP", () => {
         refresh_token,
       });
     // The last 16 tokens work again for 60 s.
-    let latest = first;
-    for (let count = 0; count < 17; count++) latest = await refresh(latest);
-    assert.equal((await callTool(devUrl, latest.access_token, "list")).status, 200);
-    assert.deepEqual(
-      [(await refresh(first)).error, (await refresh(latest)).error],
-      ["invalid_grant", "invalid_grant"],
-    );
+    const replayToken = async (replaced, refreshCount, delayMs) => {
+      let latest = replaced;
+      for (let count = 0; count < refreshCount; count++) latest = await refresh(latest);
+      await sleep(delayMs);
+      assert.equal((await callTool(devUrl, latest.access_token, "list")).status, 200);
+      assert.deepEqual(
+        [(await refresh(replaced)).error, (await refresh(latest)).error],
+        ["invalid_grant", "invalid_grant"],
+      );
+      return latest.access_token;
+    };
+    const second = await connectAgent(devUrl, member, first.clientId);
+    const endedTokens = [await replayToken(first, 17, 0), await replayToken(second, 2, 62_000)];
     const { access_token: token } = await connectAgent(devUrl, member);
     await postForm(`${scimUrl}/revoke`, { token });
-    for (const ended of [token, latest.access_token])
+    for (const ended of [token, ...endedTokens])
       assert.equal((await callTool(devUrl, ended, "list")).status, 401);
   });
 

@@ -7,11 +7,11 @@ import { formatName } from "./format.js";
 import { getSelection } from "./selection.js";
 import { getSigner } from "./session.js";
 import { WriteForm } from "./write-form.js";
-import { issueAgent, signPost, signPut } from "./writes.js";
+import { computeVersion, convertVersion, issueAgent, signPost, signPut } from "./writes.js";
 
 let recordForm = null;
 
-/** Returns the `{ realm, circle, path, version, fields }` from which the form's text started, or null for a new record. */
+/** Returns the `{ realm, circle, path, version, savedVersion, fields }` from which the form's text started, or null for a new record. */
 function getEditedRecord() {
   return getDraft("record-form").editedRecord ?? null;
 }
@@ -87,17 +87,33 @@ export function renderForms() {
   getElement("record-key").readOnly = editedRecord !== null;
 }
 
-function signRecord({ key, value }) {
-  const selection = getSelection();
-  const { realm, circle, version } = getEditedRecord() ?? { ...selection, version: "absent" };
-  return signPut(realm, circle ?? realm, key, value, version);
+function getSelectedCircle() {
+  const { realm, circle } = getSelection();
+  return { realm, circle: circle ?? realm };
+}
+
+function getRecordDestination() {
+  const { realm, circle } = getEditedRecord() ?? getSelectedCircle();
+  return { realm, circle };
+}
+
+async function signRecord({ key, value }, { realm, circle }) {
+  const { version = "absent", savedVersion } = getEditedRecord() ?? {};
+  const expected = savedVersion ?? (version === "absent" ? version : await convertVersion(realm, version));
+  return signPut(realm, circle, key, value, expected);
+}
+
+/** Text that was typed during the save continues from the saved version. */
+function recordSavedVersion(receipt, fields) {
+  const record = getEditedRecord();
+  if (record) setEditedRecord({ ...record, version: null, savedVersion: computeVersion(receipt), fields });
 }
 
 function describeRecordRefusal({ code, message }) {
   if (code !== "version_conflict") return message;
   const [record, advice] = [getEditedRecord(), "Copy your text, select the record and choose Edit to start from its current value."];
   if (!record || record.version === "absent") return `this record exists. ${advice}`;
-  setEditedRecord({ ...record, version: "absent" });
+  setEditedRecord({ ...record, version: "absent", savedVersion: null });
   return `someone has changed this record. ${advice} If it was deleted, choose Create.`;
 }
 
@@ -127,9 +143,15 @@ async function downloadAgent(fields) {
 
 export function initializeForms() {
   loadDrafts(getSigner().grant.person);
-  const signMessage = ({ text }) => signPost(getSelection().realm, getSelection().circle ?? getSelection().realm, text);
-  new WriteForm("post-form", { successText: "Posted", signRequest: signMessage });
-  recordForm = new WriteForm("record-form", { successText: "Saved", signRequest: signRecord, describeRefusal: describeRecordRefusal });
+  const signMessage = ({ text }, { realm, circle }) => signPost(realm, circle, text);
+  new WriteForm("post-form", { successText: "Posted", getDestination: getSelectedCircle, signRequest: signMessage });
+  recordForm = new WriteForm("record-form", {
+    successText: "Saved",
+    getDestination: getRecordDestination,
+    signRequest: signRecord,
+    describeRefusal: describeRecordRefusal,
+    handleReceipt: recordSavedVersion,
+  });
   getElement("record-form").onreset = () => setEditedRecord(null);
   const agentForm = getElement("agent-form");
   agentForm.onsubmit = (event) => {

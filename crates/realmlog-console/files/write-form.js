@@ -20,10 +20,12 @@ export class WriteForm {
   #form;
   #notice = createElement("p", { className: "failure pending-write", role: "status", hidden: true });
   #options;
-  /** The fields that are being signed or sent. */
-  #sentFields = null;
+  /** The `{ fields, destination }` that is being signed or sent. */
+  #sentWrite = null;
+  /** Whether the form's text has been submitted for another destination meanwhile. */
+  #hasUnsentSubmission = false;
 
-  /** `signRequest(fields)` returns the request. `describeRefusal(error)` returns why it was not saved. */
+  /** `signRequest(fields, destination)` returns the request. `describeRefusal(error)` returns why it was not saved. */
   constructor(formId, options) {
     [this.#form, this.#options] = [getElement(formId), options];
     this.#form.after(this.#notice);
@@ -33,9 +35,9 @@ export class WriteForm {
     this.#form.addEventListener("reset", () => updateDraft(formId, { fields: {} }));
     this.#form.onsubmit = (event) => {
       event.preventDefault();
-      this.#submitFields(this.getFields());
+      this.#submitWrite({ fields: this.getFields(), destination: options.getDestination() });
     };
-    if (pendingWrite) this.#submitFields(pendingWrite.fields, pendingWrite.request);
+    if (pendingWrite) this.#submitWrite(pendingWrite);
   }
 
   getFields() {
@@ -53,31 +55,33 @@ export class WriteForm {
   }
 
   isSending() {
-    return this.#sentFields !== null;
+    return this.#sentWrite !== null;
   }
 
-  /** `earlierRequest` was sent before a reload. */
-  async #submitFields(fields, earlierRequest) {
+  /** A write has a `request` if that was sent before a reload. */
+  async #submitWrite({ fields, destination, request: earlierRequest }) {
     if (this.isSending()) {
-      const previous = quoteFields(this.#sentFields);
-      return this.hasFields(this.#sentFields) ? showResult("muted", "Still sending…") : showResult("failure", `Not sent: ${previous} is still being sent.`);
+      this.#hasUnsentSubmission = JSON.stringify({ fields, destination }) !== JSON.stringify(this.#sentWrite);
+      if (!this.#hasUnsentSubmission) return showResult("muted", "Still sending…");
+      return showResult("failure", `Not sent: ${quoteFields(this.#sentWrite.fields)} is still being sent.`);
     }
-    [this.#sentFields, this.#form.ariaBusy] = [fields, "true"];
+    [this.#sentWrite, this.#hasUnsentSubmission, this.#form.ariaBusy] = [{ fields, destination }, false, "true"];
     showResult("muted", "Sending…");
-    const { successText, signRequest, describeRefusal = ({ message }) => message } = this.#options;
+    const { successText, signRequest, handleReceipt, describeRefusal = ({ message }) => message } = this.#options;
     let verdict;
     try {
-      const request = earlierRequest ?? (await signRequest(fields));
-      updateDraft(this.#form.id, { pendingWrite: { fields, request } });
+      const request = earlierRequest ?? (await signRequest(fields, destination));
+      updateDraft(this.#form.id, { pendingWrite: { fields, destination, request } });
       verdict = await this.#waitForVerdict(fields, request, earlierRequest !== undefined);
     } catch (error) {
       verdict = { status: "refused", error };
     }
     // Text that was typed meanwhile stays.
-    const isUnchanged = this.hasFields(fields);
+    const isUnchanged = this.hasFields(fields) && !this.#hasUnsentSubmission;
     const subject = isUnchanged ? "" : ` ${quoteFields(fields)}`;
     if (verdict.status === "committed") {
       if (isUnchanged) this.#form.reset();
+      else handleReceipt?.(verdict.receipt, fields);
       showResult("success", `${successText}${subject}.${isUnchanged ? "" : " What the form holds now is not sent."}`);
     } else if (verdict.status === "unknown") {
       showResult("failure", `${quoteFields(fields)} may still be saved. Look for it before you send it again.`);
@@ -85,7 +89,7 @@ export class WriteForm {
       showResult("failure", `Not saved${subject}: ${describeRefusal(verdict.error)}`);
     }
     updateDraft(this.#form.id, { pendingWrite: null });
-    [this.#sentFields, this.#form.ariaBusy, this.#notice.hidden] = [null, null, true];
+    [this.#sentWrite, this.#form.ariaBusy, this.#notice.hidden] = [null, null, true];
     getSelection()?.refresh();
   }
 

@@ -5,6 +5,7 @@ import { Buffer, EVENT, RECORD_BODY, RECORD_KEY, computeBodyDigest, computeHash,
 import { generateKey, getSigner, signObject } from "./session.js";
 
 const RETRY_INTERVAL_MS = 1000;
+const ENTRIES_PER_COMMIT = 4096;
 
 function generateHex(byteCount) {
   return Buffer.from(crypto.getRandomValues(new Uint8Array(byteCount))).toString("hex");
@@ -28,16 +29,18 @@ async function signRequest(realm, circle, action, content) {
 
 /**
  * Repeats `request`, which commits at most once, until the station's log decides it or `signal` aborts.
- * `mayCommit` says that an earlier copy was sent. Returns `{ status, error }`, and passes each failure's message to `reportCause`.
+ * `mayCommit` says that an earlier copy was sent. Returns `{ status, error, receipt }`, and passes each failure's message to `reportCause`.
  */
 export async function waitForVerdict(request, mayCommit, signal, reportCause) {
   for (; !signal.aborted; mayCommit = true) {
     const convertFailure = (error) => ({ status: error.status < 500 ? "refused" : "unknown", error });
-    const { status, error } = await postJson("/v1/events", request).catch(convertFailure);
+    const { status, error, receipt } = await postJson("/v1/events", request).catch(convertFailure);
     // A refusal is no verdict on an earlier copy that is still in transit.
     if (status === "committed" || status === "expired" || (status === "refused" && (!mayCommit || error.code === "version_conflict"))) {
-      return { status, error };
+      return { status, error, receipt };
     }
+    // The key of an earlier sign-in gets no other answer.
+    if (["grant_revoked", "grant_expired"].includes(error.code)) break;
     reportCause(error.message);
     await sleep(RETRY_INTERVAL_MS);
   }
@@ -48,7 +51,20 @@ export function signPost(realm, circle, text) {
   return signRequest(realm, circle, { type: "message.post" }, Buffer.from(text));
 }
 
-/** `expected` is the version that was read, or "absent". */
+/** Returns the version in the log for one that a read has shown, which includes the offset of a generation. */
+export async function convertVersion(realm, version) {
+  const { generation } = await getJson(`realms/${realm}/head`);
+  const commitNumber = Math.floor(version / ENTRIES_PER_COMMIT);
+  if (!generation || commitNumber < generation.first_commit) return version;
+  if (commitNumber >= generation.first_commit + generation.offset) return version - generation.offset * ENTRIES_PER_COMMIT;
+  throw Object.assign(new Error(`a recovery has lost version ${version}`), { code: "version_conflict" });
+}
+
+export function computeVersion({ header, entry_index }) {
+  return header.number * ENTRIES_PER_COMMIT + entry_index;
+}
+
+/** `expected` is a version in the log, or "absent". */
 export async function signPut(realm, circle, key, text, expected) {
   const secret = (await getJson(`realms/${realm}/circles`)).circles.find(({ id }) => id === circle)?.secret;
   if (!secret) throw new Error("the records of this circle are not available to you.");

@@ -18,15 +18,20 @@ pub(super) enum Effect {
 }
 
 impl ControlState {
-    /// Fails if a commit at `timestamp` would refuse `verified` as its first event. The caller has
-    /// found that it is no repetition.
+    /// Fails if a commit at `timestamp` would refuse `verified` as its first event. Returns the
+    /// number of the commit in which its action has already taken effect.
     pub fn check_event(
         &self,
         verified: &VerifiedControlEvent,
         timestamp: Timestamp,
-    ) -> Result<(), Rejection> {
-        let timestamp = timestamp.max(self.log.get_head_timestamp());
-        self.decide_effect(verified, self.find_target_agent(verified), 0, timestamp).map(drop)
+    ) -> Result<Option<u64>, Rejection> {
+        let target_agent = self.find_target_agent(verified);
+        let original = self.find_original(&verified.event.action, target_agent.as_ref())?;
+        if original.is_none() {
+            let timestamp = timestamp.max(self.log.get_head_timestamp());
+            self.decide_effect(verified, target_agent, 0, timestamp)?;
+        }
+        Ok(original)
     }
 
     pub(super) fn decide_effect(

@@ -14,7 +14,7 @@ use realmlog_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::screening::{screen_events, select_priority};
+use super::screening::{can_share_reserve, screen_events, select_priority};
 use crate::ClientId;
 use crate::budget::Budget;
 use crate::errors::make_retryable;
@@ -55,6 +55,8 @@ pub(crate) struct ControlLimits {
     grants: Arc<Budget<ClientId>>,
     revocations: Arc<Budget<ClientId>>,
     annotations: Arc<Budget<()>>,
+    /// A full station proposes one batch at a time, so that concurrent copies enter its log once.
+    reserve_lock: tokio::sync::Mutex<()>,
 }
 
 impl Default for ControlLimits {
@@ -63,6 +65,7 @@ impl Default for ControlLimits {
             grants: Budget::new(CONTROL_BUDGET_BYTES),
             revocations: Budget::new(CONTROL_BUDGET_BYTES),
             annotations: Budget::new(CONTROL_BUDGET_BYTES),
+            reserve_lock: Default::default(),
         }
     }
 }
@@ -129,8 +132,13 @@ impl Node {
             false => 0,
         };
         let mut results = Vec::with_capacity(events.len());
-        for events in events.chunks(MAX_EVENTS_PER_COMMIT) {
-            let verdicts = self.decide_control_events(events).await?;
+        let is_full = self.consensus.check_disk_space(Priority::Normal, 0).is_err();
+        let can_share = |first: &SignedControlEvent, second: &SignedControlEvent| {
+            !is_full || can_share_reserve(&self.read_state().control, first, second)
+        };
+        let batches = events.chunk_by(can_share).flat_map(|it| it.chunks(MAX_EVENTS_PER_COMMIT));
+        for events in Vec::from_iter(batches) {
+            let verdicts = self.decide_control_events(events, is_full).await?;
             let explain = |(event, verdict): (&SignedControlEvent, Result<_, _>)| {
                 verdict.map_err(|rejection| self.explain_unknown_signer(event, rejection, time))
             };
@@ -152,6 +160,7 @@ impl Node {
     async fn decide_control_events(
         &self,
         events: &[SignedControlEvent],
+        is_full: bool,
     ) -> Result<Vec<Result<u64, Rejection>>, Rejection> {
         let mut verdicts = Vec::with_capacity(events.len());
         let (mut unverified_events, mut lineages) = (Vec::new(), Vec::new());
@@ -191,26 +200,29 @@ impl Node {
                 Err(rejection) => *verdict = Some(Err(rejection)),
             }
         }
-        let screen =
-            || screen_events(&self.read_state().control, candidates.iter().map(|it| &it.1));
-        let mut refusals = screen();
-        if refusals.iter().any(Option::is_some) {
+        let screen = |time| {
+            screen_events(&self.read_state().control, candidates.iter().map(|it| &it.1), time)
+        };
+        let mut time = self.consensus.compute_agreed_time().unwrap_or(0);
+        let mut early_verdicts = screen(time);
+        if early_verdicts.iter().flatten().any(Result::is_err) {
             // A refusal without a proposal needs the current state.
-            self.wait_for_authority().await?;
-            refusals = screen();
+            time = self.wait_for_authority().await?;
+            early_verdicts = screen(time);
+        }
+        let mut _reserve_guard = None;
+        if is_full && early_verdicts.iter().any(Option::is_none) {
+            _reserve_guard = Some(self.control_limits.reserve_lock.lock().await);
+            early_verdicts = screen(time);
         }
         let mut accepted_events = Vec::with_capacity(candidates.len());
-        for ((verdict, event, lineage), refusal) in candidates.into_iter().zip(refusals) {
-            let Some(rejection) = refusal else {
+        for ((verdict, event, lineage), early_verdict) in candidates.into_iter().zip(early_verdicts)
+        {
+            *verdict = early_verdict;
+            if verdict.is_none() {
                 accepted_events.push((event, lineage));
-                continue;
-            };
-            // Another copy may have committed meanwhile.
-            let action = &event.get_event().action;
-            let original = self.read_state().control.find_original(action, lineage.as_ref());
-            *verdict = Some(original.and_then(|commit_number| commit_number.ok_or(rejection)));
+            }
         }
-        let time = self.consensus.compute_agreed_time().unwrap_or(0);
         let priority = select_priority(
             &self.read_state().control,
             accepted_events.iter().map(|it| &it.0),

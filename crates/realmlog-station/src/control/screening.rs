@@ -6,7 +6,9 @@
 use foldhash::HashSet;
 use realmlog_consensus::Priority;
 use realmlog_core::{ControlState, VerifiedControlEvent};
-use realmlog_protocol::{ControlAction, GrantId, PersonId, Rejection, Timestamp};
+use realmlog_protocol::{
+    ControlAction, ControlEvent, GrantId, GrantKind, PersonId, Rejection, Timestamp,
+};
 
 /// The grants and persons that the accepted events of one proposal change.
 #[derive(Default)]
@@ -35,42 +37,53 @@ impl ChangedSubjects {
     }
 }
 
-/// Returns the refusal of each of `events` that must not be proposed. One that an earlier accepted
+/// Returns the verdict on each of `events` that must not be proposed. One that an earlier accepted
 /// event affects is left to the state machine, if its size is bounded.
 ///
-/// The rules see the time of the head, which no proposal in progress precedes.
+/// An event is refused only if it is invalid at `time` and at the time of the head, between which
+/// the proposals in progress lie.
 pub(super) fn screen_events<'a>(
     control: &ControlState,
     events: impl Iterator<Item = &'a VerifiedControlEvent>,
-) -> Vec<Option<Rejection>> {
+    time: Timestamp,
+) -> Vec<Option<Result<u64, Rejection>>> {
     let mut changed = ChangedSubjects::default();
     let screen_event = |event: &VerifiedControlEvent| {
         let action = &event.get_event().action;
-        let refusal = control.check_event(event, 0).err().filter(|_| {
-            action.get_new_grant().is_some_and(|grant| !grant.scope.is_within_limits())
-                || !changed.affect_event(control, event)
+        let verdict = control.check_event(event, time).transpose().filter(|verdict| {
+            verdict.is_ok()
+                || action.get_new_grant().is_some_and(|grant| !grant.scope.is_within_limits())
+                || !(changed.affect_event(control, event) || control.check_event(event, 0).is_ok())
         });
-        if refusal.is_none() {
+        if verdict.is_none() {
             changed.add_action(control, action);
         }
-        refusal
+        verdict
     };
     events.map(screen_event).collect()
 }
 
-/// Gives the disk reserve to distinct revocations and replacements that are valid at `time`. Each
-/// takes effect once, so no sender can repeat it until the reserve is used up.
+/// Gives the disk reserve to revocations and replacements that are valid at `time`.
 pub(super) fn select_priority<'a>(
     control: &ControlState,
     mut events: impl Iterator<Item = &'a VerifiedControlEvent>,
     time: Timestamp,
 ) -> Priority {
-    let mut actions = HashSet::default();
     let may_use_reserve = events.all(|event| {
-        let action = &event.get_event().action;
-        !matches!(action, ControlAction::Grant(_))
-            && actions.insert(realmlog_protocol::encode(action))
+        !matches!(event.get_event().action, ControlAction::Grant(_))
             && control.check_event(event, time).is_ok()
     });
     if may_use_reserve { Priority::High } else { Priority::Normal }
+}
+
+/// Returns whether `first` and `second` may share a proposal that uses the disk reserve. Anybody but
+/// the root or an administrator could spend one key to make the rest of a proposal fail.
+pub(super) fn can_share_reserve(
+    control: &ControlState,
+    first: &ControlEvent,
+    second: &ControlEvent,
+) -> bool {
+    let is_administrator =
+        |id| control.get_grant(&id).is_some_and(|it| it.grant.kind == GrantKind::Administrator);
+    first.signer == second.signer && first.signer.is_none_or(is_administrator)
 }

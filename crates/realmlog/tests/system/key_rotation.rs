@@ -100,6 +100,7 @@ async fn node_with_the_retired_key_is_excluded_until_it_gets_the_new_one() {
     .await;
     install_key(0).await;
     install_key(1).await;
+    let rotation_index = nodes[0].get_status().await.unwrap().consensus.applied_index;
     writer.wait_for_progress().await;
 
     nodes[2].start().unwrap();
@@ -117,10 +118,8 @@ async fn node_with_the_retired_key_is_excluded_until_it_gets_the_new_one() {
     let first_status = retry_until_ok(TIMEOUT, get_refused_status).await.unwrap();
     writer.wait_for_progress().await;
     let last_status = retry_until_ok(TIMEOUT, get_refused_status).await.unwrap();
-    let running_status = nodes[0].get_status().await.unwrap();
     assert!(!first_status.is_ready && !last_status.is_ready);
-    assert_eq!(last_status.consensus.applied_index, first_status.consensus.applied_index);
-    assert!(running_status.consensus.applied_index > last_status.consensus.applied_index);
+    assert!(last_status.consensus.applied_index <= rotation_index);
     nodes[2].stop().await.unwrap();
     install_key(2).await;
     nodes[2].start().unwrap();
