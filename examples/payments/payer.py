@@ -7,7 +7,7 @@ import asyncio
 import sys
 
 import realmlog
-from realmlog import Post, Put
+from realmlog import Check, Post, Put
 
 ORGANIZATIONS = ["alpha", "beta", "gamma"]
 # Another payer takes over the review of one that has died after this long.
@@ -33,6 +33,8 @@ async def build_payment(ledger: realmlog.Circle, name: str) -> list[realmlog.Ope
         return []
     source, target, amount = order.text.split()
     operations: list[realmlog.Operation] = [
+        # If another payer was faster, the put would fail with `not_author` instead of a conflict.
+        Check(f"paid/{name}", "absent"),
         Put(f"paid/{name}", order.text, expected="absent"),
         realmlog.Protect(f"paid/{name}", realmlog.WritePolicy(is_immutable=True)),
         Post(f"paid {name}"),
@@ -53,7 +55,7 @@ async def review_next_order(ledger: realmlog.Circle) -> None:
             await ledger.complete_task(task, await build_payment(ledger, task.text))
             return
         except realmlog.RealmlogError as error:
-            # Another payment has changed a balance since it was read.
+            # Another payment has paid the order or changed a balance since they were read.
             if error.code != "version_conflict":
                 raise
 

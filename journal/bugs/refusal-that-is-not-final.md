@@ -13,16 +13,18 @@
 
 `ErrorCode::get_permanence` is the one table, and `vectors/refusals.json` holds the other SDKs to it.
 
+Commands and local MCP servers keep their unknown transactions in the home directory, without content, which the repetition supplies.
+
 **The code's form.** No released node decodes a new code, so nodes still exchange `version_conflict` with a fixed message, and the
 client's node translates it. That also covers a station that is not upgraded. The number is 207, in the retryable range: released
 Python and TypeScript clients then send the event again, which is right. The released Rust client cannot decode it and reports an
 unknown outcome. Status `unknown` was rejected, since a program that follows api.md would repeat the whole request forever.
 
-**Tests:** the cases of `writes/split_retry_*`, `writes/refused_repetition_commits_later`, `writes/repetition_after_read_is_refused`,
+**Tests:** the cases of `writes/split_retry_*`, `writes/refused_repetition_commits_later`, `writes/command_repetition_stays_unknown`, `writes/repetition_after_read_is_refused`,
 `records/repeated_batch_reports_lost_claim`, `upgrade/released_node_refuses_committed_post`, `clients/name_change_hides_unknown_outcome`
 and `deletion/refused_http_redaction_takes_effect`; `outcomes.toml` and `transactions.toml` in `sdk/behaviour`.
 
 **Cost:** one more pass over a response's outcomes. A client keeps up to 64 MiB of unknown transactions. A released client repeats a
 redaction in a closed realm until its retry timeout, and then confirms it as before.
 
-**Not covered:** a copy that a proxy makes without the client's knowledge, and `idempotency_conflict` in the last minutes of a key's 24 hours.
+**Not covered:** a repetition by another SDK process or another remote MCP instance, a copy that a proxy makes without the client's knowledge, and `idempotency_conflict` in the last minutes of a key's 24 hours.

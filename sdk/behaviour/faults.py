@@ -56,6 +56,10 @@ def run_fault_proxy(
             upstream.request(method, path, body, headers)
             yield upstream.getresponse()
 
+    def deliver_request(request: tuple[str, str, bytes, dict[str, str]]) -> None:
+        with send_upstream(*request) as response:
+            response.read()
+
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
         is_partitioned = False
@@ -89,10 +93,12 @@ def run_fault_proxy(
             elif fault == "delay_request":
                 delayed_requests.append(request)
             elif fault != "drop_request":
+                if fault == "repeat_request":
+                    deliver_request(request)
                 with send_upstream(*request) as response:
                     if fault == "deliver_delayed":
-                        with send_upstream(*delayed_requests.popleft()) as delayed_response:
-                            delayed_response.read()
+                        with suppress(IndexError):
+                            deliver_request(delayed_requests.popleft())
                     if fault == "hold_response":
                         response_body = response.read()
                         with stall_lock:

@@ -16,6 +16,7 @@ mod key_replacement;
 mod keys;
 mod listener;
 pub mod login;
+mod login_renewal;
 mod mcp;
 mod oauth;
 mod offboarding;

@@ -17,6 +17,7 @@ use tokio::net::TcpListener;
 
 use crate::http_client::{create_http_client, parse_secure_url};
 use crate::keys::{decode_bundle, generate_id, hash_text, is_same_secret};
+use crate::login_renewal::MAX_PREVIOUS_NONCES;
 use crate::oauth::{
     AUTHORIZATION_PATH, GrantResponse, JWT_TOKEN_TYPE, LOGIN_CLIENT_ID, TOKEN_EXCHANGE_GRANT,
     TOKEN_PATH,
@@ -35,12 +36,24 @@ pub struct Login {
 pub struct LoginClient {
     url: Url,
     client: reqwest::Client,
+    previous_nonces: Vec<String>,
 }
 
 impl LoginClient {
     pub fn new(url: &str, ca_certificate_pem: Option<&str>) -> Result<Self> {
         let url = parse_secure_url(url).map_err(|error| reject!(InvalidRequest, "{error:#}"))?;
-        Ok(Self { client: create_http_client(Some(&url), ca_certificate_pem)?, url })
+        Ok(Self {
+            client: create_http_client(Some(&url), ca_certificate_pem)?,
+            url,
+            previous_nonces: Vec::new(),
+        })
+    }
+
+    /// Names a credential that this login may replace. If it is of the same sign-in, its agent continues.
+    pub fn add_previous_credential(&mut self, credential: &Credential) {
+        if self.previous_nonces.len() < MAX_PREVIOUS_NONCES {
+            self.previous_nonces.push(hex::encode(credential.grant().identity_nonce));
+        }
     }
 
     /// Passes the sign-in page's URL to `open_page`, and waits for the browser on the loopback `port`.
@@ -92,8 +105,12 @@ impl LoginClient {
 
     async fn request_grant(&self, parameters: &[(&str, &str)]) -> Result<Login> {
         let key = SigningKey::generate();
-        let body =
-            format!("{}&public_key={}", serde_urlencoded::to_string(parameters)?, key.public_key());
+        let body = format!(
+            "{}&public_key={}&previous_nonces={}",
+            serde_urlencoded::to_string(parameters)?,
+            key.public_key(),
+            self.previous_nonces.join(",")
+        );
         let request = self
             .client
             .post(self.url.join(TOKEN_PATH)?)

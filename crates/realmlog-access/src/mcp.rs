@@ -29,6 +29,7 @@ const MAX_IDLE_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
 
 struct HostedAgent {
     client: Client,
+    tools: Arc<AgentTools>,
     service: StreamableHttpService<Arc<AgentTools>, NeverSessionManager>,
 }
 
@@ -59,8 +60,10 @@ impl HostedAgents {
             .with_json_response(true)
             .with_max_request_body_bytes(2 * MAX_UPLOAD_BYTES)
             .disable_allowed_hosts();
-        let service = StreamableHttpService::new(move || Ok(tools.clone()), Arc::default(), config);
-        let entry = (Arc::new(HostedAgent { client, service }), Instant::now());
+        let served_tools = tools.clone();
+        let service =
+            StreamableHttpService::new(move || Ok(served_tools.clone()), Arc::default(), config);
+        let entry = (Arc::new(HostedAgent { client, tools, service }), Instant::now());
         Ok(self.0.lock().entry(connection_key).or_insert(entry).0.clone())
     }
 }
@@ -93,6 +96,7 @@ async fn serve_request(server: &Server, request: Request) -> Result<Response> {
     let agent = authenticate_agent(server, &parts.headers).await?;
     let person = agent.client.credential().grant().person.to_string();
     let (body, reservation) = server.upload_budget.read_body(person, body).await?;
+    agent.tools.observe_message(&body);
     parts.headers.remove(CONTENT_LENGTH);
     // The library needs both types to be named, though it streams only progress.
     if accepts_json(&parts.headers) {

@@ -13,6 +13,7 @@ use crate::directory::{MAX_WRITE_ATTEMPTS, check_name, issue_grant, report_conte
 use crate::error::{AccessError, Result};
 use crate::jwt::{Token, list_items};
 use crate::keys::hash_text;
+use crate::login_renewal::LoginRenewal;
 use crate::oauth::build_scope;
 use crate::server::Server;
 
@@ -80,6 +81,7 @@ impl Server {
         &self,
         token: &str,
         key: PublicKey,
+        previous_nonces: &str,
     ) -> Result<(String, EvidenceBundle)> {
         let unverified_claims =
             Token::parse(token).map(|it| it.unverified_claims).unwrap_or_default();
@@ -96,7 +98,8 @@ impl Server {
                     let token_hash = hash_text(&claims.to_string());
                     let (limiter, now) = (&self.workload_limiter, Instant::now());
                     limiter.count_attempt(token_hash.clone(), now, "grants for one token")?;
-                    let result = self.issue_workload_agent(rule, subject, key).await;
+                    let result =
+                        self.issue_workload_agent(rule, subject, key, previous_nonces).await;
                     let bundle = result.inspect_err(|_| limiter.refund_attempt(&token_hash))?;
                     return Ok((rule.name.clone(), bundle));
                 }
@@ -113,6 +116,7 @@ impl Server {
         rule: &WorkloadRule,
         subject: &str,
         key: PublicKey,
+        previous_nonces: &str,
     ) -> Result<EvidenceBundle> {
         let host = self.directory.load_host(&self.load_workload_account(&rule.name).await?).await?;
         for realm in rule.list_realms().map_err(AccessError::unavailable)? {
@@ -127,6 +131,8 @@ impl Server {
         let mut request =
             GrantRequest::agent(name, key).with_scope(scope).with_lifetime(rule.lifetime);
         request.terms.delegation_depth = Some(0);
-        issue_grant(&host, request).await
+        let (secret, person) = (&self.directory.secret, host.credential().identity().person);
+        let renewal = LoginRenewal { secret, person, subject, previous_nonces };
+        renewal.issue_grant(request, |request| issue_grant(&host, request)).await
     }
 }

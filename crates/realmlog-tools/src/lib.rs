@@ -10,6 +10,8 @@ pub mod record_access;
 pub mod results;
 mod seen_version;
 pub mod seen_versions;
+mod task_versions;
 pub mod tasks;
 pub mod transactions;
+mod unresolved_files;
 mod version_files;

@@ -21,7 +21,7 @@ use super::version_files::{ReadState, load_entries, truncate_hash};
 /// A listing of a longer prefix counts as one of its first bytes.
 const MAX_PREFIX_BYTES: usize = 256;
 /// No value has this fingerprint, so a claim fails if the record was last seen absent.
-const ABSENT_FINGERPRINT: u64 = 0;
+pub(crate) const ABSENT_FINGERPRINT: u64 = 0;
 pub(crate) const STORAGE_ERROR: &str = "cannot keep record versions in the realmlog home directory";
 
 /// The records of one circle.
@@ -167,6 +167,13 @@ impl RecordAccess<'_> {
     pub(crate) async fn resolve_expected_version(&self, key: &str) -> Result<ExpectedVersion> {
         match self.find_read_state(key)? {
             ReadState::Unread if !self.seen_versions.has_files() => Ok(ExpectedVersion::Absent),
+            ReadState::Unread if self.has_failed_claim(key)? => {
+                self.client.get_station_head(self.realm).await?;
+                match self.client.get_record(self.realm, self.circle, key).await? {
+                    None => Ok(ExpectedVersion::Absent),
+                    Some(_) => Err(self.report_unknown_version(key)),
+                }
+            }
             ReadState::Unread => self.resolve_unread_version(key).await,
             ReadState::Seen(SeenVersion {
                 version: ExpectedVersion::Exact(version @ 1..),
@@ -333,6 +340,33 @@ impl RecordAccess<'_> {
 
     /// Writes a record's value back with a hold, and returns that value too.
     pub async fn claim_record(
+        &self,
+        key: &str,
+        options: ClaimOptions,
+    ) -> Result<(Committed, Content)> {
+        let result = self.attempt_claim(key, options).await;
+        // The failure shows the record's state, so a write can follow it. It is not stored as a read
+        // of the record, which would fail the later claims of a loop that polls.
+        if result.is_err() && self.seen_versions.has_files() {
+            self.store_entry(key, self.compute_failed_claim_id(key), describe_read(None));
+        }
+        result
+    }
+
+    fn has_failed_claim(&self, key: &str) -> Result<bool> {
+        let state = self.seen_versions.find_read_state(self.compute_failed_claim_id(key));
+        Ok(state.context(STORAGE_ERROR)? != ReadState::Unread)
+    }
+
+    /// The id has the first byte of the record's, so that one file holds both entries.
+    fn compute_failed_claim_id(&self, key: &str) -> Hash {
+        let record_id = self.compute_id(key);
+        let mut id = Domain::RecordKey.hash(&(record_id, "failed claim"));
+        id.0[0] = record_id.0[0];
+        id
+    }
+
+    async fn attempt_claim(
         &self,
         key: &str,
         options: ClaimOptions,
@@ -526,16 +560,18 @@ impl RecordAccess<'_> {
     }
 
     /// The caller must learn the write's outcome, so a failure to store it is only a warning.
-    fn store_outcome(&self, key: &str, outcome: Observation) {
+    pub(crate) fn store_outcome(&self, key: &str, outcome: Observation) {
         // A conflict concerns the version that this call saw, not one that a parallel call has stored.
         let is_conflict =
             matches!(outcome, Observation::WriteConflict | Observation::ClaimConflict { .. });
         if is_conflict && self.seen_versions.is_snapshot_outdated(self.compute_id(key)) {
             return;
         }
-        if let Err(error) =
-            self.seen_versions.store_observations(&[(self.compute_id(key), outcome)])
-        {
+        self.store_entry(key, self.compute_id(key), outcome);
+    }
+
+    fn store_entry(&self, key: &str, id: Hash, observation: Observation) {
+        if let Err(error) = self.seen_versions.store_observations(&[(id, observation)]) {
             eprintln!(
                 "warning: {STORAGE_ERROR} ({error}); give the expected version of record {key:?}"
             );
@@ -595,7 +631,7 @@ fn report_original_read(key: &str) -> anyhow::Error {
     reject!(VersionConflict, "record {key:?} {message}").into()
 }
 
-fn describe_read(record: Option<(u64, &Option<Content>)>) -> Observation {
+pub(crate) fn describe_read(record: Option<(u64, &Option<Content>)>) -> Observation {
     Observation::Read {
         version: record
             .map_or(ExpectedVersion::Absent, |(version, _)| ExpectedVersion::Exact(version)),
@@ -610,6 +646,6 @@ fn compute_version_fingerprint(version: u64) -> u64 {
     truncate_hash(Domain::RecordKey.hash(&version))
 }
 
-fn compute_fingerprint(value: &Option<Content>) -> u64 {
+pub(crate) fn compute_fingerprint(value: &Option<Content>) -> u64 {
     truncate_hash(Domain::Body.hash(&value.as_ref().map(|value| &value.0)))
 }

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use realmlog_client::{Client, Task, TaskClaim};
-use realmlog_protocol::{CircleId, RealmId, Rejection, reject, require};
+use realmlog_client::{Task, TaskClaim};
+use realmlog_protocol::{CircleId, Rejection, reject};
 use serde_json::{Value, json};
+
+use crate::record_access::RecordAccess;
 
 /// Reads the `VERSION.ATTEMPT.COMMIT` that [`describe_task`] gives as `claim`. Earlier releases give
 /// no `COMMIT`.
@@ -46,47 +48,34 @@ pub(crate) fn reject_lost_claim(TaskClaim { key, attempt, .. }: &TaskClaim) -> R
     )
 }
 
-pub async fn extend_task(
-    client: &Client,
-    realm: RealmId,
-    claim: &TaskClaim,
-    hold: Duration,
-) -> Result<()> {
-    Ok(client
-        .extend_task(realm, claim, hold)
-        .await?
-        .then_some(())
-        .ok_or_else(|| reject_lost_claim(claim))?)
-}
+impl RecordAccess<'_> {
+    pub async fn extend_task(&self, claim: &TaskClaim, hold: Duration) -> Result<()> {
+        if self.client.extend_task(self.realm, claim, hold).await? {
+            return Ok(());
+        }
+        self.observe_claim_end(&claim.key);
+        Err(reject_lost_claim(claim).into())
+    }
 
-pub async fn release_task(
-    client: &Client,
-    realm: RealmId,
-    claim: &TaskClaim,
-    delay: Duration,
-) -> Result<()> {
-    Ok(client
-        .release_task(realm, claim, delay)
-        .await?
-        .then_some(())
-        .ok_or_else(|| reject_lost_claim(claim))?)
-}
+    pub async fn release_task(&self, claim: &TaskClaim, delay: Duration) -> Result<()> {
+        let is_released = self.client.release_task(self.realm, claim, delay).await?;
+        self.observe_claim_end(&claim.key);
+        Ok(is_released.then_some(()).ok_or_else(|| reject_lost_claim(claim))?)
+    }
 
-/// Fails unless the record `key` is a dead task.
-pub async fn retry_task(
-    client: &Client,
-    realm: RealmId,
-    circle: CircleId,
-    key: &str,
-) -> Result<()> {
-    client.get_station_head(realm).await?;
-    let record = client.get_record(realm, circle, key).await?;
-    let record = record.ok_or_else(|| reject!(NotFound, "record {key:?} does not exist"))?;
-    let has_no_attempt_left = record.task.is_some_and(|task| task.is_last_attempt);
-    require!(
-        has_no_attempt_left && client.retry_task(realm, circle, &record).await?,
-        VersionConflict,
-        "task {key:?} is not dead"
-    );
-    Ok(())
+    /// Fails unless the record `key` is a dead task.
+    pub async fn retry_task(&self, key: &str) -> Result<()> {
+        let Self { client, realm, circle, .. } = *self;
+        client.get_station_head(realm).await?;
+        let record = client.get_record(realm, circle, key).await?;
+        let record = record.ok_or_else(|| reject!(NotFound, "record {key:?} does not exist"))?;
+        let version = match record.task.is_some_and(|task| task.is_last_attempt) {
+            true => client.requeue_task(realm, circle, &record).await?,
+            false => None,
+        };
+        let version =
+            version.ok_or_else(|| reject!(VersionConflict, "task {key:?} is not dead"))?;
+        self.observe_task_retry(key, &record, version);
+        Ok(())
+    }
 }

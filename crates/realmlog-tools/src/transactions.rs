@@ -8,7 +8,9 @@ use bytes::Bytes;
 use realmlog_client::{
     Client, ClientError, CommittedTransaction, Content, Operation, RecordWrite, TaskClaim,
 };
-use realmlog_protocol::{CircleId, ExpectedVersion, RealmId, WritePolicy, reject, require};
+use realmlog_protocol::{
+    CircleId, ExpectedVersion, Idempotency, RealmId, WritePolicy, reject, require,
+};
 use schemars::JsonSchema;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
@@ -19,6 +21,7 @@ use crate::record_access::{RecordAccess, STORAGE_ERROR};
 use crate::results::{describe_commit, describe_put, find_rejection};
 use crate::seen_versions::SeenVersions;
 use crate::tasks::reject_lost_claim;
+use crate::unresolved_files::UnresolvedFile;
 
 #[derive(Clone, Copy, PartialEq, Deserialize, JsonSchema)]
 #[schemars(inline)]
@@ -175,25 +178,48 @@ impl TransactionAccess<'_> {
             Some(key) => Some(self.client.compute_idempotency(self.realm, key, &operations).await?),
             None => None,
         };
-        let committed = match (self.resolve_versions(inputs, &mut operations).await, idempotency) {
-            (Ok(()), _) => {
-                let result = self.client.commit_operations(self.realm, &operations, idempotency);
-                result.await.map_err(|error| self.observe_failure(&operations, error))?
-            }
-            (Err(error), Some(idempotency)) => {
-                let first = match self.client.resolve_earlier_calls(self.realm, idempotency).await?
-                {
-                    None => self.client.fetch_first_transaction(self.realm, idempotency).await?,
-                    first => first,
-                };
-                first.ok_or(error)?
-            }
-            (Err(error), None) => return Err(error),
+        let file = match idempotency {
+            Some(idempotency) => Some(
+                UnresolvedFile::load(
+                    self.client,
+                    self.seen_versions,
+                    self.realm,
+                    &operations,
+                    idempotency,
+                )
+                .await?,
+            ),
+            None => None,
         };
+        let result = self.resolve_and_commit(inputs, &mut operations, idempotency).await;
+        file.into_iter().for_each(|file| file.store_result(&result));
+        let committed = result?;
         let mut result = self.observe_commit(operations, &committed);
         result["commit_number"] = committed.operations[0].commit_number.into();
         result["is_repeated"] = committed.is_repeated.into();
         Ok(result)
+    }
+
+    async fn resolve_and_commit(
+        &self,
+        inputs: &[OperationInput],
+        operations: &mut [Operation],
+        idempotency: Option<Idempotency>,
+    ) -> Result<CommittedTransaction> {
+        let Self { client, realm, .. } = *self;
+        match (self.resolve_versions(inputs, operations, None).await, idempotency) {
+            (Ok(()), _) => {
+                let result = client.commit_operations(realm, operations, idempotency).await;
+                result.map_err(|error| self.observe_failure(operations, error))
+            }
+            (Err(error), Some(idempotency)) => {
+                match client.resolve_earlier_calls(realm, idempotency).await? {
+                    Some(first) => Ok(first),
+                    None => client.fetch_first_transaction(realm, idempotency).await?.ok_or(error),
+                }
+            }
+            (Err(error), None) => Err(error),
+        }
     }
 
     /// Deletes the task and commits `inputs`, whose circle defaults to the task's.
@@ -203,10 +229,16 @@ impl TransactionAccess<'_> {
         inputs: &[OperationInput],
     ) -> Result<Value> {
         let mut operations = self.build_operations(inputs, claim.circle).await?;
-        self.resolve_versions(inputs, &mut operations).await?;
+        self.resolve_versions(inputs, &mut operations, Some(claim)).await?;
         let result = self.client.complete_task(self.realm, claim, &operations).await;
         let committed = result.map_err(|error| self.observe_failure(&operations, error))?;
-        Ok(self.observe_commit(operations, &committed.ok_or_else(|| reject_lost_claim(claim))?))
+        let records = self.access_records(claim.circle);
+        let Some(committed) = committed else {
+            records.observe_claim_end(&claim.key);
+            return Err(reject_lost_claim(claim).into());
+        };
+        records.observe_task_completion(&claim.key);
+        Ok(self.observe_commit(operations, &committed))
     }
 
     async fn build_operations(
@@ -237,13 +269,16 @@ impl TransactionAccess<'_> {
         Ok(operations)
     }
 
-    /// Gives each operation without `expect` the version last seen, unless an earlier one writes its record.
+    /// Gives each operation without `expect` the version last seen, unless an earlier one writes its
+    /// record. The deletion of `completed_task` precedes them all.
     async fn resolve_versions(
         &self,
         inputs: &[OperationInput],
         operations: &mut [Operation],
+        completed_task: Option<&TaskClaim>,
     ) -> Result<()> {
         let mut written_records = HashSet::new();
+        written_records.extend(completed_task.map(|claim| (claim.circle, claim.key.as_str())));
         for (index, (input, operation)) in inputs.iter().zip(operations).enumerate() {
             let Some((circle, key, expected)) = split_record_operation(operation) else { continue };
             let is_check = input.action == ActionName::Check;
@@ -251,10 +286,16 @@ impl TransactionAccess<'_> {
                 if input.expect.is_none() && !written_records.contains(&(circle, key)) {
                     *expected = self.access_records(circle).resolve_expected_version(key).await?;
                 }
+                // Another server of this agent may have read a record that this one saw absent or never.
+                let is_known = match *expected {
+                    ExpectedVersion::Any => false,
+                    ExpectedVersion::Absent => self.seen_versions.has_files(),
+                    ExpectedVersion::Exact(_) => true,
+                };
                 require!(
-                    !is_check || input.expect.is_some() || *expected != ExpectedVersion::Any,
+                    !is_check || input.expect.is_some() || is_known,
                     InvalidRequest,
-                    "the record.check of {key:?} has no `expect`, and no version was read"
+                    "the record.check of {key:?} needs `expect`: the version that you read, or 0 if the record must not exist"
                 );
                 Ok(())
             };
@@ -343,15 +384,21 @@ pub fn find_operation_index(error: &anyhow::Error) -> Option<usize> {
 /// Posts `content`, at most once if it has an `idempotency_key`. Returns the JSON form of the result.
 pub async fn post_message(
     client: &Client,
+    seen_versions: &SeenVersions,
     (realm, circle): (RealmId, CircleId),
     content: Bytes,
     idempotency_key: Option<&str>,
 ) -> Result<Value> {
-    if idempotency_key.is_none() {
+    let Some(key) = idempotency_key else {
         return Ok(describe_commit(&client.post_message(realm, circle, content).await?));
-    }
+    };
     let operations = [Operation::post(circle, content)];
-    let committed = client.commit_transaction(realm, &operations, idempotency_key).await?;
+    let idempotency = client.compute_idempotency(realm, key, &operations).await?;
+    let file = UnresolvedFile::load(client, seen_versions, realm, &operations, idempotency).await?;
+    let result = client.commit_operations(realm, &operations, Some(idempotency)).await;
+    let result = result.map_err(Into::into);
+    file.store_result(&result);
+    let committed = result?;
     let mut result = describe_commit(&committed.operations[0]);
     result["is_repeated"] = committed.is_repeated.into();
     Ok(result)

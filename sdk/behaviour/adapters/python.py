@@ -197,6 +197,35 @@ async def increment_counter(_: Client, circle: Circle, count: int, **options: An
 
 
 @register_operation
+async def run_function(_: Client, circle: Circle, steps: list[Fields], **options: Any) -> Any:
+    """Return the values that the last run has read. `interference` commits during the first run."""
+    interference = [parse_operation(fields) for fields in options.pop("interference", [])]
+
+    async def run_steps(transaction: Transaction) -> list[str | None]:
+        values = []
+        for step in steps:
+            match step["action"]:
+                case "record.get":
+                    record = await transaction.get_record(step["key"])
+                    values.append(record and record.text)
+                    if record and step.get("ends_if_present"):
+                        break
+                case "record.put":
+                    policy = WritePolicy(**step["policy"]) if "policy" in step else None
+                    transaction.put_record(step["key"], step["value"], protection=policy)
+                case "record.delete":
+                    transaction.delete_record(step["key"])
+                case _:
+                    transaction.post_message(step["text"])
+        if interference:
+            await circle.commit_transaction(interference)
+            interference.clear()
+        return values
+
+    return {"values": (await circle.run_transaction(run_steps, **options)).value}
+
+
+@register_operation
 async def count_records(_: Client, circle: Circle, keys: list[str]) -> Any:
     async def count_existing(transaction: Transaction) -> int:
         return sum([await transaction.get_record(key) is not None for key in keys])
@@ -429,6 +458,9 @@ async def retry_dead_tasks(_: Client, circle: Circle, prefix: str) -> Any:
 
 
 async def answer_request(clients: dict[str, Client], request: Fields) -> Fields:
+    if "requests" in request:
+        answers = (answer_request(clients, item) for item in request["requests"])
+        return {"responses": await asyncio.gather(*answers)}
     settings, arguments = request["client"], request["arguments"]
     try:
         if settings["id"] not in clients:

@@ -1,13 +1,12 @@
 //! Makes the calls of the behaviour cases with the Rust SDK.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use realmlog_client::{
     ClaimOptions, Client, ClientError, Committed, Content, Context, Credential, EventOrder,
     EventQuery, IdempotentRequest, Operation, RecordListQuery, RecordView, Result, Task, TaskClaim,
@@ -271,6 +270,7 @@ async fn call_circle(
         }
         "commit_transaction" => commit_transaction(client, realm, circle, arguments).await?,
         "increment_counter" => increment_counter(client, realm, circle, arguments).await?,
+        "run_function" => run_function(client, realm, circle, arguments).await?,
         "count_records" => {
             let keys: Vec<String> = arguments.parse("keys")?;
             let count_existing = async |transaction: &mut Transaction| -> Result<usize> {
@@ -497,6 +497,45 @@ async fn increment_counter(
     Ok(values.into())
 }
 
+/// Returns the values that the last run has read. `interference` commits during the first run.
+async fn run_function(
+    client: &Client,
+    realm: RealmId,
+    circle: CircleId,
+    arguments: &Arguments,
+) -> Result<Value> {
+    let interference = Arguments(json!({ "operations": arguments.0["interference"] }));
+    let mut interference = parse_operations(circle, &interference).ok();
+    let run_steps = async |transaction: &mut Transaction| -> Result<Vec<Option<String>>> {
+        let mut values = Vec::new();
+        for step in arguments.parse::<Vec<Arguments>>("steps")? {
+            let (key, value) = (step.get_text("key"), step.get_text("value"));
+            match (step.get_text("action")?.as_str(), parse_policy(&step)?) {
+                ("record.get", _) => {
+                    let value = transaction.get_record(circle, &key?).await?;
+                    values.push(value.as_ref().map(|it| String::from_utf8_lossy(it).into_owned()));
+                    if value.is_some() && step.0["ends_if_present"] == true {
+                        break;
+                    }
+                }
+                ("record.put", None) => transaction.put_record(circle, &key?, value?),
+                ("record.put", Some(policy)) => {
+                    transaction.put_protected_record(circle, &key?, value?, policy)
+                }
+                ("record.delete", _) => transaction.delete_record(circle, &key?),
+                _ => transaction.post_message(circle, step.get_text("text")?),
+            }
+        }
+        if let Some(operations) = interference.take() {
+            client.commit_transaction(realm, &operations, None).await?;
+        }
+        Ok(values)
+    };
+    let key: Option<String> = arguments.parse("idempotency_key")?;
+    let request = key.as_deref().map(|key| IdempotentRequest { key, content: b"" });
+    Ok(json!({ "values": client.run_transaction(realm, request, run_steps).await?.value }))
+}
+
 fn create_client(ClientSettings { context, timeouts, .. }: &ClientSettings) -> Result<Client> {
     let mut options = context.load_connection_options()?;
     let get_timeout = |name| timeouts.get(name).copied().map(std::time::Duration::from_secs);
@@ -506,24 +545,32 @@ fn create_client(ClientSettings { context, timeouts, .. }: &ClientSettings) -> R
     Client::from_file(realmlog_client::Connection::new(options)?, path)
 }
 
-async fn answer_request(clients: &mut HashMap<String, Client>, request: Request) -> Result<Value> {
-    let client = match clients.entry(request.client.id.clone()) {
-        Entry::Occupied(entry) => entry.into_mut(),
-        Entry::Vacant(entry) => entry.insert(create_client(&request.client)?),
+async fn answer_request(clients: &Mutex<HashMap<String, Client>>, request: Request) -> Value {
+    let get_client = || {
+        let (mut clients, settings) = (clients.lock().unwrap(), &request.client);
+        if !clients.contains_key(&settings.id) {
+            clients.insert(settings.id.clone(), create_client(settings)?);
+        }
+        Ok::<_, ClientError>(clients[&settings.id].clone())
     };
-    call_client(client, &request.call, &request.arguments).await
+    match async { call_client(&get_client()?, &request.call, &request.arguments).await }.await {
+        Ok(result) => json!({ "result": result }),
+        Err(error) => json!({ "error": { "code": error.code(), "message": error.to_string() } }),
+    }
 }
 
 /// Reading standard input blocks only this thread, so background tasks continue.
 #[tokio::main(worker_threads = 2)]
 async fn main() -> anyhow::Result<()> {
-    let mut clients = HashMap::new();
+    let clients = Mutex::default();
     for line in io::stdin().lines() {
-        let response = match answer_request(&mut clients, serde_json::from_str(&line?)?).await {
-            Ok(result) => json!({ "result": result }),
-            Err(error) => {
-                json!({ "error": { "code": error.code(), "message": error.to_string() } })
+        let request = Arguments(serde_json::from_str(&line?)?);
+        let response = match request.parse::<Option<Vec<Request>>>("requests")? {
+            Some(requests) => {
+                let answers = requests.into_iter().map(|item| answer_request(&clients, item));
+                json!({ "responses": join_all(answers).await })
             }
+            None => answer_request(&clients, serde_json::from_value(request.0)?).await,
         };
         println!("{response}");
     }

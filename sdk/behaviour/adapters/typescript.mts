@@ -197,6 +197,27 @@ const OPERATIONS: Record<string, Operation> = {
     return results.map(({ value }) => value ?? 0).sort((left, right) => left - right);
   },
 
+  run_function: async ({ circle, steps, interference = [], idempotency_key: idempotencyKey }) => {
+    const runSteps = async (transaction: Transaction) => {
+      const values = [];
+      for (const { action, key, value, text, policy, ends_if_present } of steps) {
+        if (action === "record.get") {
+          const record = await transaction.getRecord(key);
+          values.push(record?.text ?? null);
+          if (record && ends_if_present) break;
+        } else if (action === "record.put") {
+          transaction.putRecord(key, value, { protection: parsePolicy(policy) });
+        } else if (action === "record.delete") transaction.deleteRecord(key);
+        else transaction.postMessage(text);
+      }
+      if (interference.length > 0) {
+        await circle.commitTransaction(interference.splice(0).map(parseOperation));
+      }
+      return values;
+    };
+    return { values: (await circle.runTransaction(runSteps, { idempotencyKey })).value ?? null };
+  },
+
   count_records: async ({ circle, keys }) => {
     const countExisting = async (transaction: Transaction) => {
       let count = 0;
@@ -214,8 +235,8 @@ const OPERATIONS: Record<string, Operation> = {
     }
   },
 
-  put_record: async ({ circle, key, value, expected }) =>
-    describeCommit(await circle.putRecord(key, value, { expected })),
+  put_record: async ({ circle, client: _, key, value, ...options }) =>
+    describeCommit(await circle.putRecord(key, value, options)),
 
   get_newest_author: async ({ circle }) =>
     (await circle.listEvents({ newestFirst: true, limit: 1 })).events[0].author,
@@ -323,5 +344,9 @@ async function answerRequest({
 }
 
 for await (const line of createInterface({ input: process.stdin })) {
-  console.log(JSON.stringify(await answerRequest(JSON.parse(line))));
+  const request = JSON.parse(line);
+  const response = request.requests
+    ? { responses: await Promise.all(request.requests.map(answerRequest)) }
+    : await answerRequest(request);
+  console.log(JSON.stringify(response));
 }

@@ -1,6 +1,6 @@
 /** The operations of protected records and of queues, and their conversion to actions. */
 
-import { RealmlogError } from "./errors.js";
+import { checkFields, RealmlogError } from "./errors.js";
 import type { Action, Identity, PolicyFields } from "./protocol.js";
 import type { Task } from "./types.js";
 
@@ -30,19 +30,9 @@ export function isBodiless(operation: { action: string }): operation is Bodiless
   );
 }
 
-function encodePolicy({
-  writers,
-  excludesAgents,
-  isImmutable,
-  ...others
-}: WritePolicy): PolicyFields {
-  // A misspelt field would leave the record open.
-  if (Object.keys(others).length > 0) {
-    throw new RealmlogError(
-      "invalid_request",
-      `the policy has unknown fields: ${Object.keys(others)}`,
-    );
-  }
+function encodePolicy(policy: WritePolicy): PolicyFields {
+  checkFields("the policy", policy, ["writers", "excludesAgents", "isImmutable"]);
+  const { writers, excludesAgents, isImmutable } = policy;
   if (writers && writers.length > MAX_POLICY_WRITERS) {
     const message = `the policy lists ${writers.length} writers; the limit is ${MAX_POLICY_WRITERS}`;
     throw new RealmlogError("invalid_request", message);

@@ -3,7 +3,7 @@
 import { buildAction, type WritePolicy } from "./bodiless-operations.js";
 import { encode } from "./borsh.js";
 import { claimPendingRecords, type RecordFilter } from "./claims.js";
-import { RealmlogError, UnknownOutcomeError } from "./errors.js";
+import { checkFields, RealmlogError, UnknownOutcomeError } from "./errors.js";
 import { hashIdempotencyKey } from "./idempotency.js";
 import { generateHex } from "./keys.js";
 import { checkCircleName, checkRecordKey, encodeText, parseId } from "./names.js";
@@ -56,6 +56,8 @@ import {
   type Task,
 } from "./types.js";
 import type { Writer } from "./writer.js";
+
+const DELETE_OPTIONS = ["expected", "overrideHold"];
 
 export interface DeleteOptions {
   /**
@@ -135,7 +137,7 @@ export class Circle {
 
   /** Commits a message. */
   postMessage(content: Content, options?: IdempotencyOptions): Promise<Committed> {
-    if (options?.idempotencyKey === undefined) {
+    if (Object.values(options ?? {}).every((value) => value === undefined)) {
       return this.sendAction({ type: "message.post" }, content);
     }
     const committed = this.commitTransaction([{ action: "message.post", content }], options);
@@ -275,6 +277,7 @@ export class Circle {
   /** Writes a record. */
   async putRecord(key: string, value: Content, options?: PutOptions): Promise<Committed> {
     checkRecordKey(key);
+    checkFields("`options`", options ?? {}, [...DELETE_OPTIONS, "holdUntil", "protection"]);
     if (!options?.protection) return this.#writeRecord(key, encodeContent(value), options);
     const { protection: policy, holdUntil, ...conditions } = options;
     const holdMs =
@@ -330,8 +333,9 @@ export class Circle {
   }
 
   /** Lets workers claim `task` after `delayMs`. Returns false if the claim is lost. */
-  releaseTask(task: Task, { delayMs }: { delayMs?: number } = {}): Promise<boolean> {
-    return changeTask(this.#committer, "task.release", task, delayMs || undefined);
+  async releaseTask(task: Task, options: { delayMs?: number } = {}): Promise<boolean> {
+    checkFields("`options`", options, ["delayMs"]);
+    return changeTask(this.#committer, "task.release", task, options.delayMs || undefined);
   }
 
   /** Returns the records whose last attempt has ended, in no particular order. */
@@ -351,7 +355,8 @@ export class Circle {
   }
 
   /** Deletes a record. */
-  deleteRecord(key: string, options?: DeleteOptions): Promise<Committed> {
+  async deleteRecord(key: string, options?: DeleteOptions): Promise<Committed> {
+    checkFields("`options`", options ?? {}, DELETE_OPTIONS);
     return this.#writeRecord(key, null, options);
   }
 
@@ -362,10 +367,11 @@ export class Circle {
   async updateRecord(
     { key, version }: RealmRecord,
     value: Content,
-    { holdMs }: { holdMs?: number } = {},
+    options: { holdMs?: number } = {},
   ): Promise<RealmRecord | null> {
+    checkFields("`options`", options, ["holdMs"]);
     const expected = this.#session.seenVersions.getExtendedVersion(this.id + key, version);
-    return this.#replaceRecord(key, expected, value, holdMs);
+    return this.#replaceRecord(key, expected, value, options.holdMs);
   }
 
   async #replaceRecord(

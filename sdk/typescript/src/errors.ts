@@ -97,6 +97,15 @@ export function isRetryable(error: unknown): boolean {
   return error instanceof RealmlogError && error.retryable;
 }
 
+/** Refuses a field of `value` that is not in `names`, since it may be a misspelt precondition. */
+export function checkFields(subject: string, value: object, names: readonly string[]): void {
+  for (const [name, field] of Object.entries(value)) {
+    if (field === undefined || names.includes(name)) continue;
+    const message = `${subject} has the unknown field "${name}", expected one of: ${names.join(", ")}`;
+    throw new RealmlogError("invalid_request", message);
+  }
+}
+
 /** Reports a failure to parse `subject` as an {@link InvalidResponseError}. */
 export function convertParseErrors<T>(subject: string, parse: () => T): T {
   try {

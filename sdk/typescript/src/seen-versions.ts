@@ -12,10 +12,21 @@ const EVICTION_COUNT = 4096;
 /** A circle id followed by a key. */
 type RecordId = string;
 
+function evictOldest(entries: Set<RecordId> | Map<RecordId, unknown>): void {
+  if (entries.size < MAX_ENTRIES + EVICTION_COUNT) return;
+  for (const oldest of entries.keys()) {
+    if (entries.size <= MAX_ENTRIES) return;
+    entries.delete(oldest);
+  }
+}
+
 /** Any task can use a client, so it cannot know which of its reads a write follows. */
 export class SeenVersions {
   /** Null once there are more than `MAX_ENTRIES`: every record then counts as read. */
   #readRecords: Set<RecordId> | null = new Set();
+  readonly #openTasks = new Set<RecordId>();
+  /** The oldest are forgotten, so that a worker's other writes keep their default. */
+  readonly #completedTasks = new Set<RecordId>();
   readonly #listedPrefixes = new Set<RecordId>();
   readonly #prefixLengths = new Set<number>();
   /** The first and last version of a claim that only this client's extensions have changed. */
@@ -34,11 +45,7 @@ export class SeenVersions {
     const [first, last] = extensions.get(record) ?? [previous, previous];
     extensions.delete(record);
     extensions.set(record, [last === previous ? first : previous, version]);
-    if (extensions.size < MAX_ENTRIES + EVICTION_COUNT) return;
-    for (const oldest of extensions.keys()) {
-      if (extensions.size <= MAX_ENTRIES) return;
-      extensions.delete(oldest);
-    }
+    evictOldest(extensions);
   }
 
   /** Forgets the extensions that the recovery which started `generation` has lost. */
@@ -52,7 +59,8 @@ export class SeenVersions {
 
   /** Returns what a write without an expected version expects. Throws if that is unknown. */
   selectDefaultVersion(record: RecordId, key: string): "any" | "absent" {
-    if (this.#readRecords && !this.#readRecords.has(record)) {
+    const isTask = this.#openTasks.has(record) || this.#completedTasks.has(record);
+    if (this.#readRecords && !this.#readRecords.has(record) && !isTask) {
       const isListed = (length: number) => this.#listedPrefixes.has(record.slice(0, length));
       return [...this.#prefixLengths].some(isListed) ? "absent" : "any";
     }
@@ -77,6 +85,17 @@ export class SeenVersions {
     if (this.#readRecords && this.#readRecords.add(record).size > MAX_ENTRIES) {
       this.#readRecords = null;
     }
+  }
+
+  observeTaskClaim(record: RecordId): void {
+    if (this.#openTasks.size === MAX_ENTRIES) this.#readRecords = null;
+    else this.#openTasks.add(record);
+  }
+
+  observeTaskCompletion(record: RecordId): void {
+    this.#openTasks.delete(record);
+    this.#completedTasks.delete(record);
+    evictOldest(this.#completedTasks.add(record));
   }
 
   observeWrite(record: RecordId, isHeld: boolean): void {

@@ -3,7 +3,7 @@
 import type { Backoff } from "./backoff.js";
 import type { TaskAction } from "./bodiless-operations.js";
 import type { Query } from "./connection.js";
-import { hasCode, nameOperation, RealmlogError } from "./errors.js";
+import { checkFields, hasCode, nameOperation, RealmlogError } from "./errors.js";
 import { buildUpgradeError } from "./idempotency.js";
 import { MAX_PAGE_ITEMS } from "./pages.js";
 import { parseRecord, type RecordPageView } from "./records.js";
@@ -77,6 +77,7 @@ export async function claimFreeTasks(
   limit: number,
   options: ClaimOptions,
 ): Promise<Task[]> {
+  checkFields("`options`", options, ["holdMs", "maxAttempts", "timeoutMs", "signal", "limit"]);
   checkDuration(options.holdMs);
   if (!((options.maxAttempts ?? DEFAULT_MAX_ATTEMPTS) >= 1)) {
     throw new RealmlogError(
@@ -122,7 +123,9 @@ async function claimCandidates(
   const claimRecord = async (record: RealmRecord) => {
     const attempt_count = (record.attempt_count ?? 0) + 1;
     const task = { ...record, attempt_count, is_last_attempt: attempt_count >= maxAttempts };
-    return (await changeTask(committer, "task.claim", task, holdMs)) ? [task] : [];
+    if (!(await changeTask(committer, "task.claim", task, holdMs))) return [];
+    committer.writer.session.seenVersions.observeTaskClaim(committer.circle.id + task.key);
+    return [task];
   };
   const results = await Promise.allSettled(records.map(claimRecord));
   const tasks = results.flatMap((result) => (result.status === "fulfilled" ? result.value : []));
@@ -144,6 +147,7 @@ export async function completeClaimedTask(
   ];
   try {
     const committed = await committer.commitTransaction([...completion, ...operations], {});
+    committer.writer.session.seenVersions.observeTaskCompletion(committer.circle.id + task.key);
     return { ...committed, operations: committed.operations.slice(completion.length) };
   } catch (error) {
     if (!(error instanceof RealmlogError) || error.operationIndex === undefined) throw error;
@@ -166,5 +170,7 @@ export async function fetchDeadTasks(
     records.push(...page.records);
     query.after = page.next;
   }
+  for (const { key } of records)
+    committer.writer.session.seenVersions.observeRead(committer.circle.id + key);
   return records;
 }

@@ -8,7 +8,14 @@ import {
 } from "./bodiless-operations.js";
 import { encode } from "./borsh.js";
 import type { Circle, DeleteOptions } from "./circle.js";
-import { hasCode, nameOperation, RealmlogError, UnknownOutcomeError } from "./errors.js";
+import { ERROR_CODES } from "./error-codes.js";
+import {
+  checkFields,
+  hasCode,
+  nameOperation,
+  RealmlogError,
+  UnknownOutcomeError,
+} from "./errors.js";
 import { computeCursor } from "./generation.js";
 import {
   buildIdempotency,
@@ -42,6 +49,25 @@ const MAX_OPERATIONS = 1000;
 const MAX_TRANSACTION_BYTES = 4 * 1024 * 1024;
 /** How long a station may take to learn that a new member supports transactions. */
 const ANNOUNCEMENT_TIMEOUT_MS = 3000;
+/** The station stops at the first failed precondition, which can be the effect of an outdated read. */
+const PRECONDITION_CODES = Object.entries(ERROR_CODES)
+  .filter(([number]) => Number(number) >= 90 && Number(number) < 120)
+  .map(([, code]) => code);
+
+const TASK_FIELDS = ["key", "version", "attempt_count", "is_last_attempt", "durationMs"];
+/** The fields of each operation, beside `action` and `circle`. */
+const OPERATION_FIELDS = new Map([
+  ["record.put", ["key", "value", "holdMs", "expected", "overrideHold"]],
+  ["record.delete", ["key", "expected", "overrideHold"]],
+  ["record.check", ["key", "expected"]],
+  ["message.post", ["content"]],
+  ["record.protect", ["key", "policy"]],
+  ["record.reserve", ["key", "policy"]],
+  ["circle.set_max_hold", ["maxHoldMs"]],
+  ["task.claim", TASK_FIELDS],
+  ["task.extend", TASK_FIELDS],
+  ["task.release", TASK_FIELDS],
+]);
 
 /** One step of a transaction. `circle` defaults to the circle that commits it. */
 export type Operation = { circle?: Circle } & (
@@ -83,6 +109,8 @@ function encodeAction(operation: BodilessOperation): Buffer {
 
 /** Returns what a fingerprint covers of `operation`. */
 function describeOperation(operation: Operation, circle: string): OperationDescription {
+  const names = OPERATION_FIELDS.get(operation.action);
+  if (names) checkFields(operation.action, operation, ["action", "circle", ...names]);
   const defaults = {
     circle,
     key: "",
@@ -147,8 +175,10 @@ export class Committer {
 
   async commitTransaction(
     operations: Operation[],
-    { idempotencyKey }: IdempotencyOptions,
+    options: IdempotencyOptions,
   ): Promise<CommittedTransaction> {
+    checkFields("`options`", options, ["idempotencyKey"]);
+    const { idempotencyKey } = options;
     const { session } = this.writer;
     const descriptions = this.#describeOperations(operations);
     const idempotency =
@@ -178,8 +208,10 @@ export class Committer {
 
   async runTransaction<T>(
     run: (transaction: Transaction) => Promise<T> | T,
-    { idempotencyKey, request = "" }: RunOptions,
+    options: RunOptions,
   ): Promise<TransactionResult<T>> {
+    checkFields("`options`", options, ["idempotencyKey", "request"]);
+    const { idempotencyKey, request = "" } = options;
     const { session } = this.writer;
     const idempotency =
       idempotencyKey === undefined
@@ -223,6 +255,8 @@ export class Committer {
         return { value: committed.is_repeated ? undefined : output.value, committed };
       } catch (error) {
         if (hasCode(error, "version_conflict")) return error;
+        const isPrecondition = PRECONDITION_CODES.some((code) => hasCode(error, code));
+        if (isPrecondition && !(await transaction.hasCurrentReads())) return buildOutdatedError();
         throw error;
       }
     }
@@ -230,12 +264,7 @@ export class Committer {
     const committed =
       idempotency && (await fetchFirstTransaction(this.writer.session, idempotency));
     if (committed) return { committed };
-    if (!(await transaction.hasCurrentReads())) {
-      return new RealmlogError(
-        "version_conflict",
-        "a record has changed since the function read it",
-      );
-    }
+    if (!(await transaction.hasCurrentReads())) return buildOutdatedError();
     if (output.status === "rejected") throw output.reason;
     return { value: output.value, committed: null };
   }
@@ -284,10 +313,14 @@ export class Committer {
 
   async #createDrafts(operations: Operation[], descriptions: OperationDescription[]) {
     const drafts: Draft[] = [];
+    const writtenRecords = new Set<string>();
     for (const [index, operation] of operations.entries()) {
       try {
         const circle = this.selectCircle(operation.circle);
-        drafts.push(await this.#createDraft(operation, circle, descriptions[index]));
+        const { key, permission } = descriptions[index];
+        const isWritten = writtenRecords.has(circle.id + key);
+        if (permission.startsWith("record.")) writtenRecords.add(circle.id + key);
+        drafts.push(await this.#createDraft(operation, circle, descriptions[index], isWritten));
         checkBodyLength(drafts[index]);
       } catch (error) {
         throw error instanceof RealmlogError ? nameOperation(error, index) : error;
@@ -305,6 +338,7 @@ export class Committer {
     operation: Operation,
     selected: Circle,
     { circle, key, content, hold_ms, override_hold }: OperationDescription,
+    isWritten: boolean,
   ): Promise<Draft> {
     const { session } = this.writer;
     if (isBodiless(operation)) {
@@ -317,7 +351,8 @@ export class Committer {
       return { circle, action: { type: "message.post" }, content };
     }
     const expected =
-      operation.expected ?? session.seenVersions.selectDefaultVersion(circle + key, key);
+      operation.expected ??
+      (isWritten ? "any" : session.seenVersions.selectDefaultVersion(circle + key, key));
     const fields = { key: await selected.hashRecordKey(key), expected };
     if (type === "record.check") return { circle, action: { type, ...fields }, content: null };
     const hold_until = hold_ms === null ? null : (await session.getRealmTime()) + hold_ms;
@@ -346,9 +381,20 @@ export class Committer {
 interface RecordAccess {
   circle: Circle;
   key: string;
-  /** Null for an absent or deleted record. */
+  /** Null for an absent record. */
   record: RealmRecord | null;
+}
+
+interface RecordWrites {
+  circle: Circle;
+  key: string;
+  /** The writes that have an effect, in order. Null deletes the record. */
+  records: (RealmRecord | null)[];
   protection?: WritePolicy;
+}
+
+function buildOutdatedError(): RealmlogError {
+  return new RealmlogError("version_conflict", "a record has changed since the function read it");
 }
 
 function getVersion(record: RealmRecord | null): ExpectedVersion {
@@ -359,7 +405,7 @@ function getVersion(record: RealmRecord | null): ExpectedVersion {
 export class Transaction {
   readonly #committer: Committer;
   readonly #reads = new Map<string, RecordAccess>();
-  readonly #writes = new Map<string, RecordAccess>();
+  readonly #writes = new Map<string, RecordWrites>();
   readonly #posts: Operation[] = [];
 
   constructor(committer: Committer) {
@@ -368,13 +414,15 @@ export class Transaction {
 
   /** Reads a record. One that this run has written has version 0. */
   async getRecord(key: string, options: { circle?: Circle } = {}): Promise<RealmRecord | null> {
+    checkFields("`options`", options, ["circle"]);
     const circle = this.#committer.selectCircle(options.circle);
     const name = circle.id + key;
     if (!this.#writes.has(name) && !this.#reads.has(name)) {
       const record = await circle.getRecord(key);
       if (!this.#reads.has(name)) this.#reads.set(name, { circle, key, record });
     }
-    return (this.#writes.get(name) ?? this.#reads.get(name))?.record ?? null;
+    const writes = this.#writes.get(name);
+    return (writes ? writes.records.at(-1) : this.#reads.get(name)?.record) ?? null;
   }
 
   /** Writes a record at the commit. */
@@ -383,26 +431,31 @@ export class Transaction {
     value: Content,
     options: { circle?: Circle; protection?: WritePolicy } = {},
   ): void {
+    checkFields("`options`", options, ["circle", "protection"]);
     const circle = this.#committer.selectCircle(options.circle);
-    this.#writes.set(circle.id + key, {
-      circle,
-      key,
-      record: createRecord(key, encodeContent(value), 0),
-      protection: options.protection ?? this.#writes.get(circle.id + key)?.protection,
-    });
+    const record = createRecord(key, encodeContent(value), 0);
+    const writes = this.#writes.get(circle.id + key) ?? { circle, key, records: [] };
+    if (writes.records.at(-1)) writes.records.pop();
+    writes.records.push(record);
+    writes.protection = options.protection ?? writes.protection;
+    this.#writes.set(circle.id + key, writes);
   }
 
   /** Deletes a record at the commit. One that has not been read must exist then. */
   deleteRecord(key: string, options: { circle?: Circle } = {}): void {
+    checkFields("`options`", options, ["circle"]);
     const circle = this.#committer.selectCircle(options.circle);
     const name = circle.id + key;
+    // Without a read, only that put makes sure that the record exists.
+    const firstPut = !this.#reads.has(name) && this.#writes.get(name)?.records[0];
     if (this.#reads.get(name)?.record === null) this.#writes.delete(name);
-    else this.#writes.set(name, { circle, key, record: null });
+    else this.#writes.set(name, { circle, key, records: firstPut ? [firstPut, null] : [null] });
   }
 
   /** Posts a message at the commit. */
-  postMessage(content: Content, { circle }: { circle?: Circle } = {}): void {
-    this.#posts.push({ action: "message.post", content, circle });
+  postMessage(content: Content, options: { circle?: Circle } = {}): void {
+    checkFields("`options`", options, ["circle"]);
+    this.#posts.push({ action: "message.post", content, circle: options.circle });
   }
 
   /** Lists the checks, the writes and the posts, or nothing if there are only checks. */
@@ -413,14 +466,16 @@ export class Transaction {
       if (this.#writes.has(name)) continue;
       operations.push({ action: "record.check", circle, key, expected: getVersion(record) });
     }
-    for (const [name, { circle, key, record, protection }] of this.#writes) {
-      const read = this.#reads.get(name);
-      const fields = { circle, key, expected: read ? getVersion(read.record) : ("any" as const) };
-      operations.push(
-        record?.value
-          ? { action: "record.put", ...fields, value: record.value }
-          : { action: "record.delete", ...fields },
-      );
+    for (const [name, { circle, key, records, protection }] of this.#writes) {
+      for (const [index, record] of records.entries()) {
+        const read = index === 0 && this.#reads.get(name);
+        const fields = { circle, key, expected: read ? getVersion(read.record) : ("any" as const) };
+        operations.push(
+          record?.value
+            ? { action: "record.put", ...fields, value: record.value }
+            : { action: "record.delete", ...fields },
+        );
+      }
       if (protection)
         operations.push({ action: "record.protect", circle, key, policy: protection });
     }

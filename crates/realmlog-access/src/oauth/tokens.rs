@@ -16,12 +16,14 @@ use super::{AuthorizationCode, Consent, parse_parameters};
 use crate::directory::{MAX_WRITE_ATTEMPTS, is_grant_live, issue_hosted_grant, report_contention};
 use crate::error::{AccessError, Result};
 use crate::keys::{Claims, decode_bundle, encode_bundle, hash_text, is_same_secret};
+use crate::login_renewal::LoginRenewal;
 use crate::server::{Arrival, Server, State};
 use crate::sessions::get_last_grant;
 use crate::store::{Entry, build_temporary_key};
 
 pub const TOKEN_EXCHANGE_GRANT: &str = "urn:ietf:params:oauth:grant-type:token-exchange";
 pub const JWT_TOKEN_TYPE: &str = "urn:ietf:params:oauth:token-type:jwt";
+const DEVICE_NAME: &str = "command line";
 const ID_TOKEN_TYPE: &str = "urn:ietf:params:oauth:token-type:id_token";
 const ACCESS_TOKEN_LIFETIME: Duration = Duration::from_secs(60 * 60);
 
@@ -37,6 +39,8 @@ struct TokenRequest {
     subject_token: Option<String>,
     subject_token_type: Option<String>,
     public_key: Option<PublicKey>,
+    #[serde(default)]
+    previous_nonces: String,
 }
 
 /// The answer to a caller that has its own key: with that key, a credential and a context.
@@ -203,7 +207,7 @@ impl Server {
                 let (issuer, grant) = directory.request_device_grant(
                     &account,
                     &host,
-                    "command line",
+                    DEVICE_NAME,
                     public_key,
                     expires_at,
                 );
@@ -214,7 +218,20 @@ impl Server {
         if !store.write_value(&key, version, &consent).await? {
             return Err(self.refuse_replay(key).await?);
         }
-        let bundle = issue_hosted_grant(&issuer, &host, grant).await?;
+        let issue = |grant| issue_hosted_grant(&issuer, &host, grant);
+        let bundle = match connection_key {
+            Some(_) => issue(grant).await?,
+            None => {
+                let (secret, previous_nonces) = (&directory.secret, &request.previous_nonces);
+                let renewal = LoginRenewal {
+                    secret,
+                    person: account.person,
+                    subject: DEVICE_NAME,
+                    previous_nonces,
+                };
+                renewal.issue_grant(grant, issue).await?
+            }
+        };
         let grant_id = get_last_grant(&bundle)?.compute_id();
         if self.update_consent(&key, |consent| consent.grant = Some(grant_id)).await?.is_replayed {
             return Err(self.refuse_replay(key).await?);
@@ -304,7 +321,11 @@ impl Server {
         }
         let token = require_parameter("subject_token", &request.subject_token)?;
         let (name, bundle) = self
-            .grant_workload(token, *require_parameter("public_key", &request.public_key)?)
+            .grant_workload(
+                token,
+                *require_parameter("public_key", &request.public_key)?,
+                &request.previous_nonces,
+            )
             .await?;
         Ok(self.describe_grant(name, &bundle))
     }

@@ -18,8 +18,8 @@ pub struct Transaction {
     realm: RealmId,
     /// The version and value of each record that has been read.
     reads: BTreeMap<RecordName, (ExpectedVersion, Option<Bytes>)>,
-    /// `None` deletes the record.
-    writes: BTreeMap<RecordName, Option<Bytes>>,
+    /// The writes of each record that have an effect, in order. `None` deletes it.
+    writes: BTreeMap<RecordName, Vec<Option<Bytes>>>,
     protections: BTreeMap<RecordName, WritePolicy>,
     posts: Vec<Operation>,
 }
@@ -46,7 +46,8 @@ impl Transaction {
     /// Returns the value of a record, or `None` if it is absent. It reflects this run's own writes.
     pub async fn get_record(&mut self, circle: CircleId, key: &str) -> Result<Option<Bytes>> {
         let name = (circle, key.to_owned());
-        if let Some(value) = self.writes.get(&name).or(self.reads.get(&name).map(|read| &read.1)) {
+        let last_write = self.writes.get(&name).and_then(|writes| writes.last());
+        if let Some(value) = last_write.or(self.reads.get(&name).map(|read| &read.1)) {
             return Ok(value.clone());
         }
         let read = match self.client.get_record(self.realm, circle, key).await? {
@@ -67,7 +68,9 @@ impl Transaction {
 
     /// Writes a record at the commit.
     pub fn put_record(&mut self, circle: CircleId, key: &str, value: impl Into<Bytes>) {
-        self.writes.insert((circle, key.to_owned()), Some(value.into()));
+        let writes = self.writes.entry((circle, key.to_owned())).or_default();
+        writes.pop_if(|last| last.is_some());
+        writes.push(Some(value.into()));
     }
 
     /// Like [`Self::put_record`]. See [`Client::put_protected_record`].
@@ -86,10 +89,14 @@ impl Transaction {
     pub fn delete_record(&mut self, circle: CircleId, key: &str) {
         let name = (circle, key.to_owned());
         self.protections.remove(&name);
-        match self.reads.get(&name) {
-            Some((ExpectedVersion::Absent, _)) => self.writes.remove(&name),
-            _ => self.writes.insert(name, None),
+        let first_write = self.writes.remove(&name).and_then(|writes| writes.into_iter().next());
+        let writes = match (self.reads.get(&name), first_write.flatten()) {
+            (Some((ExpectedVersion::Absent, _)), _) => return,
+            // Only that put makes sure that the record exists.
+            (None, put @ Some(_)) => vec![put, None],
+            _ => vec![None],
         };
+        self.writes.insert(name, writes);
     }
 
     /// Posts a message at the commit.
@@ -104,14 +111,17 @@ impl Transaction {
         }
         let unwritten = self.reads.iter().filter(|(name, _)| !self.writes.contains_key(*name));
         let checks = unwritten.map(|((circle, key), read)| Operation::check(*circle, key, read.0));
-        let writes = self.writes.iter().flat_map(|(name @ (circle, key), value)| {
-            let expected = self.reads.get(name).map_or(ExpectedVersion::Any, |read| read.0);
-            let write = match value {
-                Some(value) => Operation::put(*circle, key, value.clone(), expected),
-                None => Operation::delete(*circle, key, expected),
-            };
+        let writes = self.writes.iter().flat_map(|(name @ (circle, key), values)| {
+            let mut read_version = self.reads.get(name).map(|read| read.0);
+            let writes = values.iter().map(move |value| {
+                let expected = read_version.take().unwrap_or(ExpectedVersion::Any);
+                match value {
+                    Some(value) => Operation::put(*circle, key, value.clone(), expected),
+                    None => Operation::delete(*circle, key, expected),
+                }
+            });
             let protect = |policy| Operation::Protect { circle: *circle, key: key.clone(), policy };
-            std::iter::once(write).chain(self.protections.get(name).cloned().map(protect))
+            writes.chain(self.protections.get(name).cloned().map(protect))
         });
         checks.chain(writes).chain(self.posts.iter().cloned()).collect()
     }
@@ -154,7 +164,18 @@ impl Transaction {
         let Self { client, realm, .. } = self;
         let operations = if output.is_ok() { self.list_operations() } else { Vec::new() };
         if !operations.is_empty() {
-            let committed = client.attempt_operations(*realm, &operations, idempotency).await?;
+            let committed = match client.attempt_operations(*realm, &operations, idempotency).await
+            {
+                // The station stops at the first failure, which can be the effect of an outdated read.
+                Err(ClientError::RefusedOperation { reason, .. })
+                    if reason.code != ErrorCode::VersionConflict
+                        && reason.code.get_rule() == Some(9)
+                        && !self.has_current_reads().await? =>
+                {
+                    return Err(build_outdated_error());
+                }
+                result => result?,
+            };
             let build_result = |value| TransactionResult {
                 value: (!committed.is_repeated).then_some(value),
                 committed: Some(committed),
@@ -168,12 +189,17 @@ impl Transaction {
             return Ok(Ok(TransactionResult { value: None, committed }));
         }
         if !self.has_current_reads().await? {
-            let reason =
-                reject!(VersionConflict, "a record has changed since the function read it");
-            return Err(ClientError::Refused(reason));
+            return Err(build_outdated_error());
         }
         Ok(output.map(|value| TransactionResult { value: Some(value), committed: None }))
     }
+}
+
+fn build_outdated_error() -> ClientError {
+    ClientError::Refused(reject!(
+        VersionConflict,
+        "a record has changed since the function read it"
+    ))
 }
 
 impl Client {

@@ -324,6 +324,16 @@ impl Client {
         circle: CircleId,
         record: &RecordView,
     ) -> Result<bool> {
+        Ok(self.requeue_task(realm, circle, record).await?.is_some())
+    }
+
+    /// Like [`Self::retry_task`], and returns the task's new version.
+    pub async fn requeue_task(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+        record: &RecordView,
+    ) -> Result<Option<u64>> {
         let (Some(key), Some(value)) = (&record.key, &record.value) else {
             return Err(ClientError::NotFound("the task's value is gone".into()));
         };
@@ -332,12 +342,12 @@ impl Client {
         self.synchronize_realm_clock(realm).await?;
         let hold = self.get_record(realm, circle, key).await?.and_then(|current| current.hold);
         if hold.is_some_and(|hold| hold.until > self.get_realm_time(realm)) {
-            return Ok(false);
+            return Ok(None);
         }
         let expected = ExpectedVersion::Exact(record.version);
         match self.put_record(realm, circle, key, value.0.clone(), expected).await {
-            Err(error) if is_lost(&error) => Ok(false),
-            result => result.map(|_| true),
+            Err(error) if is_lost(&error) => Ok(None),
+            result => result.map(|committed| Some(committed.get_record_version())),
         }
     }
 }

@@ -201,7 +201,11 @@ impl Client {
         }
     }
 
-    async fn create_drafts(&self, realm: RealmId, operations: &[Operation]) -> Result<Vec<Draft>> {
+    pub(super) async fn create_drafts(
+        &self,
+        realm: RealmId,
+        operations: &[Operation],
+    ) -> Result<Vec<Draft>> {
         if !(1..=MAX_TRANSACTION_OPERATIONS).contains(&operations.len()) {
             return Err(ClientError::InvalidInput(format!(
                 "the transaction has {} operations, expected 1 to {MAX_TRANSACTION_OPERATIONS}",

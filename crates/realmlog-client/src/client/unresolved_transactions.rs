@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use realmlog_protocol::{ErrorCode, Idempotency, RealmId, Submission};
 
-use crate::{Client, ClientError, CommittedTransaction, Result};
+use crate::{Client, ClientError, CommittedTransaction, Operation, Result};
 
 /// Beyond this, the oldest transactions are forgotten, as by a restart.
 const MAX_BYTES: usize = 64 * 1024 * 1024;
@@ -27,6 +27,9 @@ fn count_bytes(operations: &[Submission]) -> usize {
 
 impl UnresolvedTransactions {
     pub fn add_transaction(&mut self, idempotency: Idempotency, operations: &[Submission]) {
+        self.remove_entries(|(_, other)| {
+            other.first().map(|it| &it.event) == operations.first().map(|it| &it.event)
+        });
         self.byte_count += count_bytes(operations);
         self.entries.push_back((idempotency, operations.into()));
         while self.byte_count > MAX_BYTES
@@ -53,6 +56,24 @@ impl UnresolvedTransactions {
 }
 
 impl Client {
+    /// Adopts a transaction that another client has left unknown. `submissions` are those of its error,
+    /// and may lack their content, which the same `operations` supply.
+    pub async fn add_unresolved_transaction(
+        &self,
+        realm: RealmId,
+        operations: &[Operation],
+        idempotency: Idempotency,
+        mut submissions: Vec<Submission>,
+    ) -> Result<()> {
+        for (submission, draft) in
+            submissions.iter_mut().zip(self.create_drafts(realm, operations).await?)
+        {
+            submission.body.iter_mut().for_each(|body| body.content = draft.content.clone());
+        }
+        self.unresolved_transactions.lock().add_transaction(idempotency, &submissions);
+        Ok(())
+    }
+
     /// Submits again what earlier calls with `idempotency` have left unknown. Returns the transaction
     /// that has committed, or `None` if none of them ever can. Fails with `unknown_outcome` otherwise.
     pub async fn resolve_earlier_calls(

@@ -11,6 +11,7 @@ use realmlog_protocol::{
     Rejection, Timestamp, decode, encode, reject,
 };
 
+use super::AddressKey;
 use super::{Machine, SignedCheckpoint, build_restoration};
 
 /// The most checkpoints in one [`RecordKey::ReplacedCheckpoints`].
@@ -62,6 +63,8 @@ pub(crate) enum RecordKey {
     /// The optional epoch of the earliest retired key of which a partner may hold commits that the station
     /// lacks. It needs `RELEASE_0_4_VERSION`.
     UncheckedKeyEpoch,
+    /// The value from which the [`AddressKey`] derives. It is stored only if no such key exists yet.
+    AddressKeySeed,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -100,7 +103,11 @@ impl Machine {
         records: &[(RecordKey, Bytes)],
     ) -> Result<(), LedgerError> {
         for (key, value) in records {
-            if key.read_value(&self.ledger)?.is_none() {
+            let exists = match key {
+                RecordKey::AddressKeySeed => AddressKey::read(&self.ledger)?.is_some(),
+                _ => key.read_value(&self.ledger)?.is_some(),
+            };
+            if !exists {
                 key.write_value(batch, value)?;
             }
         }

@@ -14,13 +14,16 @@ use super::{Machine, RecordKey, StationState};
 
 /// The key under which addresses are hashed, so that partners cannot test the revocation log for one.
 ///
-/// It derives from the signature of the organization's first control event, which never leaves the
-/// organization and is in every backup that holds a grant.
+/// It derives from the archive's secret, which every backup holds. An organization that an earlier
+/// release has set up keeps the one from the signature of its first control event. Neither leaves it.
 pub(crate) struct AddressKey(Hash);
 
 impl AddressKey {
-    /// Returns `None` before the first control event.
+    /// Returns `None` before the first control event or [`RecordKey::AddressKeySeed`].
     pub fn read(governed: &Ledger) -> Result<Option<Self>, LedgerError> {
+        if let Some(seed) = RecordKey::AddressKeySeed.read_value(governed)? {
+            return Ok(Some(Self(Domain::Enrolment.hash(&("address key seed", &seed[..])))));
+        }
         let mut contents =
             (0..).map_while(|number| read_control_commit(governed, number).transpose());
         let find_key = |content| match content {

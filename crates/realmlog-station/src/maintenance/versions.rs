@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use realmlog_protocol::{Hash, Rejection, decode, encode, reject, require};
+use realmlog_protocol::{Domain, Hash, Rejection, decode, encode, reject, require};
 use realmlog_transport::{Channel, Frame, Link, Priority, Session};
 
 use crate::errors::convert_ledger_error;
@@ -108,6 +108,11 @@ impl Node {
         let mut records = Vec::from_iter(keys.map(|key| (key, Bytes::new())));
         // Every backup needs it, also one from before the station has an archive.
         records.push((RecordKey::ArchiveSecret, encode(&Hash(rand::random())).into()));
+        if last_version >= StationState::RELEASE_0_4_VERSION {
+            // A recovery from a backup without this record stores the same value again.
+            let seed = Domain::Enrolment.hash(&("address key seed", self.read_archive_secret()?));
+            records.push((RecordKey::AddressKeySeed, encode(&seed).into()));
+        }
         let payload = Proposal::from(Command::PutRecords(records)).encode_with_entries(&[]);
         // A station with a full disk needs the version that archives.
         let priority = realmlog_consensus::Priority::High;

@@ -14,7 +14,7 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader};
 pub const JSON_TEXT_FIELD: &str = "json_text";
 const PIPE_BYTES: usize = 64 << 10;
 
-type RawObject = BTreeMap<String, Box<RawValue>>;
+pub type RawObject = BTreeMap<String, Box<RawValue>>;
 
 #[derive(Deserialize)]
 struct Envelope {
@@ -67,7 +67,7 @@ fn wrap_arguments(line: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// Returns the text of `value` without the whitespace between its tokens.
-fn remove_whitespace(value: &RawValue) -> String {
+pub fn remove_whitespace(value: &RawValue) -> String {
     let (mut text, mut is_in_string, mut is_escaped) = (value.get().to_owned(), false, false);
     text.retain(|character| {
         is_in_string ^= character == '"' && !is_escaped;

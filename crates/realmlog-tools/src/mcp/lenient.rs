@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Map, Value};
 
-use super::input::JSON_TEXT_FIELD;
+use super::input::{JSON_TEXT_FIELD, RawObject, remove_whitespace};
 
 /// Has the schema of `T`. Deserializing never fails, so that bad arguments become a tool result
 /// with an error code. An unknown argument stays an error: it may be a misspelt precondition.
@@ -34,6 +34,12 @@ impl<'de, T: JsonSchema + DeserializeOwned> Deserialize<'de> for Lenient<T> {
             // The empty string is a valid record key.
             let is_absent = value.is_null() || (!is_required && value == "" && name != "key");
             let types = &schema["properties"][&name]["type"];
+            if name == "operations" && !is_absent {
+                let operations = convert_operations(&value, &schema["properties"][&name]["items"]);
+                if let Some(operations) = operations {
+                    return Some(Ok((name, operations)));
+                }
+            }
             (!is_absent)
                 .then(|| Ok((name, convert_value(unwrap_value(value, types, is_required)?, types))))
         };
@@ -42,6 +48,37 @@ impl<'de, T: JsonSchema + DeserializeOwned> Deserialize<'de> for Lenient<T> {
         let result = arguments.and_then(|arguments| serde_json::from_value(arguments.into()));
         Ok(Self(result.map_err(|error| reject!(InvalidRequest, "invalid arguments: {error}"))))
     }
+}
+
+/// Applies the same forms to the fields of each operation. Returns `None` unless `argument` is an
+/// array of objects, or the JSON text of one.
+fn convert_operations(argument: &Value, schema: &Value) -> Option<Value> {
+    let text = argument[JSON_TEXT_FIELD].as_str().or(argument.as_str())?;
+    let convert_operation = |fields: RawObject| {
+        let action = fields.get("action").map(|action| action.get());
+        let required_names: &[&str] = match action {
+            Some(r#""message.post""#) => &["text"],
+            Some(r#""record.put""#) => &["key", "value"],
+            _ => &["key"],
+        };
+        let mut operation = Map::new();
+        for (name, raw) in &fields {
+            let value: Value = raw.get().parse().ok()?;
+            if value.is_null() || (value == "" && !required_names.contains(&name.as_str())) {
+                continue;
+            }
+            let is_binary = value["base64"].is_string() && value.as_object()?.len() == 1;
+            let value = match name.as_str() {
+                "value" | "text" if !value.is_string() && !is_binary => {
+                    remove_whitespace(raw).into()
+                }
+                _ => convert_value(value, &schema["properties"][name]["type"]),
+            };
+            operation.insert(name.clone(), value);
+        }
+        Some(Value::from(operation))
+    };
+    serde_json::from_str::<Vec<RawObject>>(text).ok()?.into_iter().map(convert_operation).collect()
 }
 
 /// `types` is a schema's `type`: a name, or a list that starts with one.

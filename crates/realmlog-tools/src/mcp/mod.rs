@@ -21,15 +21,16 @@ use realmlog_protocol::{
 };
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::{
-    CallToolRequestParams, CallToolResponse, CallToolResult, CancelledNotificationParam,
+    CallToolRequestParams, CallToolResponse, CallToolResult, CancelledNotificationParam, RequestId,
     RequestMetaObject,
 };
 use rmcp::service::{NotificationContext, RequestContext};
 use rmcp::{ErrorData, RoleServer, ServerHandler, ServiceExt, tool, tool_handler, tool_router};
 use serde_json::{Value, json};
+use tokio::sync::broadcast;
 
 use self::budget::{Body, Budget};
-use self::cancellation::RecentReads;
+use self::cancellation::{MAX_RECENT_CALLS, RecentReads};
 pub use self::input::rewrite_request;
 use self::lenient::Lenient;
 use self::listings::{select_content, select_value};
@@ -54,6 +55,8 @@ const DEFAULT_HOLD_SECONDS: u64 = 300;
 pub struct AgentTools {
     seen_versions: SeenVersions,
     recent_reads: RecentReads,
+    /// The cancellations that the transport does not deliver.
+    cancelled_ids: broadcast::Sender<RequestId>,
     client: Client,
     budget: Budget,
 }
@@ -121,6 +124,7 @@ impl AgentTools {
         self.run_tool(input, |input| async move {
             let after = input.after.map(|cursor| cursor.parse()).transpose()?;
             let (realm, query) = resolve_query(&self.client, &input.circle, after).await?;
+            self.wait_for_own_writes(realm).await?;
             let parse_bound = |text: String| {
                 parse_time(&text).map_err(|message| reject!(InvalidRequest, "{message}"))
             };
@@ -161,7 +165,10 @@ impl AgentTools {
             let (realm, query) = resolve_query(&self.client, &input.circle, None).await?;
             let after = match input.after {
                 Some(cursor) => cursor.parse()?,
-                None => self.client.get_head(realm).await?.get_cursor(),
+                None => {
+                    self.wait_for_own_writes(realm).await?;
+                    self.client.get_head(realm).await?.get_cursor()
+                }
             };
             let timeout = Duration::from_secs(input.timeout_seconds.unwrap_or(DEFAULT_WAIT_SECONDS).min(max_seconds));
             let WaitResult { event, cursor, stale_reason } = wait_for_next_event(&self.client, realm, query, after, timeout).await?;
@@ -183,8 +190,14 @@ impl AgentTools {
     ) -> CallToolResult {
         self.run_tool(input, |input| async move {
             let target = self.client.resolve_circle(&input.circle).await?;
-            post_message(&self.client, target, input.text.into(), input.idempotency_key.as_deref())
-                .await
+            post_message(
+                &self.client,
+                &self.seen_versions,
+                target,
+                input.text.into(),
+                input.idempotency_key.as_deref(),
+            )
+            .await
         })
         .await
     }
@@ -259,7 +272,8 @@ impl AgentTools {
                 None => None,
             };
             let options = WriteOptions { expected, protection, ..WriteOptions::default() };
-            let records = self.open_records(&input.circle).await?;
+            let (realm, circle) = self.client.resolve_circle(&input.circle).await?;
+            let records = self.access_records(realm, circle);
             Ok(describe_put(
                 &records.write_record(&input.key, Some(input.value.into()), options).await?,
             ))
@@ -331,7 +345,9 @@ impl AgentTools {
     /// Fails unless `client` has an agent's credential.
     pub fn new(client: Client, seen_versions: SeenVersions, max_result_bytes: u32) -> Result<Self> {
         let budget = Budget(max_result_bytes as usize);
-        let tools = Self { seen_versions, recent_reads: RecentReads::default(), client, budget };
+        let (recent_reads, cancelled_ids) =
+            (RecentReads::default(), broadcast::Sender::new(MAX_RECENT_CALLS));
+        let tools = Self { seen_versions, recent_reads, cancelled_ids, client, budget };
         tools.reload_credential().map(|()| tools)
     }
 
@@ -399,7 +415,16 @@ impl AgentTools {
 
     async fn open_records(&self, path: &str) -> Result<RecordAccess<'_>> {
         let (realm, circle) = self.client.resolve_circle(path).await?;
+        self.wait_for_own_writes(realm).await?;
         Ok(self.access_records(realm, circle))
+    }
+
+    /// Another server of this agent may have written or read a commit that this one's node lacks.
+    async fn wait_for_own_writes(&self, realm: RealmId) -> Result<()> {
+        if !self.seen_versions.has_files() {
+            self.client.get_station_head(realm).await?;
+        }
+        Ok(())
     }
 }
 

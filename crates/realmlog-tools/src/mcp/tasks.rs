@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::listings::select_value;
 use super::parameters::{TaskAction, TaskParameters};
 use super::{AgentTools, DEFAULT_HOLD_SECONDS, DEFAULT_ITEM_LIMIT, MAX_SILENT_WAIT_SECONDS};
-use crate::tasks::{describe_task, extend_task, parse_claim, release_task, retry_task};
+use crate::tasks::{describe_task, parse_claim};
 use crate::transactions::TransactionAccess;
 
 impl AgentTools {
@@ -31,6 +31,7 @@ impl AgentTools {
         );
         let Self { client, seen_versions, budget, .. } = self;
         let (realm, circle) = client.resolve_circle(&input.circle).await?;
+        let access = self.access_records(realm, circle);
         let prefix = input.prefix.as_deref().unwrap_or_default();
         let hold = Duration::from_secs(input.hold_seconds.unwrap_or(DEFAULT_HOLD_SECONDS));
         let get_key =
@@ -55,6 +56,7 @@ impl AgentTools {
                     client.release_task(realm, &task.claim, Duration::ZERO).await?;
                 }
                 let task = task.map(|task| {
+                    access.observe_task_claim(&task);
                     budget.render_item(&describe_task(&task), select_value(&task.record), 0)
                 });
                 return Ok(json!({ "task": task.transpose()? }));
@@ -73,14 +75,15 @@ impl AgentTools {
                 let fits = |view: &&RecordView| list.push_item(view, Some(select_value(view)));
                 let has_more = records.iter().take(DEFAULT_ITEM_LIMIT).take_while(fits).count()
                     < records.len();
+                access.observe_dead_tasks(&records[..list.items.len()])?;
                 return Ok(json!({ "records": list.items, "has_more": has_more }));
             }
-            TaskAction::Extend => extend_task(client, realm, &get_claim()?, hold).await?,
+            TaskAction::Extend => access.extend_task(&get_claim()?, hold).await?,
             TaskAction::Release => {
                 let delay = Duration::from_secs(input.delay_seconds.unwrap_or(0));
-                release_task(client, realm, &get_claim()?, delay).await?
+                access.release_task(&get_claim()?, delay).await?
             }
-            TaskAction::Retry => retry_task(client, realm, circle, &get_key()?).await?,
+            TaskAction::Retry => access.retry_task(&get_key()?).await?,
         }
         Ok(json!({ "key": input.key }))
     }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::Args;
 use realmlog_access::login::{Login, LoginClient};
 use realmlog_client::files::{lock_file, write_private_file};
-use realmlog_client::{Context, Contexts, get_home_directory};
+use realmlog_client::{Context, Contexts, Credential, get_home_directory};
 use realmlog_protocol::Domain;
 use serde_json::json;
 
@@ -35,10 +35,31 @@ pub struct Arguments {
     output: Option<PathBuf>,
 }
 
+fn build_file_stem(context_name: &str) -> Result<PathBuf> {
+    Ok(get_home_directory()?.join("logins").join(shorten_id(Domain::Name.hash(&context_name))))
+}
+
+/// Lists the default credential files of the contexts whose name ends with `context_suffix`.
+fn list_default_paths(context_suffix: &str) -> Result<Vec<PathBuf>> {
+    let contexts = Contexts::load_default()?;
+    let names = contexts.iter().map(|(name, _)| name).filter(|name| name.ends_with(context_suffix));
+    names.map(|name| Ok(build_file_stem(name)?.with_extension("json"))).collect()
+}
+
 /// Saves the credential, and makes a context with it the current one.
 pub async fn sign_in(arguments: Arguments, output: Output) -> Result<()> {
     let ca_certificate = arguments.ca_certificate.as_deref().map(read_text_file).transpose()?;
-    let client = LoginClient::new(&arguments.url, ca_certificate.as_deref())?;
+    let mut client = LoginClient::new(&arguments.url, ca_certificate.as_deref())?;
+    let origin = realmlog_access::parse_secure_url(&arguments.url)?;
+    let context_suffix = format!("@{}", origin.authority());
+    let previous_paths = match &arguments.output {
+        Some(path) => vec![path.clone()],
+        None => list_default_paths(&context_suffix)?,
+    };
+    // A pipe or a terminal would block the read.
+    for path in previous_paths.iter().filter(|path| path.is_file()) {
+        Credential::load(path).iter().for_each(|it| client.add_previous_credential(it));
+    }
     let open_page = |url: &str| {
         output.print_notice(&json!({ "url": url }), format!("Sign in at {url}"));
         if !arguments.no_browser {
@@ -53,10 +74,8 @@ pub async fn sign_in(arguments: Arguments, output: Output) -> Result<()> {
         None => client.sign_in_person(arguments.port.unwrap_or(0), open_page).await?,
     };
     // The server chooses the name, so it selects neither a file nor a context of another server.
-    let origin = realmlog_access::parse_secure_url(&arguments.url)?;
-    let context_name = format!("{name}@{}", origin.authority());
-    let stem =
-        get_home_directory()?.join("logins").join(shorten_id(Domain::Name.hash(&context_name)));
+    let context_name = format!("{name}{context_suffix}");
+    let stem = build_file_stem(&context_name)?;
     let credential_path =
         std::path::absolute(arguments.output.unwrap_or(stem.with_extension("json")))?;
     let lock = lock_file(&credential_path)?;

@@ -96,7 +96,9 @@ pub async fn post_messages(arguments: PostArguments, session: &Session) -> Resul
     if !arguments.lines {
         let content = arguments.content.read_content().await?;
         let key = arguments.idempotency_key.as_deref();
-        let result = post_message(&client, (realm, circle), content.into(), key).await?;
+        let seen_versions = session.create_seen_versions(false);
+        let result =
+            post_message(&client, &seen_versions, (realm, circle), content.into(), key).await?;
         return session.output.print_result(&result);
     }
     let (reader, (sender, lines)) =

@@ -7,7 +7,8 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use realmlog_client::{ClaimOptions, Client, DEFAULT_MAX_ATTEMPTS, TaskClaim};
 use realmlog_protocol::{RealmId, reject};
-use realmlog_tools::tasks::{describe_task, extend_task, parse_claim, release_task, retry_task};
+use realmlog_tools::record_access::RecordAccess;
+use realmlog_tools::tasks::{describe_task, parse_claim};
 use realmlog_tools::transactions::TransactionAccess;
 use serde_json::json;
 
@@ -101,6 +102,13 @@ impl ClaimReference {
 
 pub async fn run(command: Command, session: &Session) -> Result<()> {
     let client = session.create_client()?;
+    let seen_versions = session.create_seen_versions(false);
+    let access_records = |realm, circle| RecordAccess {
+        client: &client,
+        seen_versions: &seen_versions,
+        realm,
+        circle,
+    };
     let print_key =
         |key: &str, text: &str| session.output.print(&json!({ "key": key }), text.to_owned());
     match command {
@@ -110,6 +118,7 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             let task = client.claim_next(realm, circle, &prefix, options).await?;
             let task = task
                 .ok_or_else(|| reject!(NotFound, "no task with the prefix {prefix:?} is free"))?;
+            access_records(realm, circle).observe_task_claim(&task);
             let document = describe_task(&task);
             let fields = [
                 ("key", task.claim.key),
@@ -124,7 +133,6 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
                 None => Vec::new(),
             };
             let (realm, claim) = claim.resolve_claim(&client).await?;
-            let seen_versions = session.create_seen_versions(false);
             let access =
                 TransactionAccess { client: &client, seen_versions: &seen_versions, realm };
             session
@@ -133,12 +141,14 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
         }
         Command::Extend { claim, hold } => {
             let (realm, claim) = claim.resolve_claim(&client).await?;
-            extend_task(&client, realm, &claim, hold).await?;
+            access_records(realm, claim.circle).extend_task(&claim, hold).await?;
             print_key(&claim.key, "extended")
         }
         Command::Release { claim, delay } => {
             let (realm, claim) = claim.resolve_claim(&client).await?;
-            release_task(&client, realm, &claim, delay.unwrap_or_default()).await?;
+            access_records(realm, claim.circle)
+                .release_task(&claim, delay.unwrap_or_default())
+                .await?;
             print_key(&claim.key, "released")
         }
         Command::ListDead { queue: Queue { circle, prefix }, limit } => {
@@ -146,12 +156,13 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             client.get_station_head(realm).await?;
             let records =
                 client.list_dead_tasks(realm, circle, &prefix, limit.unwrap_or(usize::MAX)).await?;
+            access_records(realm, circle).observe_dead_tasks(&records)?;
             let table = format_table(record::HEADER, records.iter().map(record::format_row));
             session.output.print(&json!({ "records": records }), table)
         }
         Command::Retry { circle, key } => {
             let (realm, circle) = circle.resolve(&client).await?;
-            retry_task(&client, realm, circle, &key).await?;
+            access_records(realm, circle).retry_task(&key).await?;
             print_key(&key, "queued again")
         }
     }

@@ -19,6 +19,9 @@ class SeenVersions:
     def __init__(self) -> None:
         # `None` once there are more than `MAX_ENTRIES`: every record then counts as read.
         self._read_records: set[RecordId] | None = set()
+        self._open_tasks: set[RecordId] = set()
+        # The oldest are forgotten, so that a worker's other writes keep their default.
+        self._completed_tasks: OrderedDict[RecordId, None] = OrderedDict()
         self._listed_prefixes: set[RecordId] = set()
         self._prefix_lengths: set[int] = set()
         # The first and last version of a claim that only this client's extensions have changed.
@@ -46,7 +49,8 @@ class SeenVersions:
 
     def select_default_version(self, record: RecordId) -> Literal["any", "absent"]:
         """Return what a write without an expected version expects. Fail if that is unknown."""
-        if self._read_records is None or record in self._read_records:
+        is_task = record in self._open_tasks or record in self._completed_tasks
+        if self._read_records is None or record in self._read_records or is_task:
             message = (
                 f"this client may have read or claimed record {record[1]!r}; use update_record, "
                 'or pass expected: the version that you read, "absent", or "any" to overwrite'
@@ -69,6 +73,19 @@ class SeenVersions:
             self._read_records.add(record)
             if len(self._read_records) > MAX_ENTRIES:
                 self._read_records = None
+
+    def observe_task_claim(self, record: RecordId) -> None:
+        if len(self._open_tasks) == MAX_ENTRIES:
+            self._read_records = None
+        else:
+            self._open_tasks.add(record)
+
+    def observe_task_completion(self, record: RecordId) -> None:
+        self._open_tasks.discard(record)
+        self._completed_tasks[record] = None
+        self._completed_tasks.move_to_end(record)
+        if len(self._completed_tasks) > MAX_ENTRIES:
+            self._completed_tasks.popitem(last=False)
 
     def observe_write(self, record: RecordId, *, is_held: bool) -> None:
         if is_held:

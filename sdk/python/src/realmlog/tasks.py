@@ -66,6 +66,7 @@ async def change_task(committer: Committer, name: str, task: Task, duration: flo
     task.hold_until = hold_until
     if name == "claim":
         task.claim_commit = committed.commit_number
+        committer.session.seen_versions.observe_task_claim((committer.circle.id, task.key))
     return True
 
 
@@ -139,6 +140,7 @@ async def complete_claimed_task(
         if index < 0 and error.code in LOST_CLAIM_CODES:
             return None
         raise name_operation(error, None if index < 0 else index) from None
+    committer.session.seen_versions.observe_task_completion((committer.circle.id, task.key))
     return replace(committed, operations=committed.operations[len(completion) :])
 
 
@@ -153,4 +155,6 @@ async def fetch_dead_tasks(committer: Committer, prefix: str, limit: int) -> lis
         records += [parse_record(view["key"], view) for view in page["records"]]
         if (after := page["next"]) is None:
             break
+    for record in records:
+        committer.session.seen_versions.observe_read((committer.circle.id, record.key))
     return records

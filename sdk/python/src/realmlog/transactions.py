@@ -2,9 +2,10 @@
 
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Generic, TypeVar
 
+from .error_codes import ERROR_CODES
 from .errors import RealmlogError, UnknownOutcomeError, name_operation
 from .generation import compute_cursor
 from .idempotency import (
@@ -48,6 +49,8 @@ MAX_OPERATIONS = 1000
 MAX_TRANSACTION_BYTES = 4 * 1024 * 1024
 # How long a station may take to learn that a new member supports transactions.
 ANNOUNCEMENT_TIMEOUT_SECONDS = 3
+# The station stops at the first failed precondition, which can be the effect of an outdated read.
+PRECONDITION_CODES = {code for number, code in ERROR_CODES.items() if 90 <= number < 120}
 
 
 @dataclass(slots=True)
@@ -180,10 +183,14 @@ class Committer:
     async def _create_drafts(
         self, operations: Sequence[Operation], descriptions: list[Fields]
     ) -> list[Draft]:
-        drafts = []
+        drafts, written_records = [], set()
         for index, operation in enumerate(map(convert_operation, operations)):
             try:
                 circle = self.select_circle(operation.circle)
+                if isinstance(operation, Put | Delete):
+                    if operation.expected is None and (circle.id, operation.key) in written_records:
+                        operation = replace(operation, expected="any")
+                    written_records.add((circle.id, operation.key))
                 drafts.append(await self._create_draft(operation, circle, descriptions[index]))
                 check_body_length(drafts[-1])
             except RealmlogError as error:
@@ -295,18 +302,22 @@ class Committer:
             except RealmlogError as error:
                 if error.code == "version_conflict":
                     return error
+                if error.code in PRECONDITION_CODES and not await transaction.has_current_reads():
+                    return build_outdated_error()
                 raise
             return TransactionResult(None if committed.is_repeated else value, committed)
         # The function may have failed on the effects of an earlier call, or on outdated reads.
         if idempotency and (first := await fetch_first_transaction(self.session, idempotency)):
             return TransactionResult(None, first)
         if not await transaction.has_current_reads():
-            return RealmlogError(
-                "version_conflict", "a record has changed since the function read it"
-            )
+            return build_outdated_error()
         if failure is not None:
             raise failure
         return TransactionResult(value, None)
+
+
+def build_outdated_error() -> RealmlogError:
+    return RealmlogError("version_conflict", "a record has changed since the function read it")
 
 
 def get_version(record: Record | None) -> ExpectedVersion:
@@ -320,7 +331,8 @@ class Transaction:
         self._committer = committer
         self._circles: dict[str, Circle] = {}
         self._reads: dict[tuple[str, str], Record | None] = {}
-        self._writes: dict[tuple[str, str], Record | None] = {}
+        # The writes of each record that have an effect, in order. `None` deletes it.
+        self._writes: dict[tuple[str, str], list[Record | None]] = {}
         self._protections: dict[tuple[str, str], WritePolicy] = {}
         self._posts: list[Post] = []
 
@@ -329,7 +341,7 @@ class Transaction:
         name = self._name_record(key, circle)
         if name not in self._writes and name not in self._reads:
             self._reads.setdefault(name, await self._circles[name[0]].get_record(key))
-        return self._writes[name] if name in self._writes else self._reads[name]
+        return self._writes[name][-1] if name in self._writes else self._reads[name]
 
     def put_record(
         self,
@@ -341,17 +353,24 @@ class Transaction:
     ) -> None:
         """Write a record at the commit. For `protection`, see `Circle.put_record`."""
         name = self._name_record(key, circle)
-        self._writes[name] = Record(key, encode_content(value), 0)
+        record = Record(key, encode_content(value), 0)
+        writes = self._writes.setdefault(name, [])
+        if writes and writes[-1] is not None:
+            writes.pop()
+        writes.append(record)
         if protection is not None:
             self._protections[name] = protection
 
     def delete_record(self, key: str, *, circle: "Circle | None" = None) -> None:
         """Delete a record at the commit. One that has not been read must exist then."""
         name = self._name_record(key, circle)
-        self._writes[name] = None
+        first_write = self._writes.pop(name, [None])[0]
         self._protections.pop(name, None)
-        if name in self._reads and self._reads[name] is None:
-            del self._writes[name]
+        if name not in self._reads and first_write is not None:
+            # Only that put makes sure that the record exists.
+            self._writes[name] = [first_write, None]
+        elif name not in self._reads or self._reads[name] is not None:
+            self._writes[name] = [None]
 
     def post_message(self, content: Content, *, circle: "Circle | None" = None) -> None:
         """Post a message at the commit."""
@@ -366,15 +385,18 @@ class Transaction:
             for (circle_id, key), record in self._reads.items()
             if (circle_id, key) not in self._writes
         ]
-        for name, record in self._writes.items():
+        for name, writes in self._writes.items():
             circle, key = self._circles[name[0]], name[1]
             expected: ExpectedVersion = (
                 get_version(self._reads[name]) if name in self._reads else "any"
             )
-            if record is None:
-                operations.append(Delete(key, expected=expected, circle=circle))
-            else:
-                operations.append(Put(key, record.get_bytes(), expected=expected, circle=circle))
+            for record in writes:
+                operations.append(
+                    Delete(key, expected=expected, circle=circle)
+                    if record is None
+                    else Put(key, record.get_bytes(), expected=expected, circle=circle)
+                )
+                expected = "any"
             if name in self._protections:
                 operations.append(Protect(key, self._protections[name], circle=circle))
         return [*operations, *self._posts]
