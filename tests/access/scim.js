@@ -102,13 +102,13 @@ for (const [form, deactivate] of Object.entries({
 }
 
 test("another instance completes a SCIM offboarding, and a reactivation keeps only the id", async () => {
-  const [user, instance] = await Promise.all([provisionUser("pia"), startInstance(SCIM_SETTINGS)]);
-  const member = await createMember(scimUrl, "pia");
+  const [user, instance] = await Promise.all([provisionUser("piet"), startInstance(SCIM_SETTINGS)]);
+  const member = await createMember(scimUrl, "piet");
   await setActive(user, false, instance.url);
   await instance.stop();
-  await waitForDeparture("pia");
+  await waitForDeparture("piet");
   assert.equal((await setActive(user, true)).active, true);
-  assert.equal((await logIn(scimUrl, "pia")).person, member.person);
+  assert.equal((await logIn(scimUrl, "piet")).person, member.person);
   await assert.rejects(runAs(member.credential, "whoami"), /grant_revoked/);
   assert.equal((await member.browser.sendRequest(`${scimUrl}/access/session`)).status, 401);
 });
