@@ -291,6 +291,11 @@ export class Client {
     const { session } = this.#getWriter(id);
     const findCircle = async () => {
       const circles = await session.listCircles(computeMinCommit(head));
+      if (circles[0]?.original_ids) {
+        session.predecessorIds = circles[0].original_ids;
+        const getVersions = (realmId: string) => this.#getWriter(realmId).session.seenVersions;
+        session.seenVersions.observeOriginals(session.predecessorIds.map(getVersions), circles);
+      }
       try {
         return this.getCircle(id, selectCircle(id, references, circles));
       } catch (error) {

@@ -77,15 +77,32 @@ export async function resolveRefusal(
   });
 }
 
-/** Returns the hash under which the signer's events name `key` in the session's realm. */
-export async function hashIdempotencyKey(session: RealmSession, key: string): Promise<string> {
+/** Returns the hash under which the signer's events name `key` in the realm `scope`. */
+export async function hashIdempotencyKey(
+  session: RealmSession,
+  key: string,
+  scope = session.realmId,
+): Promise<string> {
   const content = encodeText("the idempotency key", key);
   if (content.length < 1 || content.length > MAX_KEY_BYTES) {
     const message = `the idempotency key has ${content.length} bytes, expected 1 to ${MAX_KEY_BYTES}`;
     throw new RealmlogError("invalid_request", message);
   }
   const secret = await getSecret(session);
-  return computeHash(IDEMPOTENT_BYTES, { secret, tag: KEY_TAG, scope: session.realmId, content });
+  return computeHash(IDEMPOTENT_BYTES, { secret, tag: KEY_TAG, scope, content });
+}
+
+/** A retry by a name that has passed to a successor realm must not take effect twice. */
+async function checkPredecessors(session: RealmSession, key: string): Promise<void> {
+  for (const realmId of session.predecessorIds) {
+    const hash = await hashIdempotencyKey(session, key, realmId);
+    const path = `/v1/realms/${realmId}/idempotency-keys/${hash}/local-use`;
+    const use = await session.signer.fetchJson<{ is_used: boolean }>(session.connection, { path });
+    if (use.is_used) {
+      const message = `the request with this idempotency key has committed in realm ${realmId}`;
+      throw new RealmlogError("idempotency_conflict", `${message}, which this realm continues`);
+    }
+  }
 }
 
 /** `content` describes the operations, or is the caller's description of a function. */
@@ -95,6 +112,7 @@ export async function buildIdempotency(
   content: OperationDescription[] | Buffer,
 ): Promise<Idempotency> {
   const key = await hashIdempotencyKey(session, idempotencyKey);
+  await checkPredecessors(session, idempotencyKey);
   const fields = { secret: await getSecret(session), scope: key };
   try {
     const fingerprint = Array.isArray(content)

@@ -3,6 +3,7 @@
 import { RealmlogError } from "./errors.js";
 import { isLost } from "./generation.js";
 import { MAX_ENTRIES_PER_COMMIT } from "./protocol.js";
+import type { CircleView } from "./session.js";
 import type { Generation } from "./types.js";
 
 const MAX_ENTRIES = 262_144;
@@ -32,6 +33,16 @@ export class SeenVersions {
   /** The first and last version of a claim that only this client's extensions have changed. */
   readonly #extensions = new Map<RecordId, [first: number, last: number]>();
   #generation?: Generation;
+  #predecessors: SeenVersions[] = [];
+  readonly #originalIds = new Map<string, string[]>();
+
+  /** Counts the reads of the circles that a successor realm's `circles` continue. */
+  observeOriginals(predecessors: SeenVersions[], circles: CircleView[]): void {
+    this.#predecessors = predecessors;
+    for (const { id, original_ids } of circles) {
+      if (original_ids) this.#originalIds.set(id, original_ids);
+    }
+  }
 
   /** Returns the version to which this client has extended the claim with `version`. */
   getExtendedVersion(record: RecordId, version: number): number {
@@ -62,6 +73,11 @@ export class SeenVersions {
     const isTask = this.#openTasks.has(record) || this.#completedTasks.has(record);
     if (this.#readRecords && !this.#readRecords.has(record) && !isTask) {
       const isListed = (length: number) => this.#listedPrefixes.has(record.slice(0, length));
+      const circle = record.slice(0, record.length - key.length);
+      const originalVersions = (this.#originalIds.get(circle) ?? []).flatMap((original) =>
+        this.#predecessors.map((it) => it.selectDefaultVersion(original + key, key)),
+      );
+      if (originalVersions.includes("absent")) return "absent";
       return [...this.#prefixLengths].some(isListed) ? "absent" : "any";
     }
     throw new RealmlogError(

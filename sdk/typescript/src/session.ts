@@ -48,6 +48,7 @@ export interface CircleView {
   name: string | null;
   readable: boolean;
   secret: string | null;
+  original_ids?: string[];
 }
 
 /** Tracks the newest commit seen, so that no node answers from an older one. */
@@ -62,6 +63,8 @@ export class RealmSession {
   /** The evidence id of a credential, and the request for its secret. */
   idempotencySecret?: [string, Promise<{ secret: string }>];
   readonly seenVersions = new SeenVersions();
+  /** The realms whose name has passed to this one, if it was opened by a path. */
+  predecessorIds: string[] = [];
   readonly #clock = new OrganizationClock(() =>
     this.signer.fetchJson(this.connection, { path: "/v1/time", query: { realm: this.realmId } }),
   );

@@ -294,6 +294,7 @@ class Client:
 
         async def find_circle() -> Circle:
             views = (await session.fetch_json("/circles", min_commit=min_commit))["circles"]
+            self._observe_originals(session, views)
             try:
                 return self.get_circle(realm["id"], select_circle(realm["id"], references, views))
             except RealmlogError:
@@ -310,6 +311,13 @@ class Client:
                 raise
         await session.get_station_head()
         return await find_circle()
+
+    def _observe_originals(self, session: RealmSession, views: list[Fields]) -> None:
+        ids = {view["id"]: view["original_ids"] for view in views if "original_ids" in view}
+        if session.realm_id in ids:
+            session.predecessor_ids = ids[session.realm_id]
+            sessions = map(self._get_session, session.predecessor_ids)
+            session.seen_versions.observe_originals([it.seen_versions for it in sessions], ids)
 
     def _get_session(self, realm_id: str) -> RealmSession:
         return self._get_realm(realm_id)[0]

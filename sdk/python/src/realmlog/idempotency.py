@@ -79,14 +79,24 @@ async def resolve_refusal(
         return None
 
 
-async def hash_key(session: RealmSession, key: str) -> str:
-    """Return the hash under which the signer's events name `key` in the session's realm."""
+async def hash_key(session: RealmSession, key: str, realm_id: str | None = None) -> str:
+    """Return the hash under which the signer's events name `key`, by default in this realm."""
     encoded = encode_text("the idempotency key", key)
     if not 1 <= len(encoded) <= MAX_KEY_BYTES:
         message = f"the idempotency key has {len(encoded)} bytes, expected 1 to {MAX_KEY_BYTES}"
         raise RealmlogError("invalid_request", message)
-    fields = KEY_TAG, HASH.encode(session.realm_id), BYTES.encode(encoded)
+    fields = KEY_TAG, HASH.encode(realm_id or session.realm_id), BYTES.encode(encoded)
     return compute_hash(Domain.IDEMPOTENCY, await get_secret(session), *fields)
+
+
+async def check_predecessors(session: RealmSession, key: str) -> None:
+    """A retry by a name that has passed to a successor realm must not take effect twice."""
+    for realm_id in session.predecessor_ids:
+        hashed_key = await hash_key(session, key, realm_id)
+        request = Request(f"/v1/realms/{realm_id}/idempotency-keys/{hashed_key}/local-use")
+        if (await session.signer.fetch_json(session.connection, request))["is_used"]:
+            message = f"the request with this idempotency key has committed in realm {realm_id}"
+            raise RealmlogError("idempotency_conflict", f"{message}, which this realm continues")
 
 
 async def build_idempotency(
@@ -94,6 +104,7 @@ async def build_idempotency(
 ) -> Fields:
     """`request` describes the operations, or is the caller's description of a function."""
     hashed_key = await hash_key(session, key)
+    await check_predecessors(session, key)
     if isinstance(request, bytes):
         tag, encoded = FUNCTION_TAG, BYTES.encode(request)
     else:

@@ -27,6 +27,15 @@ class SeenVersions:
         # The first and last version of a claim that only this client's extensions have changed.
         self._extensions: OrderedDict[RecordId, tuple[int, int]] = OrderedDict()
         self._generation = Generation()
+        self._predecessors: list[SeenVersions] = []
+        self._original_ids: dict[str, list[str]] = {}
+
+    def observe_originals(
+        self, predecessors: list["SeenVersions"], original_ids: dict[str, list[str]]
+    ) -> None:
+        """Count the reads of the circles that a successor realm's circles continue."""
+        self._predecessors = predecessors
+        self._original_ids.update(original_ids)
 
     def get_extended_version(self, record: RecordId, version: int) -> int:
         """Return the version to which this client has extended the claim with `version`."""
@@ -58,7 +67,13 @@ class SeenVersions:
             raise RealmlogError("invalid_request", message)
         circle, key = record
         prefixes = ((circle, key[:length]) for length in self._prefix_lengths)
-        return "any" if self._listed_prefixes.isdisjoint(prefixes) else "absent"
+        original_versions = [
+            predecessor.select_default_version((original, key))
+            for original in self._original_ids.get(circle, ())
+            for predecessor in self._predecessors
+        ]
+        is_listed = "absent" in original_versions or not self._listed_prefixes.isdisjoint(prefixes)
+        return "absent" if is_listed else "any"
 
     def observe_listing(self, circle: str, prefix: str) -> None:
         """A listing also shows which keys are absent."""

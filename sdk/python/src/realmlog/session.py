@@ -49,6 +49,8 @@ class RealmSession:
         # A station certificate that was issued before the generation was read.
         self._certificate_id = ZERO_HASH
         self.seen_versions = SeenVersions()
+        # The realms whose name has passed to this one, if it was opened by a path.
+        self.predecessor_ids: list[str] = []
         time_request = Request("/v1/time", {"realm": realm_id})
         self._clock = OrganizationClock(lambda: signer.fetch_json(connection, time_request))
         self._commit_time = 0
