@@ -41,6 +41,11 @@ Each note records one design decision: the problem, the options with their numbe
 
 ## Recovery and transfer
 
+- [Who may change the archive](archive-ownership.md)
+- [A stream cannot deliver the backlog of a circle that is joined later](backlog-of-a-later-circle.md)
+- [One station per realm after a recovery](one-station-per-realm.md)
+- [SCIM decides from the station's grants](scim-decides-from-grants.md)
+- [One period and one start for a station](station-retention.md)
 - [Key rotation, transfer and recovery](transfer-and-recovery.md)
 - [Which keys a recovery trusts, and stopped realms at the read gate](recovery-key-bound.md)
 - [Silence confirms no transfer](transfer-confirmation.md)

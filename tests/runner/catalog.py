@@ -52,8 +52,18 @@ def update_durations(new_durations: dict[str, Duration]) -> None:
     DURATIONS_PATH.write_text("\n".join([DURATIONS_HEADER, *lines, ""]))
 
 
+def list_known_issue_names() -> set[str]:
+    """Return the first column of the first table of the README's known issues."""
+    section = (TESTS_DIRECTORY.parent / "README.md").read_text().split("## Known issues")[1]
+    table = next(block for block in section.split("\n\n") if block.startswith("|"))
+    return {row.split("`")[1] for row in table.splitlines()[2:]}
+
+
 def load_cases() -> list[Case]:
-    bugs = tomllib.loads((CASES_DIRECTORY / "expected_failures.toml").read_text()).values()
+    bugs_by_name = tomllib.loads((CASES_DIRECTORY / "expected_failures.toml").read_text())
+    if unmatched_names := bugs_by_name.keys() ^ list_known_issue_names():
+        sys.exit(f"the README's known issues and expected_failures.toml differ in {sorted(unmatched_names)}")
+    bugs = bugs_by_name.values()
     outcomes = {name: {"fail"} for bug in bugs for name in bug.get("cases", [])}
     outcomes |= {name: {"pass", "fail", "error"} for bug in bugs for name in bug.get("intermittent_cases", [])}
     slow_names = set((CASES_DIRECTORY / "slow_cases.txt").read_text().split())
