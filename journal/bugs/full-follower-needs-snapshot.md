@@ -17,6 +17,8 @@ An earlier attempt had the last two, with a delay of 2 s, and kept a fixed quart
 
 **Tests.** `disk/full_follower_discards_state` failed in 6 of 6 runs before and in none of 15 after. `follower_that_has_just_filled_its_budget_still_gets_entries` checks the third measure quickly.
 
-**Open.** A follower that was stopped, or lags [by more than 8 s](burst-discards-follower-ledger.md), still needs a snapshot. Without room for it, and with the third node down, the station waits: `disk/snapshot_without_room_blocks_majority`.
-The follower would have to discard its state and keep its vote and log position. That was not built: it deletes one of the two reachable copies before the other has been transferred.
-Keeping the log instead does not fit this case either, since the missed 7 MiB would take the leader past its limit of content.
+**A second fix.** A follower that was stopped, or lags [by more than 8 s](burst-discards-follower-ledger.md), still needs a snapshot. Without room for it, and with the third node down, the station waited: `disk/snapshot_without_room_blocks_majority`.
+A follower without which there is no quorum now takes the snapshot beyond its budget, if the snapshot alone fits and the file system keeps `reserved_disk_bytes` free.
+It costs an excess of up to the old state's size until the snapshot is installed, with a warning in the log.
+Discarding the state and keeping the vote would hold the budget, but deletes one of the two reachable copies before the other has been transferred.
+Keeping the log does not fit this case, since the missed 7 MiB would take the leader past its limit of content.

@@ -63,9 +63,37 @@ impl UnappliedRoom {
     }
 }
 
+/// Shortens `entries` to a prefix that has room, and returns that room. Entries that
+/// the log already has need none. Applying a prefix can free the room for the rest.
+pub(crate) fn admit_entries(
+    replica: &Replica,
+    entries: &mut Vec<Entry>,
+) -> Option<RoomReservation> {
+    let reserve_room = |entries: &[Entry]| {
+        reserve_append_room(replica, entries.iter().map(Entry::estimate_bytes).sum())
+    };
+    if let Some(room) = reserve_room(entries) {
+        return Some(room);
+    }
+    let is_stored = |Entry { log_id, .. }: &&Entry| {
+        replica.wal.get_id_before(log_id.index + 1) == Some(Some(*log_id))
+    };
+    let stored_count = entries.iter().take_while(is_stored).count();
+    let mut new_count = entries.len() - stored_count;
+    while new_count > 0 {
+        if let Some(room) = reserve_room(&entries[stored_count..][..new_count]) {
+            entries.truncate(stored_count + new_count);
+            return Some(room);
+        }
+        new_count /= 2;
+    }
+    entries.truncate(stored_count);
+    None
+}
+
 /// Reserves room for `byte_count` bytes of entries in the log and in the state machine, and for the
 /// segment that the log may then preallocate.
-pub(crate) fn reserve_append_room(replica: &Replica, byte_count: usize) -> Option<RoomReservation> {
+fn reserve_append_room(replica: &Replica, byte_count: usize) -> Option<RoomReservation> {
     // The leader keeps sending for this time, because it cannot tell a full budget from a full
     // file system, whose reserve is only for entries that no quorum can commit without this node.
     let is_recent = |time: Instant| time.elapsed() < RELEASE_TIMEOUT + CONTACT_TIMEOUT;
@@ -110,32 +138,70 @@ pub(crate) fn report_full_file_system(replica: &Replica, request: &AppendRequest
     }
 }
 
-/// Returns `None` if the node has not released enough history in time.
-pub(crate) async fn wait_for_snapshot_room(
-    replica: &Replica,
-    byte_count: usize,
-) -> Option<RoomReservation> {
-    let (budget, start_time) = (replica.node.config.disk.get_budget(), Instant::now());
-    while start_time.elapsed() < RELEASE_TIMEOUT / 2 {
-        if let Some(room) = budget.try_reserve_room(WriteClass::Replication, byte_count as u64) {
-            return Some(room);
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    tracing::warn!("storage.disk_budget has no room for the leader's snapshot");
-    None
+/// The room of one incoming snapshot.
+pub(crate) struct SnapshotRoom {
+    initial_used_bytes: u64,
+    /// Whether a chunk has passed the limit, so that the later ones do not wait for a release.
+    is_above_limit: bool,
 }
 
-/// Discards the state that a snapshot would replace and joins again, if the other voters are a quorum,
-/// or if all of them run, so that the leader can start a new lineage without losing a commit.
-pub(crate) fn discard_outdated_state(replica: &Replica) {
+impl SnapshotRoom {
+    pub fn new(replica: &Replica) -> Self {
+        let initial_used_bytes = replica.node.config.disk.get_budget().get_used_bytes();
+        Self { initial_used_bytes, is_above_limit: false }
+    }
+
+    /// Returns `None` if the node has not released enough history in time, unless the station has no
+    /// quorum without it. The old state then exceeds the budget until the snapshot replaces it.
+    pub async fn reserve_chunk(
+        &mut self,
+        replica: &Replica,
+        byte_count: u64,
+    ) -> Option<RoomReservation> {
+        let (budget, start_time) = (replica.node.config.disk.get_budget(), Instant::now());
+        loop {
+            if let Some(room) = budget.try_reserve_room(WriteClass::Replication, byte_count) {
+                return Some(room);
+            }
+            if self.is_above_limit || start_time.elapsed() >= RELEASE_TIMEOUT / 2 {
+                break;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let snapshot_bytes =
+            budget.get_used_bytes().saturating_sub(self.initial_used_bytes) + byte_count;
+        if can_rejoin(replica)
+            || replica.node.is_file_system_full()
+            || snapshot_bytes > budget.get_class_limit(WriteClass::Replication)
+            || replica.node.machine.get_applied().last.is_none()
+        {
+            tracing::warn!("storage.disk_budget has no room for the leader's snapshot");
+            return None;
+        }
+        if !std::mem::replace(&mut self.is_above_limit, true) {
+            tracing::warn!(
+                "the station has no quorum without this node, which may exceed storage.disk_budget \
+                 until the leader's snapshot has replaced its state"
+            );
+        }
+        Some(budget.reserve_room(byte_count))
+    }
+}
+
+/// Returns whether the other voters are a quorum, or all of them run, so that the leader can start a
+/// new lineage without losing a commit.
+fn can_rejoin(replica: &Replica) -> bool {
     let (membership, reports) = (replica.get_membership(), replica.node.collect_reports());
     let is_intact = |id| id == replica.raft_id || replica.peers.is_reachable(id);
     let is_present = |id: &RaftId| is_intact(*id) || reports.contains_key(&get_node_index(*id));
     let can_reseed =
         membership.has_quorum(is_intact) && membership.voter_sets.iter().flatten().all(is_present);
-    if replica.node.machine.get_applied().last.is_some() && (replica.is_dispensable() || can_reseed)
-    {
+    replica.is_dispensable() || can_reseed
+}
+
+/// Discards the state that a snapshot would replace and joins again, if the station allows for that.
+pub(crate) fn discard_outdated_state(replica: &Replica) {
+    if replica.node.machine.get_applied().last.is_some() && can_rejoin(replica) {
         let description = "the disk cannot hold both the old state and the snapshot";
         replica.node.report_doubt(Doubt::NoRoom, description);
     }

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::damage_handovers::{hand_over_to_next_voter, has_untried_voter, is_replica_empty};
-use crate::disk_room::{discard_outdated_state, wait_for_snapshot_room};
+use crate::disk_room::{SnapshotRoom, discard_outdated_state};
 use crate::machine_host::{AppliedState, MachineHost};
 use crate::message::{Body, NO_RESPONSE, Response, SnapshotStep};
 use crate::node::run_blocking;
@@ -217,6 +217,7 @@ struct Receiver {
     files: IncomingFiles,
     /// Whether a chunk has arrived since the directory was last emptied.
     has_files: bool,
+    room: SnapshotRoom,
 }
 
 /// Starts the task that executes incoming steps in order.
@@ -230,6 +231,7 @@ pub(crate) fn start_receiver(
         transfer_id: None,
         files: IncomingFiles::default(),
         has_files: false,
+        room: SnapshotRoom::new(replica),
     };
     let idle_timeout = replica.node.config.snapshot_idle_timeout;
     tasks.spawn(async move {
@@ -277,6 +279,7 @@ impl Receiver {
                 self.replica.unapplied_room.release_through(u64::MAX);
                 run_blocking(move || std::fs::create_dir(&directory)).await?;
                 self.transfer_id = Some(transfer_id);
+                self.room = SnapshotRoom::new(&self.replica);
             }
             _ if !is_current => {
                 return Err(io::Error::other(format!(
@@ -285,7 +288,8 @@ impl Receiver {
             }
             SnapshotStep::Chunk { relative_path, offset, content } => {
                 let path = resolve_path(&directory, &relative_path)?;
-                let Some(_room) = wait_for_snapshot_room(&self.replica, content.len()).await else {
+                let room = self.room.reserve_chunk(&self.replica, content.len() as u64).await;
+                let Some(_room) = room else {
                     self.discard_transfer().await?;
                     discard_outdated_state(&self.replica);
                     return Err(io::Error::other("the snapshot exceeds storage.disk_budget"));

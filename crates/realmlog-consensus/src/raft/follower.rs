@@ -5,7 +5,7 @@ use raft_rs::eraftpb::{Message, MessageType};
 use super::core::{RaftCore, create_message};
 use super::log_view::{create_entry_header, create_snapshot_header, encode_log_term, encode_term};
 use super::pending_writes::Dependency;
-use crate::disk_room::{report_full_file_system, reserve_append_room};
+use crate::disk_room::{admit_entries, report_full_file_system};
 use crate::message::{AppendRequest, Response};
 use crate::records::{Ballot, LogId, Vote, get_next_index};
 use crate::replica::{Replica, Requester};
@@ -31,7 +31,7 @@ impl RaftCore {
         &mut self,
         replica: &Replica,
         leader: Requester,
-        request: AppendRequest,
+        mut request: AppendRequest,
     ) {
         // raft-rs would panic on a conflict with a committed entry.
         if !replica.accept_entries(&request) {
@@ -41,9 +41,9 @@ impl RaftCore {
         report_full_file_system(replica, &request);
         let mut room = None;
         if !request.entries.is_empty() {
-            room = reserve_append_room(replica, request.estimate_bytes());
+            room = admit_entries(replica, &mut request.entries);
             // The leader repeats a request that gets no response.
-            if room.is_none() || replica.wal.is_queue_full() {
+            if request.entries.is_empty() || replica.wal.is_queue_full() {
                 return;
             }
         }

@@ -86,6 +86,7 @@ enum ResponseWait {
 }
 
 struct SentRequest {
+    start: u64,
     end: u64,
     byte_count: usize,
     sent_at: Instant,
@@ -196,7 +197,8 @@ impl FollowerLink {
     }
 
     /// An acknowledgement covers all earlier requests, whose responses may have been lost.
-    pub fn record_acknowledgement(&mut self, replica: &Replica, end: u64) {
+    /// Interrupts the link if the follower has had room for only a part of a request.
+    pub fn record_acknowledgement(&mut self, replica: &Replica, end: u64) -> Option<LinkEvent> {
         // The entries served as a heartbeat. A standby's next ones follow within two intervals.
         let interval_count = 1 + u32::from(self.policy.is_busy_standby());
         let interval = replica.node.config.heartbeat_interval * interval_count;
@@ -204,6 +206,8 @@ impl FollowerLink {
             self.response_wait = None;
             self.heartbeat_deadline = self.heartbeat_deadline.max(request.sent_at + interval);
         }
+        let is_partial = self.unacknowledged.front().is_some_and(|request| request.start < end);
+        if is_partial { self.interrupt() } else { None }
     }
 
     fn get_response_deadline(&self) -> Option<Instant> {
@@ -314,6 +318,7 @@ impl FollowerLink {
             (self.last_heartbeat_at, self.unanswered_count) =
                 (leader.now, self.unanswered_count + 1);
         }
+        self.probe_full_follower(replica, leader);
         let needs_restart = match self.mode {
             Mode::Idle => leader.matched_end < leader.log_end,
             Mode::Locating => previous.is_none(),
@@ -326,6 +331,19 @@ impl FollowerLink {
             Mode::Reading { .. } | Mode::Snapshot { .. } => false,
         };
         if needs_restart { self.interrupt() } else { None }
+    }
+
+    /// Asks a follower that gets no entries whether it has the committed ones. Their acknowledgement
+    /// can be lost, and it would then never apply them.
+    fn probe_full_follower(&self, replica: &Replica, leader: &LeaderState) {
+        if matches!(self.mode, Mode::Sending)
+            && leader.matched_end < leader.committed_end
+            && !may_send_entries(replica, self.target, leader.committed_end < leader.log_end)
+            && let Some(previous) = replica.wal.get_id_before(leader.committed_end)
+        {
+            // The leader ignores a conflict with this id, which precedes the link's last restart.
+            self.send_request(replica, leader, self.first_request_id, previous, Vec::new());
+        }
     }
 
     fn has_unsent(&self, leader: &LeaderState) -> bool {
@@ -380,7 +398,7 @@ impl FollowerLink {
                 }
             }
         }
-        let end = self.unsent.start + entries.len() as u64;
+        let (start, end) = (self.unsent.start, self.unsent.start + entries.len() as u64);
         let byte_count = entries.iter().map(Entry::estimate_bytes).sum();
         // A request that only announces a commit index needs no response.
         let request_id = if entries.is_empty() { NO_RESPONSE } else { self.request_id };
@@ -388,7 +406,12 @@ impl FollowerLink {
             return false;
         }
         if request_id != NO_RESPONSE {
-            self.unacknowledged.push_back(SentRequest { end, byte_count, sent_at: leader.now });
+            self.unacknowledged.push_back(SentRequest {
+                start,
+                end,
+                byte_count,
+                sent_at: leader.now,
+            });
         }
         (self.unsent.start, self.announced_end) = (end, end.min(leader.committed_end));
         true

@@ -255,8 +255,11 @@ impl RaftCore {
         match response {
             Response::Appended(last) => {
                 let end = get_next_index(last);
-                link.record_acknowledgement(replica, end);
+                let interruption = link.record_acknowledgement(replica, end);
                 self.report_link_event(replica, raft_id, LinkEvent::Stored { end });
+                if let Some(event) = interruption {
+                    self.report_link_event(replica, raft_id, event);
+                }
             }
             Response::Conflict { log_id, hint } if request_id == link.request_id => {
                 // The hint ends with the last entry that the two logs can share.

@@ -108,6 +108,34 @@ async fn follower_that_has_just_filled_its_budget_still_gets_entries() {
 }
 
 #[tokio::test]
+async fn full_follower_takes_a_backlog_in_parts_that_fit() {
+    let (station, budget_bytes) = (Station::start(3).await, 16 << 20);
+    let [leader, follower, sibling] = station.wait_for_roles().await;
+    station.isolate_node(follower);
+    for _ in 0..40 {
+        station.commit_payload(vec![1; 20_000]).await;
+    }
+    let budget = station.get_node(follower).disk.get_budget().clone();
+    let set_usage = |used_bytes| {
+        budget.update_usage(Some(budget_bytes), || Ok((used_bytes, u64::MAX))).unwrap()
+    };
+    // A node whose first measurement is above the limit has no limit for log entries.
+    [0, budget_bytes * 96 / 100].into_iter().for_each(set_usage);
+    let backlog_end = station.get_status(leader).last_log_index;
+
+    station.isolate_node(sibling);
+    station.reconnect_nodes(leader, follower);
+
+    station
+        .wait_until("the backlog", || {
+            // The follower releases as much as it has taken.
+            set_usage(budget_bytes * 96 / 100);
+            station.get_status(follower).last_log_index >= backlog_end
+        })
+        .await;
+}
+
+#[tokio::test]
 async fn erasures_leave_room_for_a_segment_and_removals_for_revocations() {
     let limits = [
         (920, Priority::Normal, Priority::Erasure),
@@ -153,6 +181,41 @@ async fn assert_limits(station: &Station, limits: [(u64, Priority, Priority); 3]
 }
 
 #[tokio::test]
+async fn full_follower_serves_reads_after_a_lost_acknowledgement() {
+    let station = start_stable_station().await;
+    let [leader, follower, sibling] = station.wait_for_roles().await;
+    wait_for_acknowledgements(&station, leader).await;
+    // The follower is disconnected before the entry commits.
+    let slow_disk = DiskFaults { sync_delay_ms: 500, ..DiskFaults::default() };
+    station.get_node(sibling).disk.set_faults(slow_disk);
+    station.block_link(follower, leader);
+    let last_index = station.get_status(leader).last_log_index;
+    let pending = station.get_node(leader).proposer.propose(
+        "unacknowledged".into(),
+        Priority::Normal,
+        Bytes::new(),
+    );
+    station
+        .wait_until("the entry", || station.get_status(follower).last_log_index > last_index)
+        .await;
+    station.isolate_node(follower);
+    station.get_node(follower).consensus.compact_log().await.unwrap();
+    pending.await.unwrap();
+    station.get_node(sibling).disk.set_faults(DiskFaults::default());
+    station.kill_node(follower).await;
+    station.start_node_with(follower, |config| config.reserved_disk_bytes = u64::MAX).await;
+    // The leader learns that the follower is full before it can repeat the entry.
+    station.heal_network();
+    station.block_link(leader, follower);
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+
+    station.heal_network();
+
+    let consensus = &station.get_node(follower).consensus;
+    station.wait_for("a barrier", async || consensus.wait_for_read_barrier().await.ok()).await;
+}
+
+#[tokio::test]
 async fn full_follower_gets_no_backlog_that_no_commit_needs() {
     stop_sibling_of_full_follower(false).await;
 }
@@ -164,16 +227,20 @@ async fn uncommitted_content_sends_no_backlog_to_a_full_follower() {
     stop_sibling_of_full_follower(true).await;
 }
 
-async fn stop_sibling_of_full_follower(has_uncommitted_content: bool) {
-    let station = start_stable_station().await;
-    let [leader, follower, sibling] = station.wait_for_roles().await;
-    let node = station.get_node(leader);
-    // A full follower gets no entries, so its barrier needs the leader to know that it has them all.
+async fn wait_for_acknowledgements(station: &Station, leader: NodeIndex) {
     let is_acknowledged = || {
         let status = station.get_status(leader);
         status.members.iter().all(|member| member.matched_index == Some(status.last_log_index))
     };
     station.wait_until("the acknowledgement of every entry", is_acknowledged).await;
+}
+
+async fn stop_sibling_of_full_follower(has_uncommitted_content: bool) {
+    let station = start_stable_station().await;
+    let [leader, follower, sibling] = station.wait_for_roles().await;
+    let node = station.get_node(leader);
+    // A full follower gets no entries, so its barrier needs the leader to know that it has them all.
+    wait_for_acknowledgements(&station, leader).await;
     station.kill_node(follower).await;
     station.start_node_with(follower, |config| config.reserved_disk_bytes = u64::MAX).await;
     // The barrier's request tells the leader that the follower is full.

@@ -164,6 +164,10 @@ impl Station {
         self.links.lock().blocked.extend(pairs);
     }
 
+    pub fn block_link(&self, sender: NodeIndex, receiver: NodeIndex) {
+        self.links.lock().blocked.insert((sender, receiver));
+    }
+
     pub fn reconnect_nodes(&self, first: NodeIndex, second: NodeIndex) {
         self.links.lock().blocked.retain(|pair| ![(first, second), (second, first)].contains(pair));
     }
