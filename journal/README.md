@@ -77,6 +77,7 @@ Each note records one design decision: the problem, the options with their numbe
 
 - [Segment files, fjall or redb](storage-engine.md)
 - [When the ledgers' dirty pages reach the disk](write-back.md)
+- [The disk budget: what is built, and the design of the rest](disk-budget-design.md)
 - [The archive and the release of local history](archive.md)
 - [Dropping a mirror's history](mirror-dropping.md)
 - [Erasing bodies from append-only files](body-erasure.md)

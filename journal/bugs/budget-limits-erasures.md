@@ -19,11 +19,5 @@
 **Limits.** The standby room does not cover removals from single circles,
 or a checkpoint of more states than any checkpoint whose file remains.
 
-**Open.**
-
-- `deletion/full_station_refuses_redactions`: redactions end with their room, since each appends a commit, and an event can be redacted any number of times. No fix was tried.
-- `disk/full_station_refuses_batched_removal` and `full_station_commits_a_removal_behind_large_posts`: earlier content holds up a removal. Committing it alone would break the request's order once a client repeats them.
-- `disk/start_above_budget_keeps_growing`: a node that starts above its budget limits no erasure. A limit would make it refuse every redaction, which is worse, so none was added.
-- `disk/used_share_refuses_batched_removal`: a partner's removal is refused with an earlier post of its request that exceeds its disk share. No fix was attempted.
-- `disk/partner_revocations_exceed_budget`: 30,000 revocations of a partner take a full node from 14.4 to 16.2 MiB, of which 1.7 are in the mirror. 120,000 add no more, and the station's `foreign_revocation_count` stays 0. No fix was attempted.
-- `disk/full_station_misses_partner_revocation`: in that state the partner's `grant revoke --wait` exits with 6, and its events get `station_unavailable`, since the station cannot fetch their evidence.
+**Later fixes** cover [removals behind content](removal-behind-refused-content.md), [repeated redactions](repeated-redactions-use-reserve.md) and [partners' revocations](partner-revocations-on-full-station.md).
+[The design](../disk-budget-design.md) lists what is open.

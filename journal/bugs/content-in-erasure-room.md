@@ -10,4 +10,4 @@
 
 **Tests.** `disk/full_station_takes_content_before_removals`, and the quicker `disk/full_station_commits_post_before_removal`.
 
-**Cost.** `disk/full_station_refuses_batched_removal` is open again. Its refusal is visible, affects only that request, and ends if the removal is sent alone.
+**Cost.** `disk/full_station_refuses_batched_removal` was open again, until [the removal could overtake](removal-behind-refused-content.md).

@@ -90,6 +90,22 @@ impl Ledger {
             == Some(true))
     }
 
+    /// Returns whether the log of `realm` has a redaction that covers `message` in `circle`.
+    pub fn has_redaction(
+        &self,
+        realm: &RealmId,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> crate::Result<bool> {
+        let find_redaction = |reader: &mut RealmReader<'_>| {
+            Ok(Some(
+                reader.is_message_redacted(circle, message)?
+                    && reader.is_post_covered(message.post)?,
+            ))
+        };
+        Ok(self.read_log(realm, u64::MAX, find_redaction)? == Some(true))
+    }
+
     /// Fails if a redaction of `message` in `circle` names an event of `realm` and would leave it readable.
     pub fn check_redaction_target(
         &self,

@@ -35,11 +35,15 @@ def create_full_station():
     return alpha.nodes[0], bob
 
 
+def revoke_new_agents(person, agent_count):
+    grants = [person.sign_agent_grant()[1] for _ in range(agent_count)]
+    contents = [protocol.GRANT.encode(grant["grant"]["content"]) for grant in grants]
+    for actions in (grants, [{"revoke": protocol.compute_hash(Domain.GRANT, content)} for content in contents]):
+        for outcome in person.submit_control_actions(actions):
+            assert outcome["status"] == "committed", outcome
+
+
 def revoke_agents(person):
     for _ in range(0 if IS_CONTROL else BATCH_COUNT):
-        grants = [person.sign_agent_grant()[1] for _ in range(BATCH_SIZE)]
-        contents = [protocol.GRANT.encode(grant["grant"]["content"]) for grant in grants]
-        for actions in (grants, [{"revoke": protocol.compute_hash(Domain.GRANT, content)} for content in contents]):
-            for outcome in person.submit_control_actions(actions):
-                assert outcome["status"] == "committed", outcome
+        revoke_new_agents(person, BATCH_SIZE)
     time.sleep(3)

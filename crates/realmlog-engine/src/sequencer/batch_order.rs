@@ -2,23 +2,34 @@
 //!
 //! An event whose precondition failed can pass in a later attempt, behind the events that followed
 //! it. The leader therefore refuses it once one of those is in the log, and lets only one copy of
-//! such a batch be undecided at a time. Only a batch that has such an event before another of the
-//! same realm costs any lookup.
+//! such a batch be undecided at a time. A full station also lets a removal overtake events without a
+//! precondition. Only a batch that has an overtakable event costs any lookup.
 
 use std::cmp::Reverse;
 
 use foldhash::{HashMap, HashSet};
 use realmlog_core::{VerifiedEntry, is_bug_planted};
-use realmlog_protocol::EventId;
+use realmlog_protocol::{Action, EventId};
 
 use super::{BatchId, EventKey, Job, Lookup, ReadyJobs, Slot, has_precondition};
+
+/// Returns whether a full station may order `entry` without the earlier events of its batch. The
+/// signer must keep the membership with which it can submit those again.
+pub fn may_overtake_content(entry: &VerifiedEntry) -> bool {
+    let signer = || entry.get_bundle().get_identity();
+    match &entry.get_event().action {
+        Action::MemberRemove { member } => *member != signer(),
+        Action::OrganizationRemove { organization } => *organization != signer().organization,
+        _ => false,
+    }
+}
 
 /// An event of a batch. One that cannot commit now can have committed in an earlier attempt.
 pub struct BatchEvent {
     pub key: EventKey,
     /// Its index in its request.
     pub index: u32,
-    /// Whether it is an entry with a precondition and a later event of its realm.
+    /// Whether it is an entry without which a later event of its realm can have committed.
     pub is_overtakable: bool,
 }
 
@@ -59,7 +70,8 @@ impl UndecidedEvents {
             let id = entries[0].slot.batch_id;
             let lookups = lookups_by_batch.get_mut(&id).map_or(&mut [][..], Vec::as_mut_slice);
             if entries.len() + lookups.len() == 1
-                || !entries.iter().any(|job| has_precondition(&job.item.get_event().action))
+                || !(entries.iter().any(|job| has_precondition(&job.item.get_event().action))
+                    || lookups.iter().any(|job| job.item.key.has_precondition))
                 || is_bug_planted("overtake_in_repeated_batch")
             {
                 continue;
@@ -103,14 +115,22 @@ fn list_batch_events(
     entries: &[Job<VerifiedEntry>],
     lookups: &[&mut Job<Lookup>],
 ) -> Vec<BatchEvent> {
-    let entries = entries.iter().map(|job| (job.slot.index, EventKey::from_entry(&job.item), true));
-    let lookups = lookups.iter().map(|job| (job.slot.index, job.item.key, false));
+    let entries = entries
+        .iter()
+        .map(|job| (job.slot.index, EventKey::from_entry(&job.item), Some(&job.item)));
+    let lookups = lookups.iter().map(|job| (job.slot.index, job.item.key, None));
     let mut events = Vec::from_iter(entries.chain(lookups));
     events.sort_by_key(|(index, ..)| Reverse(*index));
-    let mut later_realms = HashSet::default();
-    let build_event = |(index, key, is_entry): (_, EventKey, bool)| {
-        let has_successor = !later_realms.insert(key.realm);
-        BatchEvent { key, index, is_overtakable: has_successor && key.has_precondition && is_entry }
+    // For each realm with a later event, whether one of those can have overtaken content.
+    let mut later_realms = HashMap::default();
+    let build_event = |(index, key, entry): (_, EventKey, Option<&VerifiedEntry>)| {
+        let has_later_removal = later_realms.get(&key.realm).copied();
+        // A lookup has no action, so each one with a precondition counts as a removal.
+        let is_removal = entry.map_or(key.has_precondition, may_overtake_content);
+        *later_realms.entry(key.realm).or_default() |= is_removal;
+        let is_overtakable = entry.is_some()
+            && has_later_removal.is_some_and(|has_removal| has_removal || key.has_precondition);
+        BatchEvent { key, index, is_overtakable }
     };
     events.into_iter().map(build_event).collect()
 }

@@ -20,7 +20,7 @@ pub struct EventKey {
     pub event_id: EventId,
     pub basis: Basis,
     pub not_after: Option<Timestamp>,
-    /// False in a peer's lookup, whose event can no longer commit.
+    /// False in a peer's lookup, whose event can no longer commit. True for any overtaken event.
     #[borsh(skip)]
     pub has_precondition: bool,
 }
@@ -58,6 +58,12 @@ impl Lookup {
 
     pub fn from_entry(entry: &VerifiedEntry, rejection: Rejection) -> Self {
         Self::new(EventKey::from_entry(entry), rejection)
+    }
+
+    /// Notes that a later event of its batch overtakes this one. While this one's outcome is
+    /// `unknown`, so is that of the later event, which a repetition then includes.
+    pub fn mark_overtaken(&mut self) {
+        self.key.has_precondition = true;
     }
 
     /// Builds the last item of a message, which divides the others into batches. A station of an

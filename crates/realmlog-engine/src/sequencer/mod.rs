@@ -36,7 +36,7 @@ use std::time::{Duration, Instant};
 pub use answers::{
     Answers, build_overtaken_rejection, convert_to_outcome, make_retryable, weaken_refusal,
 };
-pub use batch_order::{BatchEvent, OrderedBatch};
+pub use batch_order::{BatchEvent, OrderedBatch, may_overtake_content};
 pub use budget::{Budget, Reservation};
 pub use cycles::{CycleId, CycleInfo, UnadmittedJobs};
 pub use draft::{Draft, ProposalToken, ReadyJobs};

@@ -16,6 +16,7 @@ use realmlog_protocol::{
     AuthorityCheckpoint, KeyEpoch, KeyStanding, OrganizationId, Rejection, decode, encode, reject,
     require,
 };
+use realmlog_store::disk::WriteClass;
 use realmlog_transport::{Channel, Frame, Handler, Link, Priority, Responder, Session, SessionId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -33,6 +34,8 @@ const NOTICE_CHANNEL: Channel = Channel::new(19, Priority::High);
 const MAX_NOTICES_IN_PROGRESS: usize = 4096;
 /// A notice with more new revocations gets its own proposal, so that it delays no cycle.
 const MAX_DEFERRED_REVOCATIONS: u64 = 256;
+/// The bytes of a revocation entry in the Raft log and in the ledger, with its index entry.
+const REVOCATION_BYTES: u64 = 280;
 const MAX_PENDING_DURATION: Duration = Duration::from_millis(100);
 const MAX_RETRY_COUNT: u32 = 8;
 const MAX_NOTICE_BYTES: usize = 512;
@@ -246,16 +249,11 @@ impl Node {
                 pending_checkpoints.insert(organization, (verified.clone(), notice.clone()));
             }
         }
-        let is_long =
-            self.read_state().count_new_revocations(&checkpoint) > MAX_DEFERRED_REVOCATIONS;
-        if is_awaited || is_long {
+        let new_count = self.read_state().count_new_revocations(&checkpoint);
+        if is_awaited || new_count > MAX_DEFERRED_REVOCATIONS {
+            let priority = self.select_notice_priority(new_count);
             let mut evidence = EvidenceCollector::default();
             evidence.add_closures(&self.ledgers, evidence_ids)?;
-            // Only a short log may use the disk space that is reserved for revocations.
-            let priority = match is_long {
-                true => realmlog_consensus::Priority::Normal,
-                false => realmlog_consensus::Priority::High,
-            };
             let proposal = Proposal { checkpoints: vec![notice], ..evidence.into_proposal() };
             self.replicate(proposal, Vec::new(), priority).await?;
         }
@@ -263,6 +261,22 @@ impl Node {
             self.store_pending_checkpoints(&verified).await?;
         }
         Ok(())
+    }
+
+    /// Only a short log may use the disk space that is reserved for revocations. A long one passes a
+    /// full disk while all of it fits below the room that only erasures may use.
+    fn select_notice_priority(&self, revocation_count: u64) -> realmlog_consensus::Priority {
+        let budget = self.ledgers.governed.get_disk_budget();
+        let byte_count = revocation_count.saturating_mul(REVOCATION_BYTES);
+        if revocation_count <= MAX_DEFERRED_REVOCATIONS {
+            realmlog_consensus::Priority::High
+        } else if budget.get_used_bytes().saturating_add(byte_count)
+            <= budget.get_class_limit(WriteClass::Mirror)
+        {
+            realmlog_consensus::Priority::Erasure
+        } else {
+            realmlog_consensus::Priority::Normal
+        }
     }
 
     /// Proposes the pending checkpoints unless a cycle soon does. An idle station would otherwise

@@ -1,25 +1,137 @@
-//! Selects the entries that a station with a full disk still orders.
+//! Selects the entries that a station with a full disk still orders, and refuses the others.
 
 use realmlog_consensus::{ConsensusError, Priority};
 use realmlog_core::VerifiedEntry;
-use realmlog_engine::sequencer::{Job, estimate_job_bytes};
+use realmlog_engine::sequencer::{Answers, Job, Lookup, estimate_job_bytes, may_overtake_content};
+use realmlog_protocol::{Action, Rejection, reject};
+use tokio::time::Instant;
 
+use super::receipts::answer_without_proposal;
+use crate::errors::convert_consensus_error;
+use crate::machine::StationState;
 use crate::node::Node;
+
+/// Refuses the `jobs` for which the disk or their organization's share has no room. Returns the
+/// priority with which to propose the others.
+pub(super) fn enforce_disk_limits(
+    node: &Node,
+    jobs: &mut Vec<Job<VerifiedEntry>>,
+    lookups: &mut Vec<Job<Lookup>>,
+    answers: &mut Answers,
+) -> Priority {
+    if !has_room(node, Priority::Normal, estimate_job_bytes(&*jobs)) {
+        let (selection, priority) = select_entries(node, jobs);
+        let rejection = convert_consensus_error(ConsensusError::DiskFull);
+        refuse_content(node, jobs, lookups, &rejection, selection, answers);
+        return priority;
+    }
+    if node.disk_shares.is_enforced() {
+        enforce_disk_shares(node, jobs, lookups, answers);
+    }
+    Priority::Normal
+}
+
+fn has_room(node: &Node, priority: Priority, byte_count: usize) -> bool {
+    node.consensus.check_disk_space(priority, byte_count) != Err(ConsensusError::DiskFull)
+}
 
 /// Returns which of `jobs` to propose, and the priority of their proposal: the erasures if they have
 /// room, and otherwise the valid removals.
-pub(super) fn select_entries(node: &Node, jobs: &[Job<VerifiedEntry>]) -> (Vec<bool>, Priority) {
+fn select_entries(node: &Node, jobs: &[Job<VerifiedEntry>]) -> (Vec<bool>, Priority) {
     let removals = Vec::from_iter(jobs.iter().map(|job| is_valid_removal(node, &job.item)));
-    let erasures = Vec::from_iter(jobs.iter().map(|job| job.item.get_event().action.is_erasure()));
+    let erasures = select_erasures(jobs);
     let selected = jobs.iter().zip(&erasures).filter(|(_, is_erasure)| **is_erasure);
     let byte_count = estimate_job_bytes(selected.map(|(job, _)| job));
-    let has_room = node.consensus.check_disk_space(Priority::Erasure, byte_count)
-        != Err(ConsensusError::DiskFull);
-    if has_room && erasures != removals {
+    if has_room(node, Priority::Erasure, byte_count) && erasures != removals {
         (erasures, Priority::Erasure)
     } else {
         (removals, Priority::Removal)
     }
+}
+
+/// Returns which of `jobs` are erasures. A transaction is one as a whole if it deletes a record, and
+/// otherwise only checks records and releases claims, as the completion of a task does.
+fn select_erasures(jobs: &[Job<VerifiedEntry>]) -> Vec<bool> {
+    let is_same_transaction = |left: &Job<_>, right: &Job<VerifiedEntry>| {
+        left.slot.is_in_batch_of(&right.slot) && right.item.get_event().continues_transaction()
+    };
+    let is_guard =
+        |action: &Action| matches!(action, Action::RecordCheck { .. } | Action::TaskRelease { .. });
+    let judge_group = |group: &[Job<VerifiedEntry>]| {
+        let mut actions = group.iter().map(|job| &job.item.get_event().action);
+        let is_erasure = actions.clone().any(Action::is_erasure)
+            && actions.all(|action| action.is_erasure() || is_guard(action));
+        std::iter::repeat_n(is_erasure, group.len())
+    };
+    jobs.chunk_by(is_same_transaction).flat_map(judge_group).collect()
+}
+
+/// Refuses the content of the other organizations that have used their share of the disk budget.
+fn enforce_disk_shares(
+    node: &Node,
+    jobs: &mut Vec<Job<VerifiedEntry>>,
+    lookups: &mut Vec<Job<Lookup>>,
+    answers: &mut Answers,
+) {
+    let (shares, now) = (&node.disk_shares, Instant::now().into_std());
+    let (mut selection, mut last_verdict) = (select_erasures(jobs), None);
+    for (job, is_selected) in jobs.iter().zip(&mut selection).filter(|(_, it)| !**it) {
+        let organization = job.item.get_bundle().get_organization();
+        // A share can change between two calls, and a transaction must not be divided.
+        *is_selected = match last_verdict {
+            Some((other, has_share)) if other == organization => has_share,
+            _ => organization == node.organization || shares.has_share(&organization, now),
+        };
+        last_verdict = Some((organization, *is_selected));
+    }
+    if selection.contains(&false) {
+        let rejection = reject!(
+            StorageUnavailable,
+            "the disk of the realm's station is nearly full, and the signer's organization has used its share"
+        );
+        refuse_content(node, jobs, lookups, &rejection, selection, answers);
+    }
+}
+
+/// Keeps the `jobs` that are true in `selection`, unless they follow a refused event of their
+/// request and realm and cannot overtake it. A refusal would cost a log entry too, so the other
+/// events get their earlier receipt or `rejection`.
+fn refuse_content(
+    node: &Node,
+    jobs: &mut Vec<Job<VerifiedEntry>>,
+    lookups: &mut Vec<Job<Lookup>>,
+    rejection: &Rejection,
+    selection: Vec<bool>,
+    answers: &mut Answers,
+) {
+    let mut refused = Vec::<Job<Lookup>>::new();
+    for (job, is_selected) in std::mem::take(jobs).into_iter().zip(selection) {
+        let realm = job.item.get_event().realm;
+        let mut earlier = refused
+            .iter_mut()
+            .rev()
+            .take_while(|other| other.slot.is_in_batch_of(&job.slot))
+            .filter(|other| other.item.key.realm == realm)
+            .peekable();
+        if is_selected && (earlier.peek().is_none() || can_overtake(node, &job.item)) {
+            earlier.for_each(|other| other.item.mark_overtaken());
+            jobs.push(job);
+        } else {
+            refused.push(job.map_item(|entry| Lookup::from_entry(&entry, rejection.clone())));
+        }
+    }
+    lookups.append(&mut refused);
+    if jobs.is_empty() {
+        answer_without_proposal(node, std::mem::take(lookups), rejection, answers);
+    }
+}
+
+/// Returns whether to order `entry` without the refused events before it. A leader of an earlier
+/// release would commit those behind it when the request is repeated.
+fn can_overtake(node: &Node, entry: &VerifiedEntry) -> bool {
+    may_overtake_content(entry)
+        && is_valid_removal(node, entry)
+        && node.has_machine_version(StationState::RELEASE_0_4_VERSION) == Ok(true)
 }
 
 /// Returns whether `entry` would end a membership now, which bounds the number of such entries.

@@ -28,7 +28,11 @@ pub(super) fn refuse_overtaken_events(
         let overtaken_jobs = entries.extract_if(.., |Job { slot, .. }| {
             overtaken_events.contains(&(slot.get_batch_id(), slot.get_index()))
         });
-        let refuse_entry = |entry| Lookup::from_entry(&entry, build_overtaken_rejection());
+        let refuse_entry = |entry| {
+            let mut lookup = Lookup::from_entry(&entry, build_overtaken_rejection());
+            lookup.mark_overtaken();
+            lookup
+        };
         lookups.extend(overtaken_jobs.map(|job| job.map_item(refuse_entry)));
     }
     if !failures.is_empty() {

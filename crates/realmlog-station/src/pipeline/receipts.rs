@@ -7,7 +7,8 @@ use foldhash::HashMap;
 use realmlog_core::{VerifiedCommit, VerifiedEntry, is_bug_planted};
 use realmlog_crypto::prefetch_value;
 use realmlog_engine::sequencer::{
-    Answers, EventKey, Job, Lookup, ProposalReceipts, Slot, convert_to_outcome,
+    Answers, EventKey, Job, Lookup, ProposalReceipts, Slot, build_overtaken_rejection,
+    convert_to_outcome,
 };
 use realmlog_ledger::{Ledger, LedgerError};
 use realmlog_protocol::{
@@ -144,7 +145,8 @@ pub(super) fn answer_events(
     Some(ProposalReceipts::new(receipts.builders, certificates, event_ids))
 }
 
-/// Answers `lookups` when no proposal can be made: with a receipt, or as `unknown` with `failure`.
+/// Answers `lookups` when no proposal can be made: with a receipt, as overtaken, or as `unknown` with
+/// `failure`.
 pub(super) fn answer_without_proposal(
     node: &Node,
     lookups: Vec<Job<Lookup>>,
@@ -152,7 +154,13 @@ pub(super) fn answer_without_proposal(
     answers: &mut Answers,
 ) {
     let mut receipts = ReceiptBatch::default();
-    receipts.answer_lookups(node, lookups, |_| Outcome::Unknown(failure.clone()), answers);
+    let overtaken = build_overtaken_rejection();
+    let judge = |Lookup { key, rejection, .. }| match rejection == overtaken {
+        // The log has decided it. No station time is agreed, and at time 0 no deadline has passed.
+        true => judge_absent_event(node, &key, rejection, 0),
+        false => Outcome::Unknown(failure.clone()),
+    };
+    receipts.answer_lookups(node, lookups, judge, answers);
     receipts.send_receipts(node, answers);
 }
 

@@ -3,26 +3,24 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use realmlog_consensus::{ConsensusError, Priority};
+use realmlog_consensus::Priority;
 use realmlog_core::VerifiedEntry;
 use realmlog_engine::sequencer::{
-    Answers, Draft, EventKey, Job, Lookup, ProposalToken, ReadyJobs, Slot, estimate_event_bytes,
-    estimate_job_bytes,
+    Draft, EventKey, Job, Lookup, ProposalToken, ReadyJobs, Slot, estimate_event_bytes,
 };
 use realmlog_protocol::{Action, ErrorCode, EvidenceId, RealmId, Rejection, reject};
 use tokio::time::Instant;
 
 use super::Input;
-use super::full_disk::select_entries;
+use super::full_disk::enforce_disk_limits;
 use super::local_rules::{check_basis_tenure, check_hold, check_succession_support};
 use super::ordering::Ordering;
 use super::overtaking::refuse_overtaken_events;
-use super::receipts::{WaitingEvents, answer_without_proposal, discard_outdated_receipts};
+use super::receipts::{WaitingEvents, discard_outdated_receipts};
 use super::redaction_rules::{ProposedMessages, RedactionRules};
 use super::rules_versions::check_rules_support;
 use super::stage_output::{StageOutput, Step};
 use super::transfers::HeldTransfers;
-use crate::errors::convert_consensus_error;
 use crate::machine::{Applied, Command, EntryWithBody, Proposal, list_entry_evidence};
 use crate::maintenance::TransferPermit;
 use crate::node::Node;
@@ -42,7 +40,7 @@ pub(super) struct Sequence {
 pub(super) fn assemble_sequence(
     node: &Arc<Node>,
     ordering: Ordering,
-    redaction_rules: RedactionRules,
+    mut redaction_rules: RedactionRules,
     output: &mut StageOutput,
 ) {
     let Ordering { draft, begins_with_transfer, permit } = ordering;
@@ -51,18 +49,8 @@ pub(super) fn assemble_sequence(
     let answers = &mut output.answers;
     refuse_overtaken_events(node, &mut ready_jobs, &ordered_batches, answers);
     let ReadyJobs { entries: mut jobs, mut lookups, .. } = ready_jobs;
-    let byte_count = estimate_job_bytes(&jobs);
-    let is_disk_full = node.consensus.check_disk_space(Priority::Normal, byte_count)
-        == Err(ConsensusError::DiskFull);
-    let mut priority = Priority::Normal;
-    if is_disk_full {
-        let selection;
-        (selection, priority) = select_entries(node, &jobs);
-        let rejection = convert_consensus_error(ConsensusError::DiskFull);
-        refuse_content(node, &mut jobs, &mut lookups, &rejection, selection, answers);
-    } else if node.disk_shares.is_enforced() {
-        enforce_disk_shares(node, &mut jobs, &mut lookups, answers);
-    }
+    let priority = enforce_disk_limits(node, &mut jobs, &mut lookups, answers);
+    redaction_rules.refuses_repetitions = priority != Priority::Normal;
     if jobs.is_empty() && lookups.is_empty() {
         output.push_input(Input::ProposalEnded {
             token,
@@ -173,30 +161,6 @@ pub(super) fn assemble_sequence(
     output.steps.push(Step::Replicate(Box::new(sequence)));
 }
 
-/// Refuses the content of the other organizations that have used their share of the disk budget.
-fn enforce_disk_shares(
-    node: &Node,
-    jobs: &mut Vec<Job<VerifiedEntry>>,
-    lookups: &mut Vec<Job<Lookup>>,
-    answers: &mut Answers,
-) {
-    let (shares, now) = (&node.disk_shares, Instant::now().into_std());
-    let has_share = |entry: &VerifiedEntry| {
-        let organization = entry.get_bundle().get_organization();
-        organization == node.organization
-            || entry.get_event().action.is_erasure()
-            || shares.has_share(&organization, now)
-    };
-    let selection = Vec::from_iter(jobs.iter().map(|job| has_share(&job.item)));
-    if selection.contains(&false) {
-        let rejection = reject!(
-            StorageUnavailable,
-            "the disk of the realm's station is nearly full, and the signer's organization has used its share"
-        );
-        refuse_content(node, jobs, lookups, &rejection, selection, answers);
-    }
-}
-
 /// Counts the committed entries of `applied` against the disk shares of their signers' organizations.
 pub(super) fn record_committed_growth(node: &Node, applied: &Applied) {
     if !node.disk_shares.is_enforced() {
@@ -212,33 +176,6 @@ pub(super) fn record_committed_growth(node: &Node, applied: &Applied) {
     }
     for (organization, byte_count) in growths {
         node.disk_shares.record_growth(organization, byte_count);
-    }
-}
-
-/// Keeps the `jobs` that are true in `selection`, unless they follow a refused event of their
-/// request and realm. A refusal would cost a log entry too, so the other events get their earlier
-/// receipt or `rejection`.
-fn refuse_content(
-    node: &Node,
-    jobs: &mut Vec<Job<VerifiedEntry>>,
-    lookups: &mut Vec<Job<Lookup>>,
-    rejection: &Rejection,
-    selection: Vec<bool>,
-    answers: &mut Answers,
-) {
-    let mut refused = Vec::<Job<VerifiedEntry>>::new();
-    for (job, is_selected) in std::mem::take(jobs).into_iter().zip(selection) {
-        let event = job.item.get_event();
-        let mut earlier =
-            refused.iter().rev().take_while(|other| other.slot.is_in_batch_of(&job.slot));
-        let is_kept =
-            is_selected && earlier.all(|other| other.item.get_event().realm != event.realm);
-        if is_kept { jobs.push(job) } else { refused.push(job) }
-    }
-    let convert = |entry: VerifiedEntry| Lookup::from_entry(&entry, rejection.clone());
-    lookups.extend(refused.into_iter().map(|job| job.map_item(convert)));
-    if jobs.is_empty() {
-        answer_without_proposal(node, std::mem::take(lookups), rejection, answers);
     }
 }
 

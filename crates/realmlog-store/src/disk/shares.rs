@@ -111,7 +111,10 @@ impl<Party: Eq + Hash> DiskShares<Party> {
         let is_ledger_small = |measurement: Measurement| {
             measurement.ledger_bytes < budget.get_limit_bytes() / SMALL_LEDGER_DIVISOR
         };
-        is_within_share(&state) || state.measurement.is_some_and(is_ledger_small)
+        // The rest of the budget is for erasures, however small the ledger is.
+        is_within_share(&state)
+            || (state.measurement.is_some_and(is_ledger_small)
+                && budget.count_stored_bytes() <= budget.get_class_limit(WriteClass::Mirror))
     }
 }
 
@@ -183,5 +186,7 @@ mod tests {
         let (shares, _) = create_shares(88_000, 9_000);
         shares.record_growth(0, 3_000);
         assert!(shares.has_share(&0, now));
+        shares.budget.set_usage(95_001, LIMIT_BYTES);
+        assert_eq!([0, 1].map(|party| shares.has_share(&party, now)), [false, true]);
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use realmlog_client::{BodyStatus, Client, Committed};
-use realmlog_protocol::{ErrorCode, MessageReference, RealmId, Role};
+use realmlog_protocol::{Action, ErrorCode, MessageReference, Outcome, RealmId, Role, Submission};
 use realmlog_testkit::{
     DiskWatcher, FederationOptions, LocalFederation, Node, OrganizationSpec, retry_until_ok,
 };
@@ -158,7 +158,6 @@ async fn fill_disks(station: &realmlog_testkit::Organization) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn full_station_answers_retries_and_keeps_the_order_of_a_forwarded_request() {
-    use realmlog_protocol::{Action, Outcome};
     let (partners, _watcher) = start_partners(1, None).await;
     let (owner, member) = (&partners.persons[1], &partners.persons[0]);
     let realm = create_shared_realm(owner, member).await;
@@ -184,11 +183,27 @@ async fn full_station_answers_retries_and_keeps_the_order_of_a_forwarded_request
     );
 }
 
-/// Known issue: a request keeps its order, and a full station refuses the posts.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "the removal did not commit"]
 async fn full_station_commits_a_removal_behind_large_posts() {
-    use realmlog_protocol::{Action, Outcome};
+    submit_removal_behind_posts(Vec::from_iter((0..8).map(format_text)), async |owner, batch| {
+        owner.connection().submit_once(batch).await.unwrap();
+        owner.connection().submit_once(batch).await.unwrap()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn client_gets_the_receipt_of_a_removal_that_has_overtaken_a_post() {
+    submit_removal_behind_posts(vec!["short".into()], async |owner, batch| {
+        owner.connection().submit(batch).await
+    })
+    .await;
+}
+
+async fn submit_removal_behind_posts(
+    texts: Vec<String>,
+    submit_batch: impl AsyncFnOnce(&Client, &[Submission]) -> Vec<Outcome>,
+) {
     let (partners, _watcher) = start_partners(1, None).await;
     let (owner, member) = (&partners.persons[1], &partners.persons[0]);
     let realm = create_shared_realm(owner, member).await;
@@ -196,18 +211,24 @@ async fn full_station_commits_a_removal_behind_large_posts() {
     let sign = |action, text: String| {
         owner.credential().sign_event(realm, root, basis, action, text.into())
     };
-    let mut batch =
-        Vec::from_iter((0..8).map(|index| sign(Action::MessagePost, format_text(index))));
+    let mut batch = Vec::from_iter(texts.into_iter().map(|text| sign(Action::MessagePost, text)));
     batch
         .push(sign(Action::MemberRemove { member: member.credential().identity() }, String::new()));
     fill_disks(&partners.organizations[1]).await;
 
-    let outcome = owner.connection().submit_once(&batch).await.unwrap().pop();
+    let mut outcomes = submit_batch(owner, &batch).await;
 
+    let outcome = outcomes.pop();
     assert!(
         matches!(outcome, Some(Outcome::Committed(_))),
         "the removal did not commit: {outcome:?}"
     );
+    // The client reports a refusal that follows an unknown outcome as unknown.
+    let is_overtaken = |outcome: &Outcome| match outcome {
+        Outcome::Refused(reason) | Outcome::Unknown(reason) => reason.code == ErrorCode::Overtaken,
+        _ => false,
+    };
+    assert!(outcomes.iter().all(is_overtaken), "{outcomes:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
