@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_ledger::{CommitId, Ledger, LedgerBatch, LedgerError};
+use realmlog_ledger::{CommitId, Ledger, LedgerBatch, LedgerError, RealmHead};
 use realmlog_protocol::{Hash, KeyEpoch, OrganizationId, RealmId, Rejection, decode, reject};
 
 use super::{Machine, MarkKind, RealmMark, RecordKey, StationState, read_last_recovery};
@@ -366,6 +366,20 @@ impl Machine {
         })
     }
 
+    /// Returns whether the log through `head` is an incoming copy without its transfer to this station.
+    /// A returning realm keeps the record of its copy beyond that transfer, until it is archived again.
+    fn is_copy_before_takeover(
+        &self,
+        state: &StationState,
+        head: &RealmHead,
+    ) -> Result<bool, LedgerError> {
+        let is_taken_over = head.station == self.organization
+            && state.handoffs.contains_key(&head.realm)
+            && state.covers_own_tenures(&head.realm, head.number)
+            && state.has_machine_version(&self.ledger, StationState::RELEASE_0_4_VERSION)?;
+        Ok(self.ledger.has_incoming_copy(&head.realm) && !is_taken_over)
+    }
+
     fn begin_recovery(&self, batch: &mut LedgerBatch<'_>) -> Result<(), LedgerError> {
         let state = self.shared.state.read();
         let recovery = state.recovery.clone().filter(|_| !state.openings.has_begun);
@@ -396,7 +410,7 @@ impl Machine {
             let was_open = recovery.is_authority_restored
                 && recovery.check_realm_open(&self.ledger, &control_realm, &head.realm).is_ok();
             opening.is_reopened = was_open;
-            if self.ledger.has_incoming_copy(&head.realm) {
+            if self.is_copy_before_takeover(state, &head)? {
                 opening.phase = RealmPhase::Departed;
             } else if state.covers_own_tenures(&head.realm, head.number) {
                 if head.station != self.organization {
@@ -456,8 +470,10 @@ impl Machine {
             // The operator may have dropped a commit that an earlier version has awaited.
             self.lower_awaited_commit(batch, realm, head.number)?;
         }
-        let is_own = head.is_some_and(|head| head.station == self.organization)
-            && !self.ledger.has_incoming_copy(&realm);
+        let is_own = match head.filter(|head| head.station == self.organization) {
+            Some(head) => !self.is_copy_before_takeover(&self.shared.state.read(), &head)?,
+            None => false,
+        };
         // A takeover completes its import itself, after a round of archiving.
         if is_own && !self.shared.state.read().handoffs.contains_key(&realm) {
             self.complete_import(batch, &realm)?;
