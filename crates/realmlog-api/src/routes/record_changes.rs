@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use axum::Json;
+use foldhash::HashSet;
 use realmlog_client::{
     BodyStatus, DEFAULT_PAGE_ITEMS, EventQuery, RecordChange, RecordChangePage, RecordChangeQuery,
 };
@@ -20,8 +21,14 @@ use crate::reader::{Reader, RealmSource};
 use crate::scan::find_start;
 use crate::views::{RecordState, build_head};
 
-/// One page covers the requested range and its first extension.
-const MAX_SEARCHES: usize = 2;
+/// The writes that one search has found.
+struct ChangeSearch {
+    changes: Vec<RecordChange>,
+    /// The position of the last entry that it has read, or else its `after`.
+    last_position: Option<Cursor>,
+    is_complete: bool,
+    has_erased_version: bool,
+}
 
 pub(super) fn list_routes() -> Routes {
     Routes::new().routes(routes!(list_record_changes))
@@ -57,8 +64,8 @@ impl RealmSource<'_> {
         bundle: &VerifiedBundle,
         circle: CircleId,
         prefix: &str,
-        mut after: Option<Cursor>,
-        mut through: Option<Cursor>,
+        after: Option<Cursor>,
+        through: Option<Cursor>,
     ) -> Result<Option<RecordChangePage>> {
         let read_head = || {
             self.read_state(|state| {
@@ -69,42 +76,66 @@ impl RealmSource<'_> {
             })
         };
         let (circles, head) = read_head()?;
-        let mut page =
-            RecordChangePage { head, changes: Vec::new(), is_extended: false, next: None };
-        for _ in 0..MAX_SEARCHES {
-            let range = SearchRange {
-                positions: find_start(after)?..find_start(through.max(after))?,
-                is_descending: false,
-                max_entries: DEFAULT_PAGE_ITEMS,
-                max_bytes: MAX_PAGE_BYTES,
-                deadline: Instant::now() + INDEXING_TIMEOUT,
+        let search = |after, through| self.search_changes(&circles, circle, prefix, after, through);
+        let Some(first) = search(after, through)? else { return Ok(None) };
+        let is_extended = first.has_erased_version;
+        let mut page = RecordChangePage {
+            head: if is_extended { read_head()?.1 } else { head },
+            changes: first.changes,
+            is_extended,
+            next: first.last_position.filter(|_| is_extended || !first.is_complete),
+        };
+        if is_extended && first.is_complete {
+            let Some(extension) = search(first.last_position, Some(page.head.get_cursor()))? else {
+                return Ok(None);
             };
-            let search = self.search_range(&range, &circles, &EventQuery::default())?;
-            let mut has_erased_version = false;
-            for entry in &search.entries {
-                let Some(change) = self.build_record_change(entry)? else { continue };
-                if let Some(record) = &change.record {
-                    if record.body_status == BodyStatus::Unavailable {
-                        return Ok(None);
-                    } else if record.key.as_ref().is_some_and(|key| !key.starts_with(prefix)) {
-                        continue;
-                    }
-                    has_erased_version |= self.is_erased_version(circle, record)?;
-                }
-                page.changes.push(change);
-            }
-            after = search.entries.last().map(|entry| entry.position).or(after);
-            page.next = after.filter(|_| has_erased_version || !search.is_complete);
-            if has_erased_version {
-                (page.head, page.is_extended) = (read_head()?.1, true);
-                through = Some(page.head.get_cursor());
-            }
-            if !(has_erased_version && search.is_complete) {
-                break;
+            // A client that ignores `is_extended` reads no further page beyond its `through`, so a
+            // partial extension would leave it with part of a transaction.
+            if extension.is_complete && !extension.has_erased_version {
+                page.changes.extend(extension.changes);
+                page.next = None;
             }
         }
         self.verify_origins(bundle, circle, page.changes.iter_mut().flat_map(|it| &mut it.record));
         Ok(Some(page))
+    }
+
+    /// Returns `None` if a body is in transit.
+    fn search_changes(
+        &self,
+        circles: &HashSet<CircleId>,
+        circle: CircleId,
+        prefix: &str,
+        after: Option<Cursor>,
+        through: Option<Cursor>,
+    ) -> Result<Option<ChangeSearch>> {
+        let range = SearchRange {
+            positions: find_start(after)?..find_start(through.max(after))?,
+            is_descending: false,
+            max_entries: DEFAULT_PAGE_ITEMS,
+            max_bytes: MAX_PAGE_BYTES,
+            deadline: Instant::now() + INDEXING_TIMEOUT,
+        };
+        let page = self.search_range(&range, circles, &EventQuery::default())?;
+        let mut search = ChangeSearch {
+            changes: Vec::new(),
+            last_position: page.entries.last().map(|entry| entry.position).or(after),
+            is_complete: page.is_complete,
+            has_erased_version: false,
+        };
+        for entry in &page.entries {
+            let Some(change) = self.build_record_change(entry)? else { continue };
+            if let Some(record) = &change.record {
+                if record.body_status == BodyStatus::Unavailable {
+                    return Ok(None);
+                } else if record.key.as_ref().is_some_and(|key| !key.starts_with(prefix)) {
+                    continue;
+                }
+                search.has_erased_version |= self.is_erased_version(circle, record)?;
+            }
+            search.changes.push(change);
+        }
+        Ok(Some(search))
     }
 
     fn build_record_change(&self, entry: &StoredEntry) -> Result<Option<RecordChange>> {
