@@ -35,6 +35,9 @@ async fn list_unreadable_holds(
     };
     let read = |source: &RealmSource<'_>| source.read_state(copy_records);
     let copies = reader.read_realm(&state, realm, query.min_commit, read).await?;
+    if copies.is_empty() {
+        return Ok(Json(UnreadableHolds { circles: Vec::new() }));
+    }
     let time = reader.estimate_station_time(&state, realm).await?;
     let scan = state.read_pool.run_blocking(move || list_held_circles(copies, &identity, time));
     Ok(Json(UnreadableHolds { circles: scan.await? }))

@@ -47,7 +47,7 @@ async fn propose_free_tasks(
     let start_time = Instant::now();
     let read_page = async |lost_count: usize| {
         let (bundle, prefix) = (bundle.clone(), prefix.clone());
-        let station_time = reader.estimate_station_time(&state, realm).await?;
+        let station_time = reader.estimate_advisory_time(&state, realm).await?;
         let request =
             FreeTaskRequest { bundle, circle, prefix, limit, lost_count, start_time, station_time };
         let read = move |source: &RealmSource<'_>, _| source.propose_tasks(&request);
