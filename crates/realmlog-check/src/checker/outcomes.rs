@@ -129,7 +129,8 @@ fn check_refusal(
         // the announcement of every member.
         TransactionAborted | InvalidTransaction | UpgradeRequired => event.transaction.is_some(),
         DuplicateTransaction | IdempotencyConflict => {
-            has_used_key(history, log, event, code == DuplicateTransaction)
+            let logged_events = log.entries.iter().map(|entry| entry.sent);
+            has_used_key(history, logged_events, event, code == DuplicateTransaction)
         }
         GrantExpired => history.may_be_expired(event.grant, request.interval.end),
         GrantRevoked => history.may_be_revoked(event.grant),

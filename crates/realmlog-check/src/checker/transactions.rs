@@ -70,16 +70,16 @@ fn check_keys(history: &HistoryIndex, log: &LogModel, report: &mut Report) {
     }
 }
 
-/// Returns whether `log` has another use of the key of `event`, with its fingerprint or with another.
-pub fn has_used_key(
+/// Returns whether `candidates` have another use of the key of `event`, with its fingerprint or with another.
+pub fn has_used_key<'a>(
     history: &HistoryIndex,
-    log: &LogModel,
+    candidates: impl Iterator<Item = &'a SentEvent>,
     event: &SentEvent,
     has_same_fingerprint: bool,
 ) -> bool {
     let Some((key, fingerprint)) = get_key(history, event) else { return false };
-    let others = log.entries.iter().filter(|entry| entry.sent.id != event.id);
-    others.filter_map(|entry| get_key(history, entry.sent)).any(|(other_key, other_fingerprint)| {
+    let others = candidates.filter(|other| other.id != event.id);
+    others.filter_map(|other| get_key(history, other)).any(|(other_key, other_fingerprint)| {
         other_key == key && (other_fingerprint == fingerprint) == has_same_fingerprint
     })
 }

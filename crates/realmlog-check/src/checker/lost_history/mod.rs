@@ -10,6 +10,7 @@ use realmlog_protocol::{Basis, ErrorCode, EventId, GrantId, Hash, OrganizationId
 
 use self::branches::{BranchId, Branches};
 use super::index::CLOCK_TOLERANCE;
+use super::transactions::has_used_key;
 use super::{HistoryIndex, Report, check_rule};
 use crate::history::{
     Answer, Interval, NodeIndex, Read, ReadBody, ReceiptSummary, Record, Request, SentEvent,
@@ -308,12 +309,35 @@ impl LossFilter<'_> {
                 }
                 // A lost redaction in another circle can have caused it.
                 Answer::Refused(ErrorCode::InvalidRequest, _) => branch.is_some(),
+                Answer::Refused(ErrorCode::DuplicateTransaction, _) => {
+                    self.may_have_lost_key_use(event, *interval, true)
+                }
+                Answer::Refused(ErrorCode::IdempotencyConflict, _) => {
+                    self.may_have_lost_key_use(event, *interval, false)
+                }
                 _ => false,
             };
             if is_lost {
                 *answer = Answer::Unknown(ErrorCode::Timeout, "of a lost history".to_owned());
             }
         }
+    }
+
+    /// Returns whether a lost branch that a station was on during `interval` can have used the key of `event`.
+    fn may_have_lost_key_use(
+        &self,
+        event: &SentEvent,
+        interval: Interval,
+        has_same_fingerprint: bool,
+    ) -> bool {
+        let stations = Vec::from_iter(self.branches.losses.iter().map(|loss| loss.station));
+        let lost_events = self.history.events.values().copied().filter(|other| {
+            other.realm == event.realm
+                && other.signed_at <= interval.end
+                && !self.branches.positions.contains_key(&other.id)
+        });
+        self.branches.list_branches(&stations, event.realm, interval).next().is_some()
+            && has_used_key(self.history, lost_events, event, has_same_fingerprint)
     }
 
     /// A node forwards an event to its signer's organization.

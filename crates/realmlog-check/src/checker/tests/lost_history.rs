@@ -1,6 +1,6 @@
 //! The owner's station confirms commit `LOST`, loses it, and reuses its number.
 
-use realmlog_protocol::Cursor;
+use realmlog_protocol::{Cursor, Idempotency, TransactionId, TransactionLink};
 
 use super::*;
 
@@ -134,6 +134,32 @@ fn lost_commits_of_another_station_or_with_two_digests_are_violations() {
     // The station may not report its lost commit after the recovery either.
     Scenario { after_loss: |history| add_head(history, OWNER, LOST_COMMIT), ..SCENARIO }
         .assert_violations(&["P2 different_digests"]);
+}
+
+/// Signs two transactions with one key and fingerprint, and refuses the second with `code`.
+fn refuse_repetition(history: &mut HistoryBuilder, code: ErrorCode) {
+    let idempotency = Some(Idempotency { key: create_hash(1), fingerprint: create_hash(2) });
+    let [_, repetition] = [3, 4].map(|number| {
+        let mut event = history.sign_post();
+        let id = TransactionId(create_hash(number));
+        event.transaction = Some(TransactionLink { id, index: 0, count: 1, idempotency });
+        history.records.push(Record::Event(event.clone()));
+        event.id
+    });
+    history.add_request(vec![(repetition, Answer::Refused(code, String::new()))]);
+}
+
+#[test]
+fn key_of_a_lost_commit_justifies_a_refusal_only_before_the_loss() {
+    let refuse_duplicate =
+        |history: &mut HistoryBuilder| refuse_repetition(history, ErrorCode::DuplicateTransaction);
+    let refuse_conflict =
+        |history: &mut HistoryBuilder| refuse_repetition(history, ErrorCode::IdempotencyConflict);
+    Scenario { before_loss: refuse_duplicate, ..SCENARIO }.assert_violations(&[]);
+    Scenario { before_loss: refuse_conflict, ..SCENARIO }
+        .assert_violations(&["liveness unfounded_refusal"]);
+    Scenario { after_loss: refuse_duplicate, ..SCENARIO }
+        .assert_violations(&["liveness unfounded_refusal"]);
 }
 
 #[test]
