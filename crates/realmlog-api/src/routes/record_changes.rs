@@ -3,18 +3,22 @@
 use std::time::Instant;
 
 use axum::Json;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use realmlog_client::{
     BodyStatus, DEFAULT_PAGE_ITEMS, EventQuery, RecordChange, RecordChangePage, RecordChangeQuery,
+    RecordView,
 };
 use realmlog_core::VerifiedBundle;
-use realmlog_ledger::{SearchRange, StoredEntry};
-use realmlog_protocol::{Action, CircleId, Cursor, Hold, RealmId, Record};
+use realmlog_ledger::{SearchPage, SearchRange, StoredEntry};
+use realmlog_protocol::{
+    Action, CircleId, Cursor, Event, Hold, Permission, RealmId, Record, RecordKey, TaskAttempt,
+    TaskState,
+};
 use utoipa_axum::routes;
 
 use super::Routes;
 use crate::access;
-use crate::error::Result;
+use crate::error::{ApiError, Result};
 use crate::extract::{MAX_PAGE_BYTES, Path, Query, State};
 use crate::read_pool::INDEXING_TIMEOUT;
 use crate::reader::{Reader, RealmSource};
@@ -27,14 +31,14 @@ struct ChangeSearch {
     /// The position of the last entry that it has read, or else its `after`.
     last_position: Option<Cursor>,
     is_complete: bool,
-    has_erased_version: bool,
+    needs_extension: bool,
 }
 
 pub(super) fn list_routes() -> Routes {
     Routes::new().routes(routes!(list_record_changes))
 }
 
-/// Returns a page of the puts and deletions of a circle's records, in log order.
+/// Returns a page of the puts, deletions and claims of a circle's records, in log order.
 #[utoipa::path(get, path = "/v1/realms/{realm}/circles/{circle}/record-changes",
     params(("realm" = String, Path), ("circle" = String, Path), RecordChangeQuery),
     responses((status = OK, body = RecordChangePage)))]
@@ -59,6 +63,7 @@ async fn list_record_changes(
 impl RealmSource<'_> {
     /// Returns `None` if a body is in transit. No state can be rebuilt from an erased value that has
     /// been replaced, so such a value extends the range to the head, which covers its replacement.
+    /// So does a record for which [`has_replaced_state`] holds.
     fn read_record_changes(
         &self,
         bundle: &VerifiedBundle,
@@ -78,9 +83,14 @@ impl RealmSource<'_> {
         let (circles, head) = read_head()?;
         let search = |after, through| self.search_changes(&circles, circle, prefix, after, through);
         let Some(first) = search(after, through)? else { return Ok(None) };
-        let is_extended = first.has_erased_version;
+        // The views in `first` have read no state newer than this head.
+        let newest_head = read_head()?.1;
+        let later = self.search_entries(&circles, through, Some(newest_head.get_cursor()))?;
+        // An extension by more than a page might never catch up with the writers.
+        let is_extended = first.needs_extension
+            || (later.is_complete && has_replaced_state(&first.changes, &later.entries));
         let mut page = RecordChangePage {
-            head: if is_extended { read_head()?.1 } else { head },
+            head: if is_extended { newest_head } else { head },
             changes: first.changes,
             is_extended,
             next: first.last_position.filter(|_| is_extended || !first.is_complete),
@@ -91,7 +101,7 @@ impl RealmSource<'_> {
             };
             // A client that ignores `is_extended` reads no further page beyond its `through`, so a
             // partial extension would leave it with part of a transaction.
-            if extension.is_complete && !extension.has_erased_version {
+            if extension.is_complete && !extension.needs_extension {
                 page.changes.extend(extension.changes);
                 page.next = None;
             }
@@ -109,6 +119,55 @@ impl RealmSource<'_> {
         after: Option<Cursor>,
         through: Option<Cursor>,
     ) -> Result<Option<ChangeSearch>> {
+        let page = self.search_entries(circles, after, through)?;
+        let mut search = ChangeSearch {
+            changes: Vec::new(),
+            last_position: page.entries.last().map(|entry| entry.position).or(after),
+            is_complete: page.is_complete,
+            needs_extension: false,
+        };
+        let last_positions = HashMap::from_iter(page.entries.iter().filter_map(|entry| {
+            Some((find_changed_key(&entry.entry.event.action)?, entry.position))
+        }));
+        let (mut last_attempts, mut task_byte_count) = (HashSet::default(), 0);
+        for entry in &page.entries {
+            let action = &entry.entry.event.action;
+            let Some(hashed_key) = find_changed_key(action) else { continue };
+            if let Action::TaskClaim { is_last_attempt: true, .. } = action {
+                last_attempts.extend(action.get_expected_version());
+            }
+            // A `task.*` action needs a read of its value, which a later change makes unnecessary.
+            if action.get_task().is_some()
+                && last_positions.get(&hashed_key) != Some(&entry.position)
+            {
+                continue;
+            }
+            let record = self.build_changed_record(hashed_key, entry, &last_attempts)?;
+            if let Some(record) = &record {
+                if record.body_status == BodyStatus::Unavailable {
+                    return Ok(None);
+                } else if record.key.as_ref().is_some_and(|key| !key.starts_with(prefix)) {
+                    continue;
+                }
+                search.needs_extension |= self.is_erased_version(circle, record)?;
+                task_byte_count += record.task.map_or(0, |_| record.body_digest.length as usize);
+            }
+            search.changes.push(RecordChange { hashed_key, record });
+            if task_byte_count > MAX_PAGE_BYTES {
+                search.is_complete &= search.last_position == Some(entry.position);
+                search.last_position = Some(entry.position);
+                break;
+            }
+        }
+        Ok(Some(search))
+    }
+
+    fn search_entries(
+        &self,
+        circles: &HashSet<CircleId>,
+        after: Option<Cursor>,
+        through: Option<Cursor>,
+    ) -> Result<SearchPage> {
         let range = SearchRange {
             positions: find_start(after)?..find_start(through.max(after))?,
             is_descending: false,
@@ -116,54 +175,88 @@ impl RealmSource<'_> {
             max_bytes: MAX_PAGE_BYTES,
             deadline: Instant::now() + INDEXING_TIMEOUT,
         };
-        let page = self.search_range(&range, circles, &EventQuery::default())?;
-        let mut search = ChangeSearch {
-            changes: Vec::new(),
-            last_position: page.entries.last().map(|entry| entry.position).or(after),
-            is_complete: page.is_complete,
-            has_erased_version: false,
-        };
-        for entry in &page.entries {
-            let Some(change) = self.build_record_change(entry)? else { continue };
-            if let Some(record) = &change.record {
-                if record.body_status == BodyStatus::Unavailable {
-                    return Ok(None);
-                } else if record.key.as_ref().is_some_and(|key| !key.starts_with(prefix)) {
-                    continue;
-                }
-                search.has_erased_version |= self.is_erased_version(circle, record)?;
+        let mut page = SearchPage { entries: Vec::new(), is_complete: true };
+        let mut end = range.positions.end;
+        // The index has claims and policies under `read`, which a search omits by default.
+        for action in [None, Some(Permission::Read)] {
+            let range = SearchRange { positions: range.positions.start..end, ..range };
+            let query = EventQuery { action, ..EventQuery::default() };
+            let SearchPage { entries, is_complete } = self.search_range(&range, circles, &query)?;
+            if !is_complete {
+                end = find_start(entries.last().map(|entry| entry.position).or(after))?;
+                page.is_complete = false;
             }
-            search.changes.push(change);
+            page.entries.extend(entries);
         }
-        Ok(Some(search))
+        page.entries.retain(|entry| entry.position < end);
+        page.entries.sort_unstable_by_key(|entry| entry.position);
+        Ok(page)
     }
 
-    fn build_record_change(&self, entry: &StoredEntry) -> Result<Option<RecordChange>> {
-        let event = &entry.entry.event;
-        Ok(match (&event.action, event.body) {
-            (&Action::RecordPut { key, hold_until, .. }, Some(body)) => {
-                let holder = self.api.resolve_signer(&event.evidence_id)?.get_actor();
-                let hold = hold_until.map(|until| Box::new(Hold { holder, until }));
-                let record = Record { version: entry.position.to_record_version(), body, hold };
-                // Policies and claims are known only for the current version.
-                let current =
-                    self.read_state(|state| Ok(RecordState::read(state, event.circle, key)))?;
-                let current = current.filter(|current| current.record.version == record.version);
-                let (protection, reservation, task) = Default::default();
-                let state = current.unwrap_or(RecordState {
-                    hashed_key: key,
-                    record,
-                    protection,
-                    reservation,
-                    task,
-                });
-                let record = Some(self.build_record_view(state, entry)?);
-                Some(RecordChange { hashed_key: key, record })
-            }
-            (&Action::RecordDelete { key, .. }, _) => {
-                Some(RecordChange { hashed_key: key, record: None })
-            }
-            _ => None,
-        })
+    /// Returns the record that `entry` has left, or `None` for a deletion. `last_attempts` has the
+    /// versions whose last attempt the search has read. The policies are the current ones.
+    fn build_changed_record(
+        &self,
+        hashed_key: RecordKey,
+        entry: &StoredEntry,
+        last_attempts: &HashSet<u64>,
+    ) -> Result<Option<RecordView>> {
+        let Event { circle, action, evidence_id, .. } = &*entry.entry.event;
+        if matches!(action, Action::RecordDelete { .. }) {
+            return Ok(None);
+        }
+        let task_version = action.get_task().and(action.get_expected_version());
+        let earlier_puts = match task_version.map(Cursor::from_record_version) {
+            Some(position) => self.ledger.read_entries(&self.realm, &[position], usize::MAX)?,
+            None => Vec::new(),
+        };
+        let put = task_version.map_or(Some(entry), |_| earlier_puts.first());
+        let put = put.and_then(|put| Some((put, put.entry.event.body?)));
+        let (put, body) = put.ok_or_else(|| ApiError::from_lost_realm(&self.realm))?;
+        let (hold_until, available_at) = match *action {
+            Action::TaskRelease { available_at, .. } => (None, available_at),
+            _ => (action.get_hold_end(), 0),
+        };
+        let holder = self.api.resolve_signer(evidence_id)?.get_actor();
+        let hold = hold_until.map(|until| Box::new(Hold { holder, until }));
+        let version = put.position.to_record_version();
+        let record_state = self.read_state(|state| {
+            let task = action.get_task().map(|&TaskAttempt { attempt, .. }| {
+                let current = state.get_record(*circle, hashed_key).map(|record| record.version);
+                let task = state.get_task(*circle, hashed_key).filter(|_| current == Some(version));
+                let is_last_attempt = last_attempts.contains(&version)
+                    || task.is_some_and(|it| it.attempt_count == attempt && it.is_last_attempt);
+                TaskState { attempt_count: attempt, is_last_attempt, available_at }
+            });
+            Ok(RecordState {
+                hashed_key,
+                record: Record { version, body, hold },
+                protection: state.get_protection(*circle, hashed_key).cloned(),
+                reservation: state.get_reservation(*circle, hashed_key).cloned(),
+                task,
+            })
+        })?;
+        self.build_record_view(record_state, put).map(Some)
     }
+}
+
+fn find_changed_key(action: &Action) -> Option<RecordKey> {
+    match *action {
+        Action::RecordPut { key, .. } | Action::RecordDelete { key, .. } => Some(key),
+        _ => action.get_task().map(|task| task.key),
+    }
+}
+
+/// Returns whether `later_entries` have replaced state from which a record of `changes` was built:
+/// its policies, or its `is_last_attempt`. A reservation changes only after a deletion.
+fn has_replaced_state(changes: &[RecordChange], later_entries: &[StoredEntry]) -> bool {
+    let records = HashMap::from_iter(changes.iter().map(|it| (it.hashed_key, it.record.as_ref())));
+    let find_record = |key| records.get(&key).copied().flatten();
+    later_entries.iter().any(|entry| match entry.entry.event.action {
+        Action::RecordDelete { key, .. } | Action::RecordProtect { key, .. } => {
+            find_record(key).is_some()
+        }
+        Action::RecordPut { key, .. } => find_record(key).is_some_and(|it| it.task.is_some()),
+        _ => false,
+    })
 }

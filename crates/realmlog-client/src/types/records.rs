@@ -179,7 +179,7 @@ pub struct RecordChangeQuery {
     pub min_commit: Option<u64>,
 }
 
-/// A put or a deletion.
+/// A put, a deletion, or a change of a claim.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RecordChange {
     #[schema(value_type = String)]
@@ -193,8 +193,8 @@ pub struct RecordChange {
 pub struct RecordChangePage {
     pub head: Head,
     pub changes: Vec<RecordChange>,
-    /// Whether the range now ends with the commit of `head`, because a later write has replaced a
-    /// value of the range and that value is erased. Pass that end as `through` from now on.
+    /// Whether the range now ends with the commit of `head`, because a later write has removed a
+    /// value, policy or claim that the range needs. Pass that end as `through` from now on.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_extended: bool,
     /// The `after` value for the next page, or null on the last page.
