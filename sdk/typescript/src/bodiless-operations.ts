@@ -15,7 +15,10 @@ export interface WritePolicy {
 }
 
 export type TaskAction = "task.claim" | "task.extend" | "task.release";
-export type TaskClaim = Pick<Task, "key" | "version" | "attempt_count" | "is_last_attempt">;
+export type TaskClaim = Pick<
+  Task,
+  "key" | "version" | "attempt_count" | "is_last_attempt" | "claim_commit"
+>;
 
 /** A `record.protect` must directly follow a put of its key. */
 export type BodilessOperation =

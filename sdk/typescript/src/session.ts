@@ -179,6 +179,10 @@ export class RealmSession {
     }
     const token = getExpectedVersion(draft);
     if (token === undefined || !("expected" in draft.action)) return draft;
+    if (isReplaced(this.generation, draft.claimCommit ?? 0, basis.commit_number)) {
+      const message = `a recovery has lost the claim of commit ${draft.claimCommit}`;
+      throw new RealmlogError("version_conflict", message);
+    }
     const expected = decodeVersion(this.generation, token, basis.commit_number);
     if (Math.floor(expected / MAX_ENTRIES_PER_COMMIT) > basis.commit_number) {
       const message = `version ${token} is of a commit that the realm does not have`;

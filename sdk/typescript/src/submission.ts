@@ -47,6 +47,8 @@ export interface Draft {
   content: Buffer | null;
   operations?: Draft[];
   idempotency?: Idempotency;
+  /** For a `task.*` action, the commit of its claim, which must not be lost at the basis. */
+  claimCommit?: number;
 }
 
 /** A signed event or transaction. */

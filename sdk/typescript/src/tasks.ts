@@ -37,8 +37,8 @@ function checkDuration(durationMs: number): void {
 }
 
 function buildOperation(action: TaskAction, task: Task, durationMs?: number): Operation {
-  const { key, version, attempt_count, is_last_attempt } = task;
-  return { action, key, version, attempt_count, is_last_attempt, durationMs };
+  const { key, version, attempt_count, is_last_attempt, claim_commit } = task;
+  return { action, key, version, attempt_count, is_last_attempt, claim_commit, durationMs };
 }
 
 async function fetchTaskPage({ writer, circle }: Committer, route: string, query: Query) {

@@ -54,7 +54,14 @@ const PRECONDITION_CODES = Object.entries(ERROR_CODES)
   .filter(([number]) => Number(number) >= 90 && Number(number) < 120)
   .map(([, code]) => code);
 
-const TASK_FIELDS = ["key", "version", "attempt_count", "is_last_attempt", "durationMs"];
+const TASK_FIELDS = [
+  "key",
+  "version",
+  "attempt_count",
+  "is_last_attempt",
+  "claim_commit",
+  "durationMs",
+];
 /** The fields of each operation, beside `action` and `circle`. */
 const OPERATION_FIELDS = new Map([
   ["record.put", ["key", "value", "holdMs", "expected", "overrideHold"]],
@@ -344,7 +351,8 @@ export class Committer {
     if (isBodiless(operation)) {
       const hashedKey = operation.key === undefined ? ZERO_HASH : await selected.hashRecordKey(key);
       const end = hold_ms === null ? 0 : (await session.getRealmTime()) + hold_ms;
-      return { circle, action: buildAction(operation, hashedKey, end), content: null };
+      const claimCommit = "claim_commit" in operation ? operation.claim_commit : undefined;
+      return { circle, action: buildAction(operation, hashedKey, end), content: null, claimCommit };
     }
     const type = operation.action;
     if (operation.action === "message.post" || type === "message.post") {

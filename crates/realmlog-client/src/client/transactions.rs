@@ -29,6 +29,22 @@ pub struct CommittedTransaction {
     pub is_repeated: bool,
 }
 
+/// Fails if a claim in `operations` is lost at `position`, where its attempt can be another worker's.
+fn check_claims(position: RealmPosition, operations: &[Operation]) -> Result<()> {
+    let RealmPosition { generation, basis, .. } = position;
+    for (index, operation) in operations.iter().enumerate() {
+        let Operation::Task { claim, .. } = operation else { continue };
+        let token = claim.commit_number;
+        let check_distance = |number| generation.check_distance(number, basis.commit_number);
+        if generation.decode_commit(token).and_then(check_distance).is_err() {
+            let reason =
+                reject!(VersionConflict, "a recovery has lost the claim of commit {token}");
+            return Err(name_operation(index, ClientError::Refused(reason)));
+        }
+    }
+    Ok(())
+}
+
 impl Client {
     /// Commits all `operations` in order, or none. A refusal is [`ClientError::RefusedOperation`].
     ///
@@ -148,14 +164,16 @@ impl Client {
         operations: &[Operation],
         idempotency: Option<Idempotency>,
     ) -> Result<CommittedTransaction> {
-        self.submit_drafts(realm, self.create_drafts(realm, operations).await?, idempotency).await
+        let drafts = self.create_drafts(realm, operations).await?;
+        self.submit_drafts(realm, drafts, operations, idempotency).await
     }
 
-    /// Commits `drafts` as one transaction.
+    /// Commits `drafts` as one transaction, unless a recovery has lost a claim in `operations`.
     pub(super) async fn submit_drafts(
         &self,
         realm: RealmId,
         mut drafts: Vec<Draft>,
+        operations: &[Operation],
         idempotency: Option<Idempotency>,
     ) -> Result<CommittedTransaction> {
         let byte_count = drafts.iter().map(|draft| draft.content.len()).sum();
@@ -170,6 +188,7 @@ impl Client {
         let admission = flow.backlog.admit_writes(drafts.len(), byte_count, true);
         let admission = admission.map_err(ClientError::Refused)?;
         let mut position = self.decode_operations(realm, position, &mut drafts).await?;
+        check_claims(position, operations)?;
         let (mut backoff, start_time) =
             (self.connection.transport().start_backoff(), Instant::now());
         loop {

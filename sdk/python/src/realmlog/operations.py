@@ -85,6 +85,7 @@ class BodilessAction:
     time_field: str | None = None
     duration: float | None = None
     circle: "Circle | None" = None
+    claim_commit: int = 0
 
 
 Operation = Put | Delete | Check | Post | Protect | Reserve | BodilessAction

@@ -146,6 +146,9 @@ class RealmSession:
         token = get_expected_version(draft)
         if token is None:
             return draft
+        if self.generation.is_replaced(draft.claim_commit, self._basis["commit_number"]):
+            message = f"a recovery has lost the claim of commit {draft.claim_commit}"
+            raise RealmlogError("version_conflict", message)
         version = self.generation.decode_version(token, self._basis["commit_number"])
         if version // MAX_ENTRIES_PER_COMMIT > self._basis["commit_number"]:
             message = f"version {token} is of a commit that the realm does not have"

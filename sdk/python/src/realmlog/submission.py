@@ -53,6 +53,8 @@ class Draft:
     content: bytes | None
     operations: Sequence["Draft"] = ()
     idempotency: Fields | None = None
+    # For a `task.*` action, the commit of its claim, which must not be lost at the basis.
+    claim_commit: int = 0
 
     def count_bytes(self) -> int:
         return len(self.content or b"") + sum(item.count_bytes() for item in self.operations)

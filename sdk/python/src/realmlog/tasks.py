@@ -35,7 +35,7 @@ def build_task_operation(name: str, task: Task, duration: float | None) -> Bodil
         "is_last_attempt": task.is_last_attempt,
     }
     time_field = "available_at" if name == "release" else "hold_until"
-    return BodilessAction(action, task.key, time_field, duration)
+    return BodilessAction(action, task.key, time_field, duration, claim_commit=task.claim_commit)
 
 
 async def fetch_task_page(committer: Committer, route: str, **query: object) -> Fields:

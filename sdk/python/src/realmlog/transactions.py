@@ -217,7 +217,7 @@ class Committer:
                 parameters[operation.time_field] = (
                     0 if hold_ms is None else await self.session.get_realm_time() + hold_ms
                 )
-            return Draft(circle.id, parameters, None)
+            return Draft(circle.id, parameters, None, claim_commit=operation.claim_commit)
         if isinstance(operation, Post):
             return Draft(circle.id, {"type": "message.post"}, fields["content"])
         key, expected = operation.key, operation.expected

@@ -465,9 +465,10 @@ impl Copier<'_> {
         let mut backoff = client.connection.transport().start_backoff();
         while !batch.is_empty() {
             let result = match batch.iter().any(|draft| draft.action.needs_transaction()) {
-                true => {
-                    client.submit_drafts(successor, batch.clone(), None).await.map(|_| Vec::new())
-                }
+                true => client
+                    .submit_drafts(successor, batch.clone(), &[], None)
+                    .await
+                    .map(|_| Vec::new()),
                 false => client.send_all(successor, batch.clone()).await,
             };
             match result {
