@@ -67,7 +67,8 @@ pub async fn issue_hosted_grant(
 }
 
 impl Account {
-    fn adopt_person(&mut self, grant: &Grant) {
+    /// Gives this account the person of `grant`.
+    pub fn adopt_person(&mut self, grant: &Grant) {
         (self.person, self.enrolling_key) = (grant.person, grant.enrolling_key);
         (self.identity_nonce, self.has_created_person) = (grant.identity_nonce, false);
     }

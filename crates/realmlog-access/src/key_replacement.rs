@@ -21,6 +21,7 @@ use crate::administration::{
 };
 use crate::config::Config;
 use crate::directory::Directory;
+use crate::discarded_persons::{record_discarded_addresses, restore_discarded_addresses};
 use crate::keys::{KEYS_FILE_NAME, KeysFile};
 use crate::state_history::{StateHistory, read_state_history};
 
@@ -72,8 +73,10 @@ pub async fn replace_keys(
         let accounts = select_accounts(old, &history);
         let kept_person_count = import_accounts(new, root_key, &accounts, &views).await?;
         record_copy_time(new, &mut new_file, &next_path).await?;
+        record_discarded_addresses(new, &accounts, &views).await?;
         run_concurrently(views.iter().map(|it| revoke_single_grant(connection, root_key, it.id)))
             .await?;
+        restore_discarded_addresses(new).await?;
         let unfinished_offboardings = import_offboardings(new, root_key, &history).await?;
         record_copy_time(new, &mut new_file, &path).await?;
         let revoked_grant_count = views.len() + 1;
@@ -89,7 +92,7 @@ pub async fn replace_keys(
     }
 }
 
-async fn run_concurrently<T>(
+pub(crate) async fn run_concurrently<T>(
     tasks: impl Iterator<Item = impl Future<Output = Result<T>>>,
 ) -> Result<Vec<T>> {
     stream::iter(tasks).buffer_unordered(MAX_CONCURRENT_PERSONS).try_collect().await

@@ -6,6 +6,7 @@ mod config;
 mod console;
 mod deactivation;
 mod directory;
+mod discarded_persons;
 mod error;
 #[doc(hidden)]
 pub mod fuzzing;

@@ -37,6 +37,9 @@ const MAX_BODY_BYTES: usize = 64 << 10;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// In one minute, at each instance.
 const MAX_GRANTS_PER_TOKEN: u32 = 10;
+/// Of one account in one hour, at each instance. A full station grants no key, and ending a session
+/// uses its disk reserve.
+const MAX_KEYLESS_SESSIONS: u32 = 100;
 const MAX_READINESS_AGE: Duration = Duration::from_secs(1);
 const OFFBOARDING_INTERVAL: Duration = Duration::from_secs(1);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(10 * 60);
@@ -65,6 +68,8 @@ pub struct Server {
     pub exchange_limiter: RateLimiter<IpAddr>,
     /// By the hash of the workload's token.
     pub workload_limiter: RateLimiter<String>,
+    /// Of sessions that have not received a key, by the id of their account.
+    pub session_limiter: RateLimiter<String>,
     pub upload_budget: UploadBudget,
     /// The time and result of the last check.
     readiness: tokio::sync::Mutex<Option<(Instant, bool)>>,
@@ -112,6 +117,7 @@ impl Server {
                 Duration::from_secs(60),
             ),
             workload_limiter: RateLimiter::new(MAX_GRANTS_PER_TOKEN, Duration::from_secs(60)),
+            session_limiter: RateLimiter::new(MAX_KEYLESS_SESSIONS, Duration::from_secs(60 * 60)),
             upload_budget: UploadBudget::default(),
             readiness: Default::default(),
             user_listing: UserListing::default(),

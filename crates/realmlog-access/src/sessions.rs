@@ -244,6 +244,7 @@ impl Server {
                 .await?
             && !self.is_signed_out(&session.id).await?
         {
+            self.session_limiter.refund_attempt(&account.id);
             return Ok(bundle);
         }
         self.revoke_grant(grant_id).await?;

@@ -124,6 +124,10 @@ pub async fn finish_sign_in(
         return Err(AccessError::denied(format!("{} has been offboarded", account.name)).into());
     }
     let hosting_grant = server.directory.load_host(&account).await?.credential().grant_id();
+    if !attempt.is_for_login {
+        let (limiter, description) = (&server.session_limiter, "unused sign-ins of one account");
+        limiter.count_attempt(account_id.clone(), Instant::now(), description)?;
+    }
     // The browser could no longer sign out of the session whose cookie this one replaces.
     if let Some(replaced) =
         server.verify_session_cookie(&headers).ok().filter(|_| !attempt.is_for_login)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use realmlog_client::PersonStatus;
-use realmlog_protocol::{ExpectedVersion, Timestamp};
+use realmlog_protocol::{ExpectedVersion, PersonId, Timestamp};
 use serde_json::Value;
 
 use super::user::replace_user;
@@ -24,6 +24,8 @@ const MAX_REVOCATION_DELAY: Duration = Duration::from_secs(3);
 const ARRIVAL_TOLERANCE_MS: u64 = 20;
 /// A `changed_at` that is further in the future is from a wrong clock.
 const MAX_CLOCK_OFFSET_MS: u64 = 1_000;
+/// The hexadecimal digits of an account's id, and of the tag that a linked account's id has too.
+const BASE_ID_LENGTH: usize = 32;
 
 /// One SCIM request that writes.
 pub struct UserChange<'a> {
@@ -87,6 +89,14 @@ impl<'a> UserChange<'a> {
                 directory.adopt_enrolled_person(&mut account).await?;
                 snapshot.status = directory.enroller.get_person_status(account.person).await?;
             }
+            if !account.has_created_person {
+                account.id = self.derive_linked_id(&account.id, account.person);
+                let entry = directory.store.read_account(&account.id).await?;
+                if entry.value.is_some() {
+                    continue;
+                }
+                snapshot.version = entry.version;
+            }
             if self.commit_account(&mut account, &snapshot).await? {
                 return Ok(account);
             }
@@ -94,10 +104,35 @@ impl<'a> UserChange<'a> {
         Err(report_contention())
     }
 
+    /// Returns the id of an account whose `person` another key has enrolled: `base_id` and a tag,
+    /// which identifies the person after a recovery has lost the account.
+    fn derive_linked_id(&self, base_id: &str, person: PersonId) -> String {
+        let tag = self.directory.secret.derive_nonce("linked id", &format!("{base_id}/{person}"));
+        format!("{base_id}{}", hex::encode(tag))
+    }
+
+    /// Gives the lost `account` the person from whom its id derives, unless they have another account.
+    async fn adopt_linked_person(&self, account: &mut Account) -> Result<()> {
+        let (directory, id) = (self.directory, &account.id);
+        let Some(base_id) = id.get(..BASE_ID_LENGTH).filter(|_| id.len() == 2 * BASE_ID_LENGTH)
+        else {
+            return Ok(());
+        };
+        let views = directory.enroller.list_person_grants(None).await?;
+        let mut grants = views.iter().map(|view| &view.grant);
+        if let Some(grant) = grants.find(|it| self.derive_linked_id(base_id, it.person) == *id)
+            && directory.store.find_account(AccountKey::Person(grant.person)).await?.is_none()
+        {
+            account.adopt_person(grant);
+        }
+        Ok(())
+    }
+
     /// The id derives from the `externalId`. So a user whose account a recovery has lost gets the same
     /// person again, whose keys a deactivation then reaches.
     async fn build_new_account(&self, user: &Account) -> Result<(Account, Snapshot)> {
         let (directory, mut index) = (self.directory, 0);
+        let addresses = directory.enroller.list_address_statuses(&user.list_addresses()).await?;
         loop {
             let id = user.external_id.as_ref().map_or_else(generate_id, |id| {
                 hex::encode(directory.secret.derive_nonce("SCIM id", &format!("{index}/{id}")))
@@ -105,7 +140,12 @@ impl<'a> UserChange<'a> {
             let account = directory.build_account(id, &user.name);
             let status = directory.enroller.get_person_status(account.person).await?;
             let entry = directory.store.read_account(&account.id).await?;
-            match entry.value {
+            let mut stored = entry.value;
+            for person in addresses.iter().filter_map(|address| address.person) {
+                let linked_id = self.derive_linked_id(&account.id, person);
+                stored = stored.or(directory.store.read_account(&linked_id).await?.value);
+            }
+            match stored {
                 None if !status.is_revoked => {
                     return Ok((
                         account,
@@ -191,6 +231,7 @@ impl<'a> UserChange<'a> {
     ) -> Result<()> {
         let directory = self.directory;
         let mut account = directory.build_account(id.to_owned(), id);
+        self.adopt_linked_person(&mut account).await?;
         let status = directory.enroller.get_person_status(account.person).await?;
         let views = directory.enroller.list_person_grants(Some(account.person)).await?;
         account.name = views.iter().find_map(|view| view.name.clone()).unwrap_or(account.name);
