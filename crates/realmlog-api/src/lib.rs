@@ -92,6 +92,9 @@ pub trait NodeView: DisplayNameSender + Send + Sync + 'static {
     fn fetch_sibling_denials(&self, grant: GrantId) -> BoxFuture<'_, SiblingDenials>;
     /// Fails if the node accepts no more commits of `realm` from its station.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
+
+    /// Fails if this node has refused commits of `realm` because its station's disk share is used up.
+    fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection>;
     /// Returns whether the mirror policy excludes `station` by `denied_stations` or `allowed_stations`.
     fn is_station_denied(&self, station: &OrganizationId) -> bool;
     /// Returns why `realm` has been unable to commit or catch up for some time, if it has.

@@ -267,6 +267,7 @@ impl ContentVersion {
 /// Fails if `realm` continues without this node, whose copy would give stale answers. A realm whose
 /// station misbehaved stays readable, since its last applied commit is its last valid one.
 pub(crate) fn check_mirroring(node: &dyn NodeView, realm: &RealmId) -> Result<()> {
+    node.check_disk_share(realm)?;
     node.check_realm(realm).or_else(|rejection| match rejection.code {
         // `replica_behind` precedes both until the proof is durable.
         ErrorCode::Quarantined | ErrorCode::Diverged | ErrorCode::ReplicaBehind => Ok(()),

@@ -32,6 +32,12 @@ const PROXY_VARIABLES: [(&str, ClientConfigKey); 3] = [
     ("AWS_PROXY_CA_CERTIFICATE", ClientConfigKey::ProxyCaCertificate),
     ("AWS_PROXY_EXCLUDES", ClientConfigKey::ProxyExcludes),
 ];
+/// Without a proxy URL the library uses `ALL_PROXY` and similar variables, and no option disables
+/// that. These values name a proxy and exclude every host from it.
+const DIRECT_CONNECTION_OPTIONS: [(ClientConfigKey, &str); 2] = [
+    (ClientConfigKey::ProxyUrl, "http://proxy.invalid"),
+    (ClientConfigKey::ProxyExcludes, "*,0.0.0.0/0,::/0"),
+];
 
 /// Where an archive is. All nodes of a station need the same one.
 #[derive(Clone, Debug)]
@@ -179,6 +185,16 @@ impl Objects {
         self.write_to_target(name, bytes, target).await
     }
 
+    /// Like [`Self::write_object`], for a new object with bodies. A request that the store executes
+    /// after its repetition does not overwrite a later erasure.
+    pub async fn create_object(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let mut target = self.stage_write(name, StagedFile::create).await?;
+        if let WriteTarget::Bucket(mode) = &mut target {
+            *mode = PutMode::Create;
+        }
+        self.write_to_target(name, bytes, target).await
+    }
+
     /// Like [`Self::write_object`], for an object that another node may be editing.
     pub async fn replace_object(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
         let target = self.stage_write(name, StagedFile::create_replacement).await?;
@@ -260,7 +276,14 @@ impl Objects {
         let (path, content) = (name.into(), bytes.clone());
         match target {
             WriteTarget::Bucket(mode) => {
-                let write = self.store.put_opts(&path, content.into(), mode.into());
+                let is_creation = mode == PutMode::Create;
+                let write = async {
+                    match self.store.put_opts(&path, content.into(), mode.into()).await {
+                        // An earlier attempt may have created it, which the comparison below shows.
+                        Err(object_store::Error::AlreadyExists { .. }) if is_creation => Ok(()),
+                        result => result.map(drop),
+                    }
+                };
                 run_request(name, TRANSFER_TIMEOUT, write).await?;
             }
             WriteTarget::File(file) => {
@@ -367,6 +390,12 @@ impl S3Location {
         }
         if let Some(region) = &self.region {
             builder = builder.with_region(region);
+        }
+        let proxy_key = AmazonS3ConfigKey::Client(ClientConfigKey::ProxyUrl);
+        if builder.get_config_value(&proxy_key).is_none() {
+            for (key, value) in DIRECT_CONNECTION_OPTIONS {
+                builder = builder.with_config(AmazonS3ConfigKey::Client(key), value);
+            }
         }
         let timeout = format!("{}s", TRANSFER_TIMEOUT.as_secs());
         builder

@@ -554,7 +554,7 @@ impl<'a> VolumeBuilder<'a> {
             volume.lengths[part as usize] = bytes.len() as u64;
             let name = volume.get_name(part);
             writes.push(
-                async move { session.archive.objects.write_object(&name, bytes.into()).await },
+                async move { session.archive.objects.create_object(&name, bytes.into()).await },
             );
         }
         // A write that is still in progress would follow the removal of a failed upload.

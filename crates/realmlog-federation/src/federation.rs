@@ -435,6 +435,13 @@ impl Federation {
         Err(Rejection::new(code, format!("realm {realm} {condition}")))
     }
 
+    /// Fails if this node has refused commits of `realm`, which may have redactions and removals,
+    /// because its station's disk share is used up.
+    pub fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection> {
+        let Some(condition) = self.0.get_share_condition(realm) else { return Ok(()) };
+        Err(Rejection::new(ErrorCode::ReplicaBehind, format!("realm {realm} {condition}")))
+    }
+
     /// Returns the stopped and lagging realms, and the peers.
     pub fn get_status(&self) -> FederationStatus {
         self.0.build_status()

@@ -305,6 +305,10 @@ impl NodeView for Node {
         })
     }
 
+    fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection> {
+        self.federation.check_disk_share(realm)
+    }
+
     fn is_station_denied(&self, station: &OrganizationId) -> bool {
         self.config.federation.mirror_policy.find_station_exclusion(station).is_some()
     }

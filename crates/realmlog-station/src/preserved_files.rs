@@ -1,17 +1,20 @@
-//! Erases redacted and expired bodies from the ledgers and Raft segments that a recovery of this node has preserved.
-//! Everything else in them stays, since it may have no other copy.
+//! Erases redacted and expired bodies, and those of former realms, from the ledgers and Raft segments that a recovery
+//! of this node has preserved. Everything else in them stays, since it may have no other copy.
 
+use std::collections::BTreeSet;
 use std::error::Error;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use realmlog_consensus::list_unverified_payloads;
 use realmlog_ledger::{LedgerError, Ledgers};
-use realmlog_protocol::{Body, Commit, Event, Timestamp, encode};
+use realmlog_protocol::{Body, Commit, Event, RealmId, Timestamp, encode};
 
 use crate::machine::{Command, Proposal, decode_parts};
+use crate::node::Node;
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -20,16 +23,22 @@ const POLL_INTERVAL: Duration = Duration::from_secs(10);
 const PAUSE_FACTOR: u32 = 10;
 
 /// Makes a pass over `preserved_directory` after each change of its content or of what is erased.
-pub(crate) async fn repeat_erasure(ledgers: Ledgers, preserved_directory: PathBuf) {
+pub(crate) async fn repeat_erasure(node: Arc<Node>, preserved_directory: PathBuf) {
     let mut finished = None;
     loop {
-        let (start, ledgers, root) = (Instant::now(), ledgers.clone(), preserved_directory.clone());
+        let (start, ledgers, root) =
+            (Instant::now(), node.ledgers.clone(), preserved_directory.clone());
+        let former_realms = list_former_realms(&node);
         let run_pass = move || -> Result<_> {
             let directories = list_paths(&root)?;
             let version = directories.first().and_then(|_| ledgers.compute_erasure_version());
-            let progress = version.map(|version| (version, directories));
-            if let Some((_, directories)) = progress.as_ref().filter(|_| progress != finished) {
-                let results = directories.iter().map(|it| erase_in_directory(&ledgers, it));
+            let has_work = version.is_some() || !former_realms.is_empty();
+            let progress = has_work.then_some((version, former_realms, directories));
+            if let Some((_, former_realms, directories)) =
+                progress.as_ref().filter(|_| progress != finished)
+            {
+                let results =
+                    directories.iter().map(|it| erase_in_directory(&ledgers, former_realms, it));
                 results.fold(Ok(()), Result::and)?;
             }
             Ok(progress)
@@ -41,6 +50,21 @@ pub(crate) async fn repeat_erasure(ledgers: Ledgers, preserved_directory: PathBu
     }
 }
 
+/// Lists the realms that the station has transferred and of which its organization is no member. This
+/// node receives none of their redactions.
+fn list_former_realms(node: &Node) -> BTreeSet<RealmId> {
+    if !node.shared_state.mode.borrow().is_operational {
+        return BTreeSet::new();
+    }
+    let Ledgers { governed, mirror, .. } = &node.ledgers;
+    let realms = node.list_moved_realms();
+    let is_former = |realm: &RealmId| {
+        governed.get_head(realm).is_none()
+            && !mirror.has_current_organization(realm, &node.organization)
+    };
+    realms.into_keys().filter(is_former).collect()
+}
+
 fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
     match directory.is_dir() {
         true => fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect(),
@@ -48,22 +72,33 @@ fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {
     }
 }
 
-fn erase_in_directory(ledgers: &Ledgers, directory: &Path) -> Result<()> {
+fn erase_in_directory(
+    ledgers: &Ledgers,
+    former_realms: &BTreeSet<RealmId>,
+    directory: &Path,
+) -> Result<()> {
     let state_directory = directory.join("state");
     let state_result = match state_directory.is_dir() {
-        true => ledgers.erase_body_copies(&state_directory).map_err(Into::into),
+        true => ledgers.erase_body_copies(&state_directory, former_realms).map_err(Into::into),
         false => Ok(()),
     };
     let segments = list_paths(&directory.join("log"))?;
-    segments.iter().map(|path| erase_in_segment(ledgers, path)).fold(state_result, Result::and)
+    segments
+        .iter()
+        .map(|path| erase_in_segment(ledgers, former_realms, path))
+        .fold(state_result, Result::and)
 }
 
 /// Zeroes the salts and contents but not their lengths, so that the next pass decodes the same entries.
-fn erase_in_segment(ledgers: &Ledgers, path: &Path) -> Result<()> {
+fn erase_in_segment(
+    ledgers: &Ledgers,
+    former_realms: &BTreeSet<RealmId>,
+    path: &Path,
+) -> Result<()> {
     let (content, mut ranges) = (fs::read(path)?, Vec::new());
     for (payload_offset, time, payload) in list_unverified_payloads(&content) {
         let mut search_offset = 0;
-        for body in list_bodies_to_erase(ledgers, &payload, time)? {
+        for body in list_bodies_to_erase(ledgers, former_realms, &payload, time)? {
             let encoded = encode(&body);
             let mut windows = payload[search_offset..].windows(encoded.len());
             search_offset +=
@@ -90,12 +125,20 @@ fn erase_in_segment(ledgers: &Ledgers, path: &Path) -> Result<()> {
 }
 
 /// Lists them in their order in `payload`, which was proposed at `time`, and none if it does not decode.
-fn list_bodies_to_erase(ledgers: &Ledgers, payload: &[u8], time: Timestamp) -> Result<Vec<Body>> {
+fn list_bodies_to_erase(
+    ledgers: &Ledgers,
+    former_realms: &BTreeSet<RealmId>,
+    payload: &[u8],
+    time: Timestamp,
+) -> Result<Vec<Body>> {
     let Ok((proposal, format, entries)) = Proposal::decode(payload) else { return Ok(Vec::new()) };
     let mut selected = Vec::new();
     let mut add_bodies = |events: Vec<(&Event, Timestamp)>, bodies: Vec<Option<Body>>| {
         for ((event, commit_time), body) in events.into_iter().zip(bodies) {
-            if body.is_some() && ledgers.must_erase_body(event, commit_time)? {
+            if body.is_some()
+                && (former_realms.contains(&event.get_target_realm(event.compute_id()))
+                    || ledgers.must_erase_body(event, commit_time)?)
+            {
                 selected.extend(body);
             }
         }
@@ -123,7 +166,10 @@ fn list_bodies_to_erase(ledgers: &Ledgers, payload: &[u8], time: Timestamp) -> R
         }
         Some(Command::ImportBodies { realm, bodies }) => {
             for (position, body) in bodies {
-                if ledgers.find_digest_to_erase(&realm, position)? == Some(body.compute_digest()) {
+                if former_realms.contains(&realm)
+                    || ledgers.find_digest_to_erase(&realm, position)?
+                        == Some(body.compute_digest())
+                {
                     selected.push(body);
                 }
             }

@@ -122,10 +122,7 @@ impl Station {
         tasks.spawn(run_sequencer(node.clone()));
         tasks.spawn(run_notice_sender(node.clone()));
         tasks.spawn(maintain_standby_room(node.clone()));
-        tasks.spawn(crate::preserved_files::repeat_erasure(
-            node.ledgers.clone(),
-            preserved_directory,
-        ));
+        tasks.spawn(crate::preserved_files::repeat_erasure(node.clone(), preserved_directory));
         start_maintenance(&node, &mut tasks);
         start_generations(&node, &mut tasks);
         start_read_gate(&node, &mut tasks);

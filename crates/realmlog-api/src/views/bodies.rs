@@ -79,7 +79,11 @@ impl RealmSource<'_> {
                     decode_record_body(content, key, &descriptor)
                 })
             }
-            _ => DecodedBody::from_content(content.clone()),
+            Action::MessagePost | Action::MessageEdit(_) => {
+                DecodedBody::from_content(content.clone())
+            }
+            // An earlier release has committed it, and no redaction can cover it.
+            _ => DecodedBody::from_status(BodyStatus::Malformed),
         })
     }
 

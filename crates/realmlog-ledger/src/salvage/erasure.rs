@@ -1,5 +1,6 @@
 //! Carries the ledgers' redactions and retention into the files of another ledger, which may be damaged.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use realmlog_protocol::{BodyDigest, Cursor, Event, RealmId, Timestamp};
@@ -54,9 +55,13 @@ impl Ledgers {
         Ok(entry.event.body.filter(|_| must_erase))
     }
 
-    /// Erases those bodies from the ledger in `directory`, which no process has open. Blocks
-    /// while it reads every record there.
-    pub fn erase_body_copies(&self, directory: &Path) -> Result<()> {
+    /// Erases those bodies, and all of `former_realms`, from the ledger in `directory`, which no
+    /// process has open. Blocks while it reads every record there.
+    pub fn erase_body_copies(
+        &self,
+        directory: &Path,
+        former_realms: &BTreeSet<RealmId>,
+    ) -> Result<()> {
         let store = Store::open_damaged(directory, self.governed.shared.disk.clone())?;
         let realms = Inventory::take(&store, Vec::new())?.realms;
         let (mut scan, mut bodies) = (LogScan::new(&store), Vec::new());
@@ -69,11 +74,17 @@ impl Ledgers {
                     let entries = &commit.run.commits[0].entries;
                     for (entry, (_, body)) in entries.iter().zip(commit.list_bodies()) {
                         if body.is_some()
-                            && self.must_erase_body(&entry.event, header.summary.timestamp)?
+                            && (former_realms.contains(&realm)
+                                || self.must_erase_body(&entry.event, header.summary.timestamp)?)
                         {
                             bodies.extend(body);
                         }
                     }
+                }
+                LogItem::Side(_, SideRecord::LateBody { realm, body, .. })
+                    if former_realms.contains(&realm) =>
+                {
+                    bodies.push(body)
                 }
                 // A recovery can have given the position to another event.
                 LogItem::Side(_, SideRecord::LateBody { realm, position, body }) => {

@@ -7,8 +7,10 @@ use realmlog_core::{VerifiedCheckpoint, VerifiedEntry, VerifiedEvent};
 use realmlog_engine::sequencer::{
     Class, EventKey, Job, Lookup, Message, Outbound, ReadyJobs, Route, Sender, UnadmittedJobs,
 };
+use realmlog_ledger::is_redaction_target;
 use realmlog_protocol::{
-    Action, EvidenceId, OrganizationId, Outcome, Rejection, SigningKey, Timestamp, reject, require,
+    Action, Event, EvidenceId, OrganizationId, Outcome, Rejection, SigningKey, Timestamp, reject,
+    require,
 };
 
 use super::Input;
@@ -187,7 +189,9 @@ fn route_events(
             }
             continue;
         }
-        if let Err(rejection) = successor_check.check_new_event(&job.item) {
+        let verdict =
+            check_body_erasable(event).and_then(|()| successor_check.check_new_event(&job.item));
+        if let Err(rejection) = verdict {
             output.answers.refuse_copy(job.slot, rejection);
             continue;
         }
@@ -215,6 +219,20 @@ fn route_events(
         routed_jobs.extend(jobs.into_iter().map(|job| (route, job)));
     }
     routed_jobs
+}
+
+/// Refuses a body that is no circle's descriptor and that no redaction could cover. The realm's rules accept it.
+fn check_body_erasable(event: &Event) -> Result<(), Rejection> {
+    use Action::{CircleCreate, MessageEdit, RealmCreate};
+    require!(
+        event.body.is_none_or(|body| body.length == 0)
+            || is_redaction_target(&event.action)
+            || matches!(event.action, MessageEdit(_) | RealmCreate(_) | CircleCreate),
+        InvalidRequest,
+        "{} must have no body, because no redaction could erase it",
+        event.action.get_name()
+    );
+    Ok(())
 }
 
 /// Returns the organization that orders the event's realm, or `None` if the realm is unknown here.

@@ -2,12 +2,13 @@
 //!
 //! The work is done in steps by the requests that need it, so an index that nobody reads costs nothing.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Instant;
 
 use realmlog_client::BodyStatus;
 use realmlog_ledger::{EntryAccess, EntryRequest, LedgerKind, StoredEntry, map_in_parallel};
-use realmlog_protocol::{Action, CircleId, Cursor, Event, RecordKey};
+use realmlog_protocol::{Action, CircleId, Cursor, Event, EventId, RecordKey};
 
 use super::key_index::{KeyIndex, SortKey};
 use crate::error::{ApiError, Result};
@@ -23,6 +24,10 @@ const PARALLEL_STEPS: usize = 4;
 pub(super) struct Indexer {
     circle: CircleId,
     pub keys: KeyIndex,
+    /// The current versions that have been erased. `keys` may still have their plaintext keys.
+    pub erased_versions: BTreeMap<RecordKey, u64>,
+    /// The realm's, before any key was read.
+    redaction_version: Option<u64>,
     /// Where the listing of the state continues, until it has ended.
     next_record: Option<Bound<RecordKey>>,
     /// The listed records whose keys are not read yet. They are read in log order, from the end.
@@ -48,6 +53,8 @@ impl Indexer {
         Ok(Self {
             circle,
             keys: KeyIndex::new(start, MAX_KEY_BYTES),
+            erased_versions: BTreeMap::new(),
+            redaction_version: source.ledger.get_redaction_version(&source.realm),
             next_record: Some(Bound::Unbounded),
             unread_versions: Vec::new(),
             next_entry: Cursor { commit_number: head.number + 1, entry_index: 0 },
@@ -56,7 +63,9 @@ impl Indexer {
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.keys.count_bytes() + self.unread_versions.capacity() * size_of::<u64>()
+        self.keys.count_bytes()
+            + self.erased_versions.len() * 2 * size_of::<(RecordKey, u64)>()
+            + self.unread_versions.capacity() * size_of::<u64>()
     }
 
     /// Starts again if that is cheaper than following the log, or if most keys are of deleted records.
@@ -68,12 +77,19 @@ impl Indexer {
             *self = Self::new(source, self.circle, self.keys.get_start())?;
         }
         let Some(indexed_count) = self.current_event_count else { return Ok(()) };
-        let (event_count, record_count) = source.read_state(|state| {
+        let (event_count, record_count, is_closed) = source.read_state(|state| {
             let record_count =
                 state.get_circle(&self.circle).map_or(0, |circle| circle.records.len());
-            Ok((state.get_head().map_or(0, |head| head.event_count), record_count))
+            Ok((
+                state.get_head().map_or(0, |head| head.event_count),
+                record_count,
+                state.is_closed(),
+            ))
         })?;
-        if event_count.saturating_sub(indexed_count) > record_count as u64
+        // The redactions of a closed realm are not in its log.
+        if (is_closed
+            && source.ledger.get_redaction_version(&source.realm) != self.redaction_version)
+            || event_count.saturating_sub(indexed_count) > record_count as u64
             || self.keys.count_keys() > 2 * record_count + STEP_ITEMS
         {
             *self = Self::new(source, self.circle, self.keys.get_start())?;
@@ -152,11 +168,25 @@ impl Indexer {
         };
         let select_access = |event: &Event| match event.action {
             Action::RecordPut { .. } if event.circle == self.circle => EntryAccess::WithBody,
+            Action::MessageRedact(_) if event.circle == self.circle => EntryAccess::HeaderOnly,
             _ => EntryAccess::Skip,
         };
         let page = source.ledger.read_entry_page(&source.realm, &request, select_access)?;
+        // Only an immutable record can lose its current value to a redaction.
+        let has_policies = source.read_state(|state| {
+            let (protections, reservations) = state.clone_policy_tables();
+            Ok(!protections.is_empty() || !reservations.is_empty())
+        })?;
         for entry in &page.entries {
             self.next_entry = entry.position;
+            if let Action::MessageRedact(message) = &entry.entry.event.action {
+                // A new index needs no released history.
+                if has_policies && self.apply_redaction(source, &message.post).is_err() {
+                    *self = Self::new(source, self.circle, self.keys.get_start())?;
+                    return Ok(IndexStatus::Incomplete);
+                }
+                continue;
+            }
             let Some(key) = source.decode_sort_key(entry)? else {
                 return Ok(IndexStatus::WaitingForBody);
             };
@@ -168,6 +198,20 @@ impl Indexer {
         }
         self.current_event_count = Some(page.head.event_count);
         Ok(IndexStatus::Current(page.head.number))
+    }
+
+    /// Moves a record among those without a key, if `target` is its current version and is redacted.
+    fn apply_redaction(&mut self, source: &RealmSource<'_>, target: &EventId) -> Result<()> {
+        if let Some(put) = source.ledger.read_event(&source.realm, target)?
+            && let Action::RecordPut { key, .. } = put.entry.event.action
+            && matches!(put.body, realmlog_ledger::BodyStatus::Redacted)
+            && let Some(version) = source.find_record_version(self.circle, key)?
+            && version == put.position.to_record_version()
+        {
+            self.erased_versions.insert(key, version);
+            self.keys.insert_key(SortKey::Unknown(key));
+        }
+        Ok(())
     }
 }
 

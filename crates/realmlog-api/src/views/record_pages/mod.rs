@@ -156,7 +156,10 @@ impl RealmSource<'_> {
                     SortKey::Text(text) => secret?.hash_record_key(text),
                     SortKey::Unknown(hashed_key) => *hashed_key,
                 };
-                RecordState::read(state, request.circle, hashed_key)
+                let erased_version = indexer.erased_versions.get(&hashed_key);
+                RecordState::read(state, request.circle, hashed_key).filter(|it| {
+                    matches!(key, SortKey::Unknown(_)) || erased_version != Some(&it.record.version)
+                })
             };
             if let Some(start) = start
                 && !check_erased_start(&mut indexer.keys, &request.prefix, start, find_record)?

@@ -1,0 +1,13 @@
+# A paused mirror served redacted text to a removed person
+
+**Found by** a model acting as tester.
+
+**How it showed.** Another realm had used the station's disk share, and the node stayed ready.
+
+**Cause.** Reads ignored the pause.
+
+**Fix.** Once the node has refused a commit of a realm for the share, reads of that realm get `replica_behind`.
+
+**Test.** `deletion/used_share_serves_redacted_body`.
+
+**Cost.** That realm is unreadable there until the pause ends. The text stays in the files meanwhile, as under `max_bytes_per_station` (`deletion/paused_realm_serves_redacted_body`, open).
