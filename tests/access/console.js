@@ -288,66 +288,66 @@ describe("console", { skip: !executablePath }, () => {
   });
 
   test("a submission for another circle is not reported as the pending one", async () => {
-    await createMember(devUrl, "tara");
-    const page = await signIn(devUrl, "tara");
+    await createMember(devUrl, "tove");
+    const page = await signIn(devUrl, "tove");
     await pressButton(page, "tasks");
     const endFault = await interruptSubmissions(page, "drop");
     await page.fill("#message", "Stop all payments");
-    await pressButton(page, "Post to tara/tasks");
+    await pressButton(page, "Post to tove/tasks");
     await waitForText(page, ".pending-write", "has no answer yet");
     await pressButton(page, "other");
-    await pressButton(page, "Post to tara/other");
+    await pressButton(page, "Post to tove/other");
     await waitForText(page, "#result", /Still sending|Not sent/);
     await endFault();
     await waitForText(page, "#result", "Posted");
     const shown = [await page.textContent("#result"), await page.inputValue("#message")];
-    assert.deepEqual(await listPosts("tara/tasks"), ["Stop all payments"]);
+    assert.deepEqual(await listPosts("tove/tasks"), ["Stop all payments"]);
     // Either the second post is stored, or the page does not look as if it were.
-    if ((await listPosts("tara/other")).length === 0) assert.notDeepEqual(shown, ["Posted.", ""]);
+    if ((await listPosts("tove/other")).length === 0) assert.notDeepEqual(shown, ["Posted.", ""]);
     await page.close();
   });
 
   test("a record can be saved again after text was typed during its save", async () => {
-    await createMember(devUrl, "uma");
-    await runAs("bob@beta", "record", "put", "uma/tasks", "note", "first");
-    const page = await signIn(devUrl, "uma");
+    await createMember(devUrl, "ulla");
+    await runAs("bob@beta", "record", "put", "ulla/tasks", "note", "first");
+    const page = await signIn(devUrl, "ulla");
     await pressButton(page, "tasks");
     await page.check("#show-records");
     await page.locator("#timeline button", { hasText: "first" }).click();
     await pressButton(page, "Edit");
     const endFault = await interruptSubmissions(page, "drop");
     await page.fill("#record-value", "second");
-    await pressButton(page, "Save in uma/tasks");
+    await pressButton(page, "Save in ulla/tasks");
     await waitForText(page, ".pending-write", "has no answer yet");
     await page.fill("#record-value", "third");
     await endFault();
     await waitForText(page, "#result", "What the form holds now is not sent");
-    await pressButton(page, "Save in uma/tasks");
+    await pressButton(page, "Save in ulla/tasks");
     await waitForText(page, "#result", /^Saved\.$|Not saved/);
     assert.equal(await page.textContent("#result"), "Saved.");
     await page.close();
   });
 
   test("a write without an answer does not block the form after a new sign-in", async () => {
-    await createMember(devUrl, "vera");
-    const page = await signIn(devUrl, "vera");
+    await createMember(devUrl, "vita");
+    const page = await signIn(devUrl, "vita");
     for (const fault of ["forward", "drop"]) {
       await pressButton(page, "tasks");
       const endFault = await interruptSubmissions(page, fault);
       await page.fill("#message", fault);
-      await pressButton(page, "Post to vera/tasks");
+      await pressButton(page, "Post to vita/tasks");
       await waitForText(page, ".pending-write:visible", "has no answer yet");
       await page.context().clearCookies();
       await waitForText(page, "#error", "Your session has ended");
       await endFault();
-      await submitSignIn(page, "vera");
+      await submitSignIn(page, "vita");
       // The refusal of an ended key does not cover a copy that was admitted earlier.
       await waitForText(page, "#result", fault === "forward" ? "Posted" : "may still be saved");
     }
     await pressButton(page, "tasks");
-    await pressButton(page, "Post to vera/tasks");
+    await pressButton(page, "Post to vita/tasks");
     await waitForText(page, "#result", "Posted");
-    assert.deepEqual(await listPosts("vera/tasks"), ["forward", "drop"]);
+    assert.deepEqual(await listPosts("vita/tasks"), ["forward", "drop"]);
     await page.close();
   });
 
