@@ -68,7 +68,7 @@ async fn arbitrary_events_and_requests_end_no_node() {
         }
         let head = clients[0].get_head(events.realm).await.unwrap();
         for (index, client) in clients.iter().enumerate() {
-            client.wait_for_commit(events.realm, head.commit_number).await.unwrap();
+            client.wait_for_commit(events.realm, head.get_min_commit()).await.unwrap();
             for &(circle, _) in &events.circles {
                 assert_complete_listing(&requests, (index, client), (events.realm, circle)).await;
             }

@@ -81,7 +81,7 @@ impl EventGenerator {
             messages
                 .push((circle, MessageReference { author: owner.credential().identity(), post }));
         }
-        let commit_number = owner.get_head(realm).await.unwrap().commit_number;
+        let commit_number = owner.get_head(realm).await.unwrap().get_min_commit();
         clients[1].wait_for_commit(realm, commit_number).await.unwrap();
         let committed_actions = BTreeSet::new();
         Self { clients: clients.to_vec(), rng, realm, circles, messages, committed_actions }
