@@ -42,8 +42,20 @@ A recovery asks each former station about the transfer that ended its tenure.
 
 The denial is an ordinary claim with a reserved hash, so it needs no new version of the state machine.
 
+## Rule 3: every other station is asked
+
+A withdrawn former station denies nothing, and it may have passed its branch on. So each report also compares the tenures of the realms that both stations govern since a transfer. If neither list begins with the other, the answer counts as a denial.
+
+| Option | Verdict |
+|---|---|
+| Ask the others only if the former station is withdrawn | It can be withdrawn after they have reported |
+| Send rule 2's request to everyone | It shows realm ids to organizations that were never members. The request has hashes instead |
+| Keep every realm of a withdrawn former station closed | Each later recovery would need an override |
+
+The model has no withdrawal, so only cases test this rule.
+
 ## What remains
 
-- A lying former station can close a realm during a recovery, as it can by silence. `--reopen REALM_ID@COUNT` ends both.
+- A lying former station, or since rule 3 any organization that knows the realm's id, can close a transferred realm during a recovery, as it can by silence. `--reopen REALM_ID@COUNT` ends both.
 - A denial that arrives after `--reopen` and a commit stops nothing. Stopping then would give each former station that stays silent for a while a permanent veto. Both stations warn.
 - A former station of 0.3.0 does not answer.

@@ -55,6 +55,10 @@ pub struct ArchivedRun {
     pub certificate: Option<CommitCertificate>,
 }
 
+/// Names an upload that the loss has interrupted before its manifest.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct UploadId(VolumeId);
+
 /// What the station lacks of one verified volume.
 #[derive(Default)]
 pub struct LaterVolume {
@@ -65,6 +69,8 @@ pub struct LaterVolume {
     /// The volume's key epoch, if the loss has interrupted its upload before the manifest. It may lack
     /// its bodies, and the evidence that only the manifest would have had.
     pub interrupted_epoch: Option<KeyEpoch>,
+    /// Present with `interrupted_epoch`. See [`Archive::read_interrupted_upload`].
+    pub upload_id: Option<UploadId>,
     /// Dependencies first.
     pub evidence: Vec<EvidenceObject>,
     /// Parents first.
@@ -152,6 +158,28 @@ impl Archive {
             listing: None,
             recent_commits: BTreeMap::new(),
         })
+    }
+
+    /// Reads an interrupted upload again, for the bodies of commits that a member has returned since.
+    pub async fn read_interrupted_upload(
+        self: &Arc<Self>,
+        UploadId(id): UploadId,
+        recoverer: Recoverer,
+    ) -> Result<LaterVolume> {
+        self.run_job(async move |session| {
+            let directory = VolumeId::format_directory_name(id.number);
+            let read = async {
+                let Some(parts) = session.list_attempts(&directory).await?.remove(&id) else {
+                    return Ok(LaterVolume::default());
+                };
+                session.salvage_volume(id, Some(&parts), &recoverer).await
+            };
+            let volume = recoverer.tolerate(read.await)?;
+            // An unmounted store has no objects.
+            session.archive.objects.require_volumes().await?;
+            Ok(volume.unwrap_or_default())
+        })
+        .await
     }
 }
 
@@ -427,8 +455,9 @@ impl Session {
         volume.descriptor_offset = volume.lengths[Part::Commits as usize] % DESCRIPTOR_BYTES;
         let has_later_key_epoch = id.key_epoch > recoverer.min_key_epoch;
         let interrupted_epoch = uploaded_parts.map(|_| id.key_epoch);
+        let upload_id = uploaded_parts.map(|_| UploadId(id));
         let mut later =
-            LaterVolume { has_later_key_epoch, interrupted_epoch, ..LaterVolume::default() };
+            LaterVolume { has_later_key_epoch, interrupted_epoch, upload_id, ..Default::default() };
         self.read_later_blocks(&volume, None, recoverer, &mut later).await?;
         Ok(later)
     }

@@ -35,7 +35,7 @@ mod unlisted_erasure;
 mod volume;
 mod writing;
 
-pub use adoption::{Adoption, ArchivedRun, LaterVolume, Recoverer};
+pub use adoption::{Adoption, ArchivedRun, LaterVolume, Recoverer, UploadId};
 pub use archive::{Archive, ArchiveOptions};
 pub use catalog::{Catalog, CatalogUpdate};
 pub use checking::ArchiveReport;

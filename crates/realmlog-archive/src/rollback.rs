@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use realmlog_protocol::{RealmId, Signed, StationCertificate};
+use realmlog_protocol::{KeyEpoch, RealmId, Signed, StationCertificate};
 
 use crate::archive::{Archive, Session};
 use crate::checking::ArchiveReport;
 use crate::error::{ArchiveError, Result};
 use crate::manifest::hash_object;
+use crate::unlisted::Attempts;
 use crate::volume::{Part, VolumeId};
 use crate::writing::Round;
 
@@ -47,6 +48,33 @@ impl Archive {
     ) -> Result<Option<RollbackProof>> {
         self.run_job(async move |session| {
             session.find_rollback_proof(&certificate, &moved_realms).await
+        })
+        .await
+    }
+
+    /// Returns whether an unlisted volume of `min_key_epoch` or later has, or may have, a commit or a
+    /// revocation that the station lacks. Fails in a location without the station's volumes.
+    pub async fn has_lost_data(
+        self: &Arc<Self>,
+        min_key_epoch: KeyEpoch,
+        moved_realms: BTreeMap<RealmId, u64>,
+    ) -> Result<bool> {
+        self.run_job(async move |session| {
+            let (report, mut has_lost_data) = (&mut ArchiveReport::default(), false);
+            let check_group = async |attempts: Attempts| {
+                for (id, parts) in attempts {
+                    has_lost_data = has_lost_data
+                        || (id.key_epoch >= min_key_epoch
+                            && !session.is_listed(&id)?
+                            && session.report_lost_data(id, &parts, &moved_realms, report).await?);
+                }
+                Ok(())
+            };
+            // A store that is unmounted before or during the listing has listed nothing.
+            session.archive.objects.require_volumes().await?;
+            session.visit_groups(check_group).await?;
+            session.archive.objects.require_volumes().await?;
+            Ok(has_lost_data)
         })
         .await
     }

@@ -105,7 +105,15 @@ impl Session {
             }
             // A catalog that has been rolled back takes a listed volume for a failed attempt.
             let report = &mut ArchiveReport::default();
-            match self.report_lost_data(id, &parts, moved_realms, report).await {
+            let has_lost_data = match self.report_lost_data(id, &parts, moved_realms, report).await
+            {
+                // A member may have returned the commits of an interrupted upload without its bodies.
+                Ok(false) if id.key_epoch < self.read_volume(id.number)?.id.key_epoch => {
+                    self.has_lost_body(id, &parts).await
+                }
+                result => result,
+            };
+            match has_lost_data {
                 Ok(false) => self.delete_attempt(id, parts).await?,
                 Ok(true) | Err(ArchiveError::Damaged { .. }) => {}
                 Err(error) => return Err(error),

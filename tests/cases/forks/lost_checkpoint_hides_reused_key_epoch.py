@@ -12,13 +12,13 @@ from harness import (
     create_archive_table,
     create_organization,
     create_realm,
-    find_files_with,
     recover_station,
     restore_backup,
     retry_cli,
     run_case,
     run_cli,
     summarize_result,
+    wait_for_manifest,
     wait_until,
 )
 
@@ -43,7 +43,7 @@ def run_scenario():
     restore_server()
     recover_station(alpha, "alpha", counter=1)
     retry_cli("post", realm, MARKER, "-c", "alpha")
-    wait_until(lambda: find_files_with("archive", MARKER), 60, "the archiving of the post")
+    wait_for_manifest(MARKER)
     alpha.kill_server()
     if not IS_CONTROL:
         restore_backup(beta, "beta.backup")

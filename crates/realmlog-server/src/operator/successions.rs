@@ -1,7 +1,19 @@
-//! What `doctor` reports about the realms that a recovery has continued.
+//! What `doctor` reports about a recovery and the realms that it has continued.
 
 use super::{Finding, Severity};
 use crate::node::Node;
+
+fn describe_unfinished_recovery(node: &Node) -> Option<String> {
+    let recovery = node.station.get_status().recovery?;
+    let names = recovery.unreported_organizations.iter().map(|id| node.get_organization_name(id));
+    let member_list = recovery.is_member_list_awaited.then(|| "the member list".to_owned());
+    let sources = Vec::from_iter(names.chain(member_list)).join(", ");
+    (!sources.is_empty()).then(|| {
+        format!(
+            "the recovery is unfinished, so the station transfers no realm; it waits for {sources}"
+        )
+    })
+}
 
 pub(super) fn check_successions(node: &Node) -> Vec<Finding> {
     let members = node.federation.list_members_awaiting_upgrade().into_iter();
@@ -25,6 +37,6 @@ pub(super) fn check_successions(node: &Node) -> Vec<Finding> {
             commit.number, commit.hash
         )
     });
-    let messages = upgrades.chain(transfers);
+    let messages = upgrades.chain(transfers).chain(describe_unfinished_recovery(node));
     messages.map(|message| Finding::new("recovery", Severity::Warning, message)).collect()
 }

@@ -34,7 +34,8 @@ use crate::{AdoptionStatus, Station};
 
 /// The size at which a proposal takes no further run.
 const PROPOSAL_BYTES: usize = 1 << 20;
-/// The value of [`ArchiveStep::Finished`] if the operator has skipped an unreachable store.
+/// The value of [`ArchiveStep::Finished`] if the operator has skipped an unreachable store. Any other
+/// value is that of [`Node::encode_unimported_uploads`].
 const STORE_SKIPPED: &[u8] = &[1];
 /// Applies if [`ArchiveStep::DamageSkipped`] has an empty value in place of a read timeout.
 const DEFAULT_READ_TIMEOUT_SECONDS: u32 = 60;
@@ -251,22 +252,25 @@ impl Node {
         failure.map_or(Ok(()), |failure| Err(failure.into_rejection()))
     }
 
+    fn build_recoverer(&self, skip: Option<DamageSkip>) -> Result<Recoverer, Rejection> {
+        let identity = self.read_state().control.get_identity().cloned();
+        Ok(Recoverer {
+            identity: identity.expect("a key's commit starts a recovery"),
+            min_key_epoch: self.read_halt_key_epoch()?,
+            secret: self.read_archive_secret()?,
+            has_own_volumes: self.has_record(self.get_step_key(ArchiveStep::RewriteStarted)?)?,
+            skip,
+        })
+    }
+
     async fn import_later_volumes(&self) -> Result<(), Failure> {
         let archive = self.maintenance.archive.get();
         let archive = archive.ok_or_else(|| {
             ArchiveError::Unreachable("node.toml has no [archive] table".to_owned())
         })?;
-        let identity = self.read_state().control.get_identity().cloned();
-        let identity = identity.expect("a key's commit starts a recovery");
-        let key_epoch = identity.certificate.key_epoch;
         let skip = self.read_archive_skip()?.damage;
-        let recoverer = Recoverer {
-            identity,
-            min_key_epoch: self.read_halt_key_epoch()?,
-            secret: self.read_archive_secret()?,
-            has_own_volumes: self.has_record(self.get_step_key(ArchiveStep::RewriteStarted)?)?,
-            skip: skip.clone(),
-        };
+        let recoverer = self.build_recoverer(skip.clone())?;
+        let key_epoch = recoverer.identity.certificate.key_epoch;
         // Skipped damage and a replaced key must not count toward the duration of a later failure.
         self.maintenance.adoption.0.lock().failure.take_if(|failure| match failure {
             Failure::Archive(ArchiveError::Damaged { .. }) => skip.is_some(),
@@ -285,7 +289,7 @@ impl Node {
         let (volume_count, mut listed_count) = (adoption.count_remaining_volumes(), 0);
         let mut importer = Importer::new(self);
         let mut salvage = EvidenceSalvage::new(adoption.begin_evidence_search());
-        let mut claims = Vec::new();
+        let (mut claims, mut uploads) = (Vec::new(), Vec::new());
         while let Some(mut volume) = adoption.read_next_volume().await? {
             if volume.checkpoint.is_none() {
                 self.mark_unknown_generations(&volume).await?;
@@ -294,6 +298,7 @@ impl Node {
                 salvage.complete_volume(self, &mut volume).await?;
             }
             let copied_bodies = std::mem::take(&mut volume.copied_bodies);
+            uploads.extend(interrupted_uploads::list_uploaded_realms(&volume));
             match volume.interrupted_epoch.filter(|_| skip.is_none()) {
                 Some(key_epoch) => claims.extend(
                     self.import_interrupted_upload(volume, key_epoch, &mut importer).await?,
@@ -322,8 +327,9 @@ impl Node {
         }
         self.claim_unimported_commits(claims).await?;
         tracing::info!(volume_count, listed_count, "the station has recovered from its archive");
+        let value = self.encode_unimported_uploads(uploads);
         Ok(self
-            .put_record(RecordKey::ArchiveRecovery(key_epoch, ArchiveStep::Finished), &[])
+            .put_record(RecordKey::ArchiveRecovery(key_epoch, ArchiveStep::Finished), &value)
             .await?)
     }
 

@@ -81,6 +81,18 @@ impl ArchiveGaps {
             self.errors.lock().insert(realm, error.to_string());
             result = archive.list_missing_bodies(realm, first_number, Some(skip.clone())).await;
         }
+        Ok(self.record_read(realm, result, skip)?.unwrap_or((Vec::new(), u64::MAX)))
+    }
+
+    /// Records the `result` of a read for the status and for the operator's skip. Returns `None` if the
+    /// store is unreachable and `skip` covers that.
+    pub(super) fn record_read<T>(
+        &self,
+        realm: RealmId,
+        result: Result<T, ArchiveError>,
+        skip: &ArchiveSkip,
+    ) -> Result<Option<T>, Rejection> {
+        let mut result = result.map(Some);
         let is_unreachable = matches!(result, Err(ArchiveError::Unreachable(_)));
         let mut start_time = self.outage_start_time.lock();
         *start_time = is_unreachable.then(|| start_time.unwrap_or_else(Instant::now));
@@ -89,7 +101,7 @@ impl ArchiveGaps {
             && is_unreachable
         {
             damage.errors.record_error(error);
-            result = Ok((Vec::new(), u64::MAX));
+            result = Ok(None);
         }
         match &result {
             Ok(_) => self.errors.lock().remove(&realm),
@@ -190,7 +202,7 @@ impl Node {
         Ok(bodies)
     }
 
-    async fn write_supplement(
+    pub(super) async fn write_supplement(
         &self,
         archive: &Arc<Archive>,
         realm: RealmId,

@@ -50,6 +50,16 @@ pub(super) fn register_source_handler(node: &Arc<Node>) {
                     responder.respond(&encode(&response));
                 });
             }
+            SourceRequest::Branches(realms) => {
+                let permit = status_permits.clone().try_acquire_owned();
+                tokio::task::spawn_blocking(move || {
+                    let response = match &permit {
+                        Ok(_) => SourceResponse::Branches(node.list_other_branches(realms)),
+                        Err(_) => SourceResponse::Unknown,
+                    };
+                    responder.respond(&encode(&response));
+                });
+            }
         }
     });
     node.transport.register(SOURCE_CHANNEL, handler);

@@ -11,6 +11,7 @@ mod halt;
 mod key_reuse;
 mod local_log;
 mod missing_bodies;
+mod other_branches;
 mod partial_reports;
 mod progress;
 mod realms;

@@ -54,6 +54,17 @@ pub(super) enum SourceRequest {
     /// A recovering station asks which of these transfers in its restored logs the former station has
     /// replaced. Version 0.3.0 drops the request.
     Denials(Vec<(RealmId, CommitId)>),
+    /// A recovering station asks which of its realms the receiver orders on a branch that does not
+    /// begin with these tenures. Each realm is named by the hash of no tenures, which only its members
+    /// can compute. Version 0.3.0 drops the request.
+    Branches(Vec<(Hash, TenureDigest)>),
+}
+
+/// Identifies the first `count` tenures of a realm.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct TenureDigest {
+    pub count: u32,
+    pub hash: Hash,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -68,4 +79,6 @@ pub(super) enum SourceResponse {
     Unknown,
     /// The realms that the station has continued without the named transfer.
     Denials(Vec<RealmId>),
+    /// The realms that the station orders on another branch, each with all its tenures.
+    Branches(Vec<(RealmId, TenureDigest)>),
 }

@@ -155,12 +155,14 @@ async fn head_under_a_key_that_was_retired_before_the_loss_closes_no_realm() {
     let partner = start_partner(&cluster, 1, encode(&Vec::<u8>::new()));
     let entry = partner.directory().get_own_organization().entry.clone();
     node.transport.directory().insert_entry(entry).unwrap();
-    let heads = vec![(RealmId::default(), 9)];
-    peers.reports.lock().unwrap().insert(partner.local_node().organization, heads);
+    let partner_id = partner.local_node().organization;
+    // A head that the partner lists during the rotation would be a lost commit.
+    peers.reports.lock().unwrap().insert(partner_id, Vec::new());
+    node.station.set_peer_services(peers.clone());
     commit_key(&cluster, 1, false).await;
-    commit_key(&cluster, 2, true).await;
+    peers.reports.lock().unwrap().insert(partner_id, vec![(RealmId::default(), 9)]);
 
-    node.station.set_peer_services(peers);
+    commit_key(&cluster, 2, true).await;
 
     let has_ended = || node.station.get_status().recovery.is_none();
     wait_for("the end of the recovery", async || has_ended().then_some(())).await;

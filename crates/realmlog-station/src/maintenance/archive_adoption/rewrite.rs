@@ -30,17 +30,10 @@ impl Node {
         &self,
         archive: &Arc<Archive>,
         realm: RealmId,
-        mut bodies: BTreeMap<Cursor, Body>,
+        bodies: BTreeMap<Cursor, Body>,
         skip: Option<&DamageSkip>,
     ) -> Result<(), Failure> {
-        let mut missing_bodies = BTreeMap::new();
-        while let Some((first, _)) = bodies.first_key_value() {
-            let (missing, end) =
-                archive.list_missing_bodies(realm, first.commit_number, skip.cloned()).await?;
-            missing_bodies
-                .extend(missing.iter().filter_map(|body| bodies.remove_entry(&body.position)));
-            bodies = bodies.split_off(&Cursor { commit_number: end, entry_index: 0 });
-        }
+        let missing_bodies = select_unarchived_bodies(archive, realm, bodies, skip).await?;
         if !missing_bodies.is_empty() {
             // A store that refuses only writes must not count as unreachable, which a skip would give up.
             let update = archive
@@ -78,4 +71,22 @@ impl Node {
             .await
             .map(drop)
     }
+}
+
+/// Returns those of `bodies` that the listed volumes lack. Their commits are archived.
+pub(super) async fn select_unarchived_bodies(
+    archive: &Arc<Archive>,
+    realm: RealmId,
+    mut bodies: BTreeMap<Cursor, Body>,
+    skip: Option<&DamageSkip>,
+) -> realmlog_archive::Result<BTreeMap<Cursor, Body>> {
+    let mut missing_bodies = BTreeMap::new();
+    while let Some((first, _)) = bodies.first_key_value() {
+        let (missing, end) =
+            archive.list_missing_bodies(realm, first.commit_number, skip.cloned()).await?;
+        missing_bodies
+            .extend(missing.iter().filter_map(|body| bodies.remove_entry(&body.position)));
+        bodies = bodies.split_off(&Cursor { commit_number: end, entry_index: 0 });
+    }
+    Ok(missing_bodies)
 }

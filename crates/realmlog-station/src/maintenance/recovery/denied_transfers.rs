@@ -21,18 +21,18 @@ use crate::maintenance::transfer_records::SignedLeaf;
 use crate::node::Node;
 
 /// Keeps a request within the channel's payload limit.
-const MAX_TRANSFERS_PER_REQUEST: usize = 128;
+pub(super) const MAX_TRANSFERS_PER_REQUEST: usize = 128;
 /// Stands for the commit that replaces a denied transfer, which may not exist yet.
 const DENIAL_HASH: Hash = Hash([0xff; 32]);
 
 impl Claim {
     /// Returns a claim that conflicts with the transfer in commit `number`, and that no key outranks.
-    fn create_denial(former_station: OrganizationId, number: u64) -> Self {
+    fn create_denial(station: OrganizationId, number: u64) -> Self {
         let commit = CommitId { number, hash: DENIAL_HASH };
         Self {
             fork: Some(commit),
             last_transfer: Some(commit),
-            holders: BTreeSet::from([former_station]),
+            holders: BTreeSet::from([station]),
             ..Self::new(commit, KeyEpoch::default())
         }
     }
@@ -50,26 +50,48 @@ impl Node {
             transfers.extend(self.find_transfer_by(realm, peer).await.map(|it| (realm, it)));
         }
         for transfers in transfers.chunks(MAX_TRANSFERS_PER_REQUEST) {
-            let request = encode(&SourceRequest::Denials(transfers.to_vec()));
-            let (link, timeout) = (Link::Organization(peer), self.config.request_timeout);
-            let response = match self.transport.call(link, SOURCE_CHANNEL, &request, timeout).await
-            {
-                Err(TransportError::NoResponse) => return Ok(()),
-                response => response.ok().and_then(|bytes| decode(&bytes).ok()),
-            };
-            let Some(SourceResponse::Denials(realms)) = response else {
-                return Err(reject!(
-                    StationUnavailable,
-                    "organization {peer} has not answered about its transfers to this station"
-                ));
+            let request = SourceRequest::Denials(transfers.to_vec());
+            let Some(SourceResponse::Denials(realms)) = self.call_source(peer, request).await?
+            else {
+                return Ok(());
             };
             for (realm, commit) in transfers.iter().filter(|(realm, _)| realms.contains(realm)) {
-                tracing::error!(%realm, %peer, "a former station has continued a realm without its transfer");
-                let _guard = self.maintenance.recovery.lock_realm(*realm).await;
-                self.add_claims(*realm, [Claim::create_denial(peer, commit.number)]).await?;
+                self.add_denial(*realm, peer, commit.number).await?;
             }
         }
         Ok(())
+    }
+
+    /// Returns `None` if `peer` drops `request`, as version 0.3.0 does.
+    pub(super) async fn call_source(
+        &self,
+        peer: OrganizationId,
+        request: SourceRequest,
+    ) -> Result<Option<SourceResponse>, Rejection> {
+        let (link, timeout) = (Link::Organization(peer), self.config.request_timeout);
+        let response = self.transport.call(link, SOURCE_CHANNEL, &encode(&request), timeout).await;
+        if matches!(response, Err(TransportError::NoResponse)) {
+            return Ok(None);
+        }
+        match response.ok().and_then(|bytes| decode(&bytes).ok()) {
+            None | Some(SourceResponse::Unknown) => Err(reject!(
+                StationUnavailable,
+                "organization {peer} has not answered about the transfers to this station"
+            )),
+            response => Ok(response),
+        }
+    }
+
+    /// Stops `realm`, which `peer` has continued without the transfer in commit `number`.
+    pub(super) async fn add_denial(
+        &self,
+        realm: RealmId,
+        peer: OrganizationId,
+        number: u64,
+    ) -> Result<(), Rejection> {
+        tracing::error!(%realm, %peer, number, "another station has continued a realm without its transfer");
+        let _guard = self.maintenance.recovery.lock_realm(realm).await;
+        self.add_claims(realm, [Claim::create_denial(peer, number)]).await
     }
 
     /// Returns the commit that ends the last tenure of `former_station`, if this station governs `realm`.

@@ -137,7 +137,7 @@ impl Node {
                 Some((Action::Stop(claim, _), _)) if claim.is_denial() => (
                     ClosedRealmState::Stopped,
                     format!(
-                        "its former station {} has continued it without the transfer in commit {}; restore a backup from before that transfer to follow it. Only if that station lies: {}",
+                        "station {} has continued it without the transfer in commit {}; restore a backup from before that transfer to follow it. Only if that station lies: {}",
                         self.format_holders(&claim),
                         claim.commit.number,
                         self.describe_override(&realm)

@@ -262,6 +262,7 @@ impl Node {
         if let Some(claim) = &history.last_claim {
             self.import_claim(realm, opening, claim).await?;
         }
+        self.import_uploaded_bodies(realm).await?;
         // After the recovery, the former station of a takeover has sent or denied every body.
         let has_all_bodies =
             self.read_state().recovery.is_none() && self.read_state().handoffs.contains_key(&realm);

@@ -101,6 +101,9 @@ impl Node {
         if result.is_ok() {
             result = self.collect_denials(peer).await;
         }
+        if result.is_ok() {
+            result = self.collect_other_branches(peer).await;
+        }
         let nodes = self.transport.directory().list_nodes(&peer);
         let has_gateway_answered = result.is_ok();
         for node in nodes {
