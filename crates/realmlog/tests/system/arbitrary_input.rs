@@ -73,6 +73,7 @@ async fn arbitrary_events_and_requests_end_no_node() {
                 assert_complete_listing(&requests, (index, client), (events.realm, circle)).await;
             }
         }
+        requests.generation = head.generation;
         requests.call_every_route(&mut events, head.commit_number).await;
     }
     requests.assert_responses().await;

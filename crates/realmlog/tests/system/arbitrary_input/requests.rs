@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use realmlog_client::{Client, Credential};
-use realmlog_protocol::Hash;
+use realmlog_protocol::{Generation, Hash};
 use realmlog_testkit::LocalFederation;
 use reqwest::{Method, RequestBuilder, StatusCode, Url};
 use serde::de::DeserializeOwned;
@@ -21,6 +21,8 @@ pub struct RequestGenerator {
     /// The URL of each organization's node, and a credential for it.
     nodes: Vec<(Url, Credential)>,
     rng: StdRng,
+    /// That of the realm, which turns commit numbers into tokens.
+    pub generation: Generation,
     /// The path and the parameters of each `GET` route.
     routes: Vec<(String, Vec<Value>)>,
     /// Each returns its route if the status is 200. One that names a future commit waits for seconds.
@@ -35,6 +37,7 @@ impl RequestGenerator {
             http_client: builder.build().unwrap(),
             nodes: urls.map(Result::unwrap).zip(clients.iter().map(Client::credential)).collect(),
             rng,
+            generation: Generation::default(),
             routes: Vec::new(),
             responses: JoinSet::new(),
         };
@@ -121,6 +124,7 @@ impl RequestGenerator {
         let schema = parameter["schema"].to_string();
         match parameter["name"].as_str().unwrap() {
             _ if schema.contains("boolean") => self.rng.random::<bool>().to_string(),
+            "min_commit" => self.generate_commit_token(head_number).to_string(),
             _ if schema.contains("integer") => self.generate_number(head_number).to_string(),
             "realm" => events.realm.to_string(),
             "circle" => choose_item(&mut self.rng, &events.circles).0.to_string(),
@@ -149,9 +153,14 @@ impl RequestGenerator {
         }
     }
 
+    fn generate_commit_token(&mut self, head_number: u64) -> u64 {
+        let number = self.generate_number(head_number);
+        if number <= head_number { self.generation.encode_commit(number) } else { number }
+    }
+
     fn generate_cursor(&mut self, head_number: u64) -> String {
         let entry_index = choose_item(&mut self.rng, &[0, 1, 2, 4_095, 4_096, 8_192, u32::MAX]);
-        format!("{}.{entry_index}", self.generate_number(head_number))
+        format!("{}.{entry_index}", self.generate_commit_token(head_number))
     }
 
     /// Returns a `next` value in the node's format, with arbitrary versions.
