@@ -6,7 +6,7 @@
 
 **Cause.** A station's node counted every absent body as gone.
 
-**Fix.** The API reports an unexpired body as `unavailable` while the recovery awaits an organization that has received its commit. The ledger's status is unchanged, because the archive stores it for good.
+**Fix.** The API reports an unexpired body that the station has never stored as `unavailable` while the recovery awaits an organization that has received its commit. The ledger's status is unchanged, because the archive stores it for good.
 
 **Cost.** Pages and streams wait at such a body until that organization reports or is withdrawn, also if it was never in the body's circle.
 

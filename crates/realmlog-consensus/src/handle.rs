@@ -61,9 +61,29 @@ impl<M: StateMachine> Proposer<M> {
         priority: Priority,
         context: M::Context,
     ) -> PendingProposal<M::Output> {
+        self.enqueue_payload(payload, priority, context, true)
+    }
+
+    /// Like [`Self::propose`], but leaves station time as it is, also if the clocks are ahead.
+    pub fn propose_without_time(
+        &self,
+        payload: Bytes,
+        priority: Priority,
+        context: M::Context,
+    ) -> PendingProposal<M::Output> {
+        self.enqueue_payload(payload, priority, context, false)
+    }
+
+    fn enqueue_payload(
+        &self,
+        payload: Bytes,
+        priority: Priority,
+        context: M::Context,
+        advances_time: bool,
+    ) -> PendingProposal<M::Output> {
         let running = self.consensus.get_running();
         let receiver = running.and_then(|running| {
-            enqueue_proposal(&running.replica, payload, priority, Box::new(context))
+            enqueue_proposal(&running.replica, payload, priority, Box::new(context), advances_time)
         });
         PendingProposal { receiver, output_type: PhantomData }
     }

@@ -195,12 +195,14 @@ pub(crate) fn check_disk_space(
     }
 }
 
-/// Queues a proposal and returns the receiver of its result.
+/// Queues a proposal and returns the receiver of its result. Station time stays as it is unless
+/// `advances_time` is set.
 pub(crate) fn enqueue_proposal(
     replica: &Replica,
     payload: Bytes,
     priority: Priority,
     context: AnyValue,
+    advances_time: bool,
 ) -> Result<oneshot::Receiver<ProposalResult>, ConsensusError> {
     check_payload_size(&payload)?;
     let byte_count = payload.len();
@@ -216,7 +218,7 @@ pub(crate) fn enqueue_proposal(
     if !state.has_capacity(priority) {
         return Err(ConsensusError::Overloaded);
     }
-    Ok(push_proposal(replica, state, ballot, payload, Some(context)))
+    Ok(push_proposal(replica, state, ballot, payload, Some(context), advances_time))
 }
 
 /// Queues `payload` ahead of the application's proposals, which the leader of `ballot` does not take yet.
@@ -225,7 +227,7 @@ pub(crate) fn enqueue_leader_payload(
     ballot: Ballot,
     payload: Bytes,
 ) -> oneshot::Receiver<ProposalResult> {
-    push_proposal(replica, replica.proposals.state.lock(), ballot, payload, None)
+    push_proposal(replica, replica.proposals.state.lock(), ballot, payload, None, true)
 }
 
 fn push_proposal(
@@ -234,6 +236,7 @@ fn push_proposal(
     ballot: Ballot,
     payload: Bytes,
     context: Option<AnyValue>,
+    advances_time: bool,
 ) -> oneshot::Receiver<ProposalResult> {
     let byte_count = payload.len();
     let (result_sender, result_receiver) = oneshot::channel();
@@ -244,10 +247,8 @@ fn push_proposal(
         proposal_id,
         Pending { ballot, context, result_sender, byte_count, proposed_at: Instant::now() },
     );
-    state.unsubmitted.push((
-        ballot,
-        Proposal { proposal_id, time_ms: replica.compute_proposal_time(), payload },
-    ));
+    let time_ms = if advances_time { replica.compute_proposal_time() } else { 0 };
+    state.unsubmitted.push((ballot, Proposal { proposal_id, time_ms, payload }));
     drop(state);
     replica.proposals.driver_wakeup.notify_one();
     result_receiver

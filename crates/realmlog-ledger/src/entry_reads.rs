@@ -163,6 +163,20 @@ impl Ledger {
         page.ok_or(LedgerError::UnknownRealm(*realm))
     }
 
+    /// Returns whether the body at `position` is gone and [`Self::list_missing_bodies`] omits it, so
+    /// that no repair restores it.
+    pub fn is_body_erased(&self, realm: &RealmId, position: Cursor) -> Result<bool> {
+        let is_erased = self.read_log(realm, position.commit_number, |reader| {
+            let Some(entry) = reader.read_entry(position)? else { return Ok(None) };
+            // In this order, because a missing body can arrive at any time.
+            Ok(Some(
+                !reader.is_body_missing(&entry)?
+                    && reader.read_body_status(&entry)? == BodyStatus::Gone,
+            ))
+        })?;
+        Ok(is_erased.unwrap_or(false))
+    }
+
     /// Returns the position of an event of any age. A mirror that has dropped commits of `realm` fails
     /// with [`LedgerError::UnverifiedAbsence`] instead of returning `None`.
     pub fn find_event(&self, realm: &RealmId, event_id: &EventId) -> Result<Option<Cursor>> {

@@ -7,9 +7,9 @@ use realmlog_protocol::{Domain, ErrorCode, Hash, KeyEpoch, Rejection, require};
 
 use crate::Station;
 use crate::control::check_annotation_limits;
-use crate::errors::convert_ledger_error;
+use crate::errors::{convert_consensus_error, convert_ledger_error};
 use crate::leader_requests::LeaderRequest;
-use crate::machine::{Command, RecordKey, StationState, read_last_recovery};
+use crate::machine::{Command, Proposal, RecordKey, StationState, read_last_recovery};
 use crate::node::Node;
 
 /// The name of a log.
@@ -30,6 +30,16 @@ pub struct LogEnd {
     pub last_value: Option<Bytes>,
 }
 
+impl LogEnd {
+    fn build_annotation(&self, value: Vec<u8>) -> Annotation {
+        Annotation {
+            key: self.log.compute_key(self.value_count),
+            previous_key: self.value_count.checked_sub(1).map(|index| self.log.compute_key(index)),
+            value: value.into(),
+        }
+    }
+}
+
 impl Station {
     /// Reads the end of `log`, with a number of lookups that is logarithmic in its length.
     pub fn read_log_end(&self, log: AnnotationLog) -> Result<LogEnd, Rejection> {
@@ -40,6 +50,16 @@ impl Station {
     /// may relieve. On return this node has applied the value that follows `end`.
     pub async fn append_to_log(&self, end: &LogEnd, value: Vec<u8>) -> Result<(), Rejection> {
         self.node.append_to_log(end, value).await
+    }
+
+    /// Like [`Self::append_to_log`], but leaves station time as it is, which a start with a wrong clock
+    /// would otherwise advance for good. A leader of release 0.3.0 refuses it.
+    pub async fn append_without_time(&self, end: &LogEnd, value: Vec<u8>) -> Result<(), Rejection> {
+        if !self.node.has_machine_version(StationState::SUCCESSION_VERSION)? {
+            return self.append_to_log(end, value).await;
+        }
+        let request = LeaderRequest::WriteAnnotationInReserve(end.build_annotation(value));
+        self.node.call_leader_and_apply(request).await
     }
 
     /// Returns the key epoch of the station's current or last recovery, or zero without one. Fails while
@@ -85,11 +105,7 @@ impl Node {
     }
 
     pub async fn append_to_log(&self, end: &LogEnd, value: Vec<u8>) -> Result<(), Rejection> {
-        let annotation = Annotation {
-            key: end.log.compute_key(end.value_count),
-            previous_key: end.value_count.checked_sub(1).map(|index| end.log.compute_key(index)),
-            value: value.into(),
-        };
+        let annotation = end.build_annotation(value);
         match self.write_annotations(vec![annotation.clone()]).await {
             Err(rejection) if rejection.code == ErrorCode::StorageUnavailable => {
                 let request = LeaderRequest::WriteAnnotationInReserve(annotation);
@@ -121,6 +137,9 @@ impl Node {
             UpgradeRequired,
             "a full station changes its settings once every node has reported this version"
         );
-        self.replicate_command(Command::PutAnnotations(annotations), Priority::High).await.map(drop)
+        let payload = Proposal::from(Command::PutAnnotations(annotations)).encode_with_entries(&[]);
+        let result =
+            self.proposer.propose_without_time(payload, Priority::High, Default::default());
+        result.await.map_err(convert_consensus_error)?.map(drop)
     }
 }

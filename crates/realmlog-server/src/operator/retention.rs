@@ -32,13 +32,17 @@ pub(super) fn check_retention(node: &Node) -> Vec<Finding> {
         let first_expiry_time = record.decision.start_time.saturating_add(period_ms);
         first_expiry_time.saturating_sub(node.clock.get_time_ms())
     });
-    let summary = match (period_ms, remaining_ms.div_ceil(1000)) {
+    let mut summary = match (period_ms, remaining_ms.div_ceil(1000)) {
         (None, _) => "the station keeps all messages".to_owned(),
         (_, 0) => format!("the station erases messages after {period}"),
         (_, seconds) => {
             format!("the station erases messages after {period}, and none in the next {seconds} s")
         }
     };
+    let delay_seconds = record.decision.compute_delay_ms(node.clock.get_time_ms()) / 1000;
+    if delay_seconds > 0 {
+        summary += &format!("; downtimes or steps of the clocks add {delay_seconds} s");
+    }
     let mut findings = vec![Finding::new("retention", Severity::Ok, summary)];
     let has_only_defaults = record.proposals.values().all(|it| matches!(it, Proposal::Default(_)));
     for (index, proposal) in record.proposals {

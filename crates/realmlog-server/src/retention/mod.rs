@@ -1,5 +1,6 @@
 //! Proposes this node's `message_retention` to its station, and gives the ledgers the station's policy.
 
+mod clock_gaps;
 mod record;
 mod saved_decision;
 
@@ -95,7 +96,7 @@ impl RecordFollower {
                 .last_value
                 .as_ref()
                 .map_or(Ok(RetentionRecord::create_initial()), |it| decode(it))?;
-            let mut saved = self.saved;
+            let mut saved = self.saved.clone();
             if saved.is_none() && record.pending_origin.is_some() {
                 let is_recovered = recovery_epoch != KeyEpoch::default();
                 let origin = if is_recovered { Origin::Copy } else { Origin::EarlierFormat };
@@ -121,6 +122,9 @@ impl RecordFollower {
             let is_expiring = policy.period_ms.is_some() && !policy.is_suspended();
             if !has_barrier && (is_expiring || next != record) {
                 has_barrier = true;
+            } else if next != record && record.pending_origin.is_none() {
+                // Every member has proposed, so none runs release 0.3.0.
+                station.append_without_time(&end, encode(&next)).await?;
             } else if next != record {
                 station.append_to_log(&end, encode(&next)).await?;
             } else {
@@ -144,15 +148,16 @@ impl RecordFollower {
             renewal_time: time,
             min_period_ms,
             revision,
+            ..Decision::default()
         }))
     }
 
     /// After a failure, the next call repeats the write.
     async fn save_decision(&mut self, decision: Decision) {
-        let saved = Some((decision, Origin::Original));
+        let saved = Some((decision.clone(), Origin::Original));
         if self.saved != saved {
             let path = self.node.config.identity().get_retention_path();
-            let write = tokio::task::spawn_blocking(move || write_saved_decision(&path, decision));
+            let write = tokio::task::spawn_blocking(move || write_saved_decision(&path, &decision));
             if let Ok(Ok(())) = write.await {
                 self.saved = saved;
             }

@@ -10,6 +10,9 @@ use realmlog_ledger::RetentionPolicy;
 use realmlog_protocol::{KeyEpoch, Timestamp};
 use realmlog_transport::NodeIndex;
 
+use super::MAX_RECORD_AGE_MS;
+use super::clock_gaps::ClockGaps;
+
 /// Bounds on [`Decision::compute_validity_ms`].
 const MIN_VALIDITY_MS: u64 = 30 * 60_000;
 const MAX_VALIDITY_MS: u64 = 24 * 3_600_000;
@@ -37,7 +40,7 @@ impl Proposal {
 }
 
 /// The station's period and start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Decision {
     /// `None` while retention is off.
     pub period_ms: Option<u64>,
@@ -48,6 +51,8 @@ pub(crate) struct Decision {
     pub min_period_ms: Option<u64>,
     /// Orders the decisions of all histories. It is 0 before the first one.
     pub revision: Timestamp,
+    /// The intervals between two renewals that exceeded the validity.
+    pub gaps: ClockGaps,
 }
 
 impl Decision {
@@ -55,6 +60,11 @@ impl Decision {
     /// told from clocks that are ahead.
     fn compute_validity_ms(&self) -> u64 {
         (self.period_ms.unwrap_or(0) / 2).clamp(MIN_VALIDITY_MS, MAX_VALIDITY_MS)
+    }
+
+    /// Returns by how much the gaps postpone the messages that expire at `time`.
+    pub fn compute_delay_ms(&self, time: Timestamp) -> u64 {
+        self.period_ms.map_or(0, |period_ms| self.gaps.compute_delay_ms(time, period_ms))
     }
 
     fn add_min_period(&mut self, period_ms: Option<u64>) {
@@ -118,7 +128,8 @@ impl RetentionRecord {
             next.proposals.clear();
             (next.pending_origin, next.recovery_epoch) = (Some(Origin::Copy), node.recovery_epoch);
         }
-        if let Some((saved, origin)) = node.saved.filter(|_| next.pending_origin.is_some()) {
+        if let Some((saved, origin)) = node.saved.clone().filter(|_| next.pending_origin.is_some())
+        {
             next.adopt_saved_decision(saved, origin);
         }
         next.proposals.retain(|index, _| node.members.contains(index));
@@ -141,15 +152,21 @@ impl RetentionRecord {
     }
 
     fn decide(&mut self, node: &NodeInput, is_proposal_new: bool) {
-        let (previous, origin) = (self.decision, self.pending_origin.take());
+        let (previous, origin) = (self.decision.clone(), self.pending_origin.take());
         let period_ms = self.select_period_ms(match origin {
             Some(Origin::Empty) => Some(0),
             Some(Origin::Copy) => None,
             _ => previous.period_ms,
         });
         let age_ms = node.min_time.saturating_sub(previous.renewal_time);
+        let validity_ms = previous.compute_validity_ms();
+        let has_gap = age_ms > validity_ms;
+        // A smaller step back is ignored, because no gap would record its reversal.
+        let is_clock_set_back =
+            previous.start_time.max(previous.renewal_time) > node.max_time + validity_ms;
+        // Only a restored record can have missed a change during a gap.
         let is_start_known = previous.period_ms.is_some()
-            && age_ms <= previous.compute_validity_ms()
+            && (origin.is_none() || !(has_gap || is_clock_set_back))
             && match origin {
                 Some(Origin::Empty | Origin::Copy) => false,
                 Some(Origin::EarlierFormat) => !self.has_proposal(Proposal::Follow),
@@ -161,16 +178,27 @@ impl RetentionRecord {
                             && period_ms.map(Proposal::Period) == Some(node.proposal))
                 }
             };
-        let is_renewal_due = period_ms.is_some() && age_ms > previous.compute_validity_ms() / 2;
-        if origin.is_some() || period_ms != previous.period_ms || is_renewal_due {
-            self.decision = Decision {
-                period_ms,
-                start_time: if is_start_known { previous.start_time } else { node.max_time },
-                renewal_time: node.min_time,
-                revision: node.min_time.max(previous.revision + 1),
-                ..previous
-            };
+        let is_renewal_due = period_ms.is_some() && (age_ms > validity_ms / 2 || is_clock_set_back);
+        if origin.is_none() && period_ms == previous.period_ms && !is_renewal_due {
+            return;
         }
+        let decision = &mut self.decision;
+        (decision.period_ms, decision.renewal_time) = (period_ms, node.min_time);
+        decision.revision = node.min_time.max(previous.revision + 1);
+        let Some(period_ms) = period_ms.filter(|_| is_start_known) else {
+            (decision.start_time, decision.gaps) = (node.max_time, ClockGaps::default());
+            return;
+        };
+        if is_clock_set_back {
+            decision.start_time = previous.start_time.min(node.max_time);
+            decision.gaps.truncate_gaps(node.max_time);
+        }
+        if has_gap {
+            // A node computes the delay for a time that is up to `MAX_RECORD_AGE_MS` ahead.
+            let gap = previous.renewal_time..node.min_time + MAX_RECORD_AGE_MS;
+            decision.gaps.add_gap(gap, validity_ms);
+        }
+        decision.gaps.remove_expired_gaps(node.min_time, period_ms);
     }
 
     /// Defaults are copies that no operator may have seen, so they only lengthen `previous_period_ms`.
@@ -199,6 +227,7 @@ impl RetentionRecord {
     pub fn build_policy(&self, max_time: Timestamp) -> RetentionPolicy {
         let Decision { period_ms, start_time, renewal_time, min_period_ms, .. } = self.decision;
         let max_time = max_time.min(renewal_time + self.decision.compute_validity_ms());
+        let max_time = max_time.saturating_sub(self.decision.compute_delay_ms(max_time));
         let policy = RetentionPolicy { period_ms, start_time, min_period_ms, max_time };
         if self.pending_origin.is_some() { policy.suspend() } else { policy }
     }
@@ -242,7 +271,8 @@ mod tests {
 
         fn propose(&mut self, index: NodeIndex, proposal: Proposal) -> Option<(u64, Timestamp)> {
             self.time += 100;
-            let Self { recovery_epoch, saved, time, ref members, .. } = *self;
+            let Self { recovery_epoch, time, ref members, .. } = *self;
+            let saved = self.saved.clone();
             let (min_time, max_time) = (time, time);
             let input =
                 NodeInput { index, proposal, saved, members, recovery_epoch, min_time, max_time };
@@ -253,6 +283,15 @@ mod tests {
                 "a repetition changes nothing"
             );
             self.get_period_and_start()
+        }
+
+        /// Advances the clock by `step_ms` `step_count` times, and returns the last cutoff.
+        fn advance_clock(&mut self, step_count: u64, step_ms: u64) -> Timestamp {
+            for _ in 0..step_count {
+                self.time += step_ms - 100;
+                self.propose(0, self.record.proposals[&0]);
+            }
+            self.record.build_policy(self.time + MAX_RECORD_AGE_MS).compute_cutoff(self.time)
         }
 
         fn get_period_and_start(&self) -> Option<(u64, Timestamp)> {
@@ -307,18 +346,19 @@ mod tests {
     #[test]
     fn recovery_keeps_the_start_only_with_an_original_identity_directory() {
         let backup = Station::start(&[Period(30), Default(30)]).record;
-        let later = Decision { start_time: 900, revision: 900, ..backup.decision };
-        let earlier = Decision { revision: 1, ..backup.decision };
+        let later = Decision { start_time: 900, revision: 900, ..backup.decision.clone() };
+        let earlier = Decision { revision: 1, ..backup.decision.clone() };
         for (saved, expected_start) in [
             (None, 1200),
-            (Some((backup.decision, Origin::Copy)), 1200),
-            (Some((later, Origin::Copy)), 1200),
+            (Some((backup.decision.clone(), Origin::Copy)), 1200),
+            (Some((later.clone(), Origin::Copy)), 1200),
             (Some((earlier, Origin::Original)), 1200),
-            (Some((backup.decision, Origin::Original)), 200),
+            (Some((backup.decision.clone(), Origin::Original)), 200),
             (Some((later, Origin::Original)), 900),
         ] {
             let mut station = Station::start(&[Period(30), Default(30)]);
-            (station.recovery_epoch.counter, station.time, station.saved) = (2, 1000, saved);
+            (station.recovery_epoch.counter, station.time, station.saved) =
+                (2, 1000, saved.clone());
             assert_eq!(station.propose(1, Default(30)), None, "node 0 has not proposed");
             station.saved = None;
             assert_eq!(station.propose(0, Period(90)), Some((90, expected_start)), "{saved:?}");
@@ -341,13 +381,14 @@ mod tests {
             revision: 7,
             ..Decision::default()
         });
-        let upgrade = |proposals| Station::upgrade(earlier, proposals).get_period_and_start();
+        let upgrade =
+            |proposals| Station::upgrade(earlier.clone(), proposals).get_period_and_start();
         assert_eq!(upgrade(&[Period(30), Default(30)]), Some((30, 7)));
         assert_eq!(upgrade(&[Period(30), Follow]), Some((30, 200)));
     }
 
     #[test]
-    fn time_beyond_the_validity_expires_nothing_and_moves_the_start() {
+    fn time_beyond_the_validity_expires_nothing() {
         let period = Period(90 * DAY_MS);
         let mut station = Station::start(&[period]);
         for _ in 0..200 {
@@ -356,7 +397,53 @@ mod tests {
         }
         let policy = station.record.build_policy(u64::MAX);
         assert_eq!(policy.compute_cutoff(u64::MAX), policy.compute_cutoff(station.time + DAY_MS));
-        station.time += DAY_MS;
-        assert_eq!(station.propose(0, period), Some((90 * DAY_MS, station.time)));
+        let cutoff = station.advance_clock(0, 0);
+        assert_eq!(station.advance_clock(1, DAY_MS + 1), cutoff);
+        assert_eq!(station.advance_clock(89, DAY_MS), cutoff + 89 * DAY_MS);
+        assert_eq!(station.advance_clock(2, DAY_MS), station.time + 1 - 90 * DAY_MS);
+        assert_eq!(station.record.decision.gaps, ClockGaps::default());
+    }
+
+    #[test]
+    fn recurring_downtime_postpones_expiry_by_at_most_its_length() {
+        let mut station = Station::start(&[Period(90 * DAY_MS)]);
+        for _ in 0..100 {
+            let cutoff = station.advance_clock(4, DAY_MS);
+            assert!(
+                (90 * DAY_MS..160 * DAY_MS).contains(&(station.time + 1 - cutoff)) || cutoff == 0
+            );
+            station.advance_clock(1, 3 * DAY_MS);
+        }
+        assert!(station.advance_clock(0, 0) > 540 * DAY_MS);
+    }
+
+    #[test]
+    fn corrected_clock_neither_stops_nor_advances_expiry() {
+        for wrong_time in [DAY_MS, 900 * DAY_MS] {
+            let mut station = Station::start(&[Period(90 * DAY_MS)]);
+            let (cutoff, time) = (station.advance_clock(200, DAY_MS), station.time);
+            for time in [wrong_time, time] {
+                station.time = time;
+                assert!(station.advance_clock(1, 100) <= cutoff + 200, "{wrong_time}");
+            }
+            assert_eq!(station.advance_clock(91, DAY_MS), station.time + 1 - 90 * DAY_MS);
+        }
+    }
+
+    #[test]
+    fn start_of_a_wrong_clock_moves_back_to_the_present() {
+        let mut station = Station::start(&[Unlimited]);
+        station.time = 365 * DAY_MS;
+        station.propose(0, Period(5));
+        station.time = 1000;
+        assert_eq!(station.propose(0, Period(5)), Some((5, 1100)));
+    }
+
+    #[test]
+    fn recovery_beyond_the_validity_moves_the_start() {
+        let mut station = Station::start(&[Period(30)]);
+        station.saved = Some((station.record.decision.clone(), Origin::Original));
+        (station.recovery_epoch.counter, station.time) = (2, DAY_MS);
+        assert_eq!(station.propose(0, Period(30)), Some((30, station.time)));
     }
 }

@@ -30,8 +30,8 @@ pub(super) fn read_saved_decision(path: &Path) -> Option<(Decision, Origin)> {
 }
 
 /// After a crash before the file's id is appended, the file counts as a copy.
-pub(super) fn write_saved_decision(path: &Path, decision: Decision) -> anyhow::Result<()> {
-    write_private_file(path, &encode(&(decision, Domain::StateKey.hash(&decision))))?;
+pub(super) fn write_saved_decision(path: &Path, decision: &Decision) -> anyhow::Result<()> {
+    write_private_file(path, &encode(&(decision, Domain::StateKey.hash(decision))))?;
     let mut file = OpenOptions::new().append(true).open(path)?;
     file.write_all(&encode_file_id(&file)?)?;
     Ok(file.sync_data()?)
@@ -47,8 +47,8 @@ mod tests {
         let (path, copy_path) = (directory.path().join("original"), directory.path().join("copy"));
         let decision = Decision { period_ms: Some(5), revision: 9, ..Decision::default() };
         assert_eq!(read_saved_decision(&path), None);
-        write_saved_decision(&path, decision).unwrap();
-        assert_eq!(read_saved_decision(&path), Some((decision, Origin::Original)));
+        write_saved_decision(&path, &decision).unwrap();
+        assert_eq!(read_saved_decision(&path), Some((decision.clone(), Origin::Original)));
 
         std::fs::copy(&path, &copy_path).unwrap();
         std::fs::rename(&copy_path, &path).unwrap();

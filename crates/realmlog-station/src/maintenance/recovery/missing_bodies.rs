@@ -19,6 +19,7 @@ impl Station {
         is_recovering
             && governed.is_governed_by(&realm, &node.organization)
             && node.list_unreported_organizations().unwrap_or_default().iter().any(is_awaited)
+            && !governed.is_body_erased(&realm, position).unwrap_or(false)
             && node.select_unexpired_bodies(realm, vec![(position, ())]) != Ok(Vec::new())
     }
 

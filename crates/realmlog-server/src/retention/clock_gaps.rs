@@ -1,0 +1,43 @@
+//! The intervals that the station has not observed, which do not count toward a message's age.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_protocol::Timestamp;
+
+/// Each gap is a downtime or a forward step of the clocks. They are in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ClockGaps(Vec<Range<Timestamp>>);
+
+impl ClockGaps {
+    /// Appends `gap`. No correction has followed its predecessor, whose first `validity_ms` now count,
+    /// as a shorter downtime would. A station with short uptimes would otherwise expire nothing.
+    pub fn add_gap(&mut self, gap: Range<Timestamp>, validity_ms: u64) {
+        if let Some(previous) = self.0.last_mut() {
+            previous.start = previous.end.min(previous.start + validity_ms);
+        }
+        self.0.push(gap);
+    }
+
+    /// Removes what is after `time`, to which the clocks have been set back.
+    pub fn truncate_gaps(&mut self, time: Timestamp) {
+        self.0.retain(|gap| gap.start < time);
+        self.0.iter_mut().for_each(|gap| gap.end = gap.end.min(time));
+    }
+
+    /// Removes the gaps before which every message has expired at `time`.
+    pub fn remove_expired_gaps(&mut self, time: Timestamp, period_ms: u64) {
+        let cutoff =
+            time.saturating_sub(self.compute_delay_ms(time, period_ms)).saturating_sub(period_ms);
+        self.0.retain(|gap| gap.end > cutoff);
+    }
+
+    /// Returns the total length of the gaps within the last `period_ms` that count before `time`.
+    pub fn compute_delay_ms(&self, time: Timestamp, period_ms: u64) -> u64 {
+        let cutoff = time.saturating_sub(period_ms);
+        self.0.iter().rev().fold(0, |delay_ms, gap| {
+            let is_crossed = cutoff.saturating_sub(delay_ms) < gap.end;
+            delay_ms + if is_crossed { gap.end - gap.start } else { 0 }
+        })
+    }
+}
