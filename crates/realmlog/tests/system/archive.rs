@@ -230,6 +230,8 @@ async fn check_archived_history(settings: &str, store_directory: &Path) {
     // rewritten only if that frees an eighth of it.
     post_text(owner, realm, &"after the restore ".repeat(4_000)).await;
     wait_for_release(station.nodes(), "after the restore").await;
+    post_text(owner, realm, "after the recovery has settled").await;
+    wait_for_release(station.nodes(), "after the recovery has settled").await;
     let report = cli.run_json(&format_verification(station.node(0), "--remove-unlisted")).await;
     assert_eq!(report["preserved_object_count"], 0, "{report}");
     assert_eq!(find_files_with_text(store_directory, "after the backup").len(), 1);
