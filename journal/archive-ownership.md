@@ -23,3 +23,7 @@ The lease keeps its size and its first field, so a trial on 0.3.0 still yields t
 **Cost.** A recovery on new machines needs one more command, and archives nothing until then. After a reboot of all nodes, the first write waits up to 13 s. A station of several nodes writes about two annotations per reboot of a node. A renewal adds one `GET` and one read barrier.
 
 **What remains.** A clone of whole machines, at the same paths and started without `--restored`, equals the real station after a reboot. Only the real one's lease tells them apart, so the clone gets permission while that station is down, cut off from the store, or on commit e6fd68b1. A command after every reboot would close that, and would stop archiving after each power failure.
+
+## What its tester found
+
+The argument holds for exact clones, but two of its premises are false, and these bugs are open. A disk snapshot of an earlier release has no marker, and marks itself as the owner at any path (`upgrade/snapshot_of_0_3_0_erases_live_archive`). A removed node keeps its permission, so a restore in place there is a trial (`archive/removed_node_trial_erases_live_archive`). Also, only a running node with permission passes it on, so siblings that are upgraded while the first one is down get none (`upgrade/lost_first_upgraded_node_stops_archiving`).

@@ -9,3 +9,5 @@ The stream must deliver the first `member.add`, and any readable event after it,
 | Hold a returning reader's cursor for some seconds | It passes the case, and fails for a person who types the second command later. Every other return is delayed |
 | Replay the circle when it is joined | It breaks the order that webhooks promise, and moves the cursors of released clients backwards. A program that follows the documents and lists the circle gets each event twice |
 | A second position for each joined circle, which clients ask for | It is complete, and needs a new message, request field and cursor file in every client. It is the fix to build |
+
+An independent reader found this argument incomplete: the third option is a full fix, so this is an open bug and no limit.

@@ -44,7 +44,7 @@ The counters [missed a rollback](bugs/running-voter-misses-rollback.md) although
 | Have the leader relay counters to C | C can lag or lose power too |
 | **After a start, vote only for a log as long as every voter's** | Chosen. It costs nothing while all voters run, and nothing in an ordinary failover |
 
-Claim: no commit is lost if only B is rolled back, and a holder of each commit reports to B before B's timeouts end.
+Claim: no commit is lost if only B is rolled back, and a holder of each commit reports to B, and a leader with those commits is elected, before the timeouts of B end.
 
 1. Let E be an entry that B acknowledged and lost, and that is committed. Another voter A of that majority has E, so A's log ends at or after E.
 2. An election quorum shares a voter with that majority. If that is an intact one, Raft's argument applies. If it is B, B has granted only a log that ends at or after A's.

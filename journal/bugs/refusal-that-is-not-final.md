@@ -9,7 +9,7 @@
 | The repetition after `unknown_outcome` got `record_held`, and the first call then committed | The repetition is another event, and a refusal leaves the key free | A client keeps its unknown keyed transactions. A repetition that commits nothing submits them again, and stays unknown unless each is expired or permanently refused |
 | A repetition after a read got `invalid_request` | The default version was chosen before the key was looked up | The key is looked up after that error too |
 | A label, display name or acceptance took effect after `unreachable` | They used the retry loop of reads | `unknown_outcome` once a request may have been processed |
-| A `refused` redaction erased a body in a closed realm | The outcome described only the commit | It is `unknown` with `realm_closed` |
+| A `refused` redaction erased a body in a closed realm | The outcome described only the commit | Open. With `unknown` instead, the released `record erase` repeated its first request and left the other values readable (`upgrade/released_erasure_leaves_values`), so that fix was undone |
 
 `ErrorCode::get_permanence` is the one table, and `vectors/refusals.json` holds the other SDKs to it.
 
@@ -24,7 +24,6 @@ unknown outcome. Status `unknown` was rejected, since a program that follows api
 `records/repeated_batch_reports_lost_claim`, `upgrade/released_node_refuses_committed_post`, `clients/name_change_hides_unknown_outcome`
 and `deletion/refused_http_redaction_takes_effect`; `outcomes.toml` and `transactions.toml` in `sdk/behaviour`.
 
-**Cost:** one more pass over a response's outcomes. A client keeps up to 64 MiB of unknown transactions. A released client repeats a
-redaction in a closed realm until its retry timeout, and then confirms it as before.
+**Cost:** one more pass over a response's outcomes. A client keeps up to 64 MiB of unknown transactions.
 
 **Not covered:** a repetition by another SDK process or another remote MCP instance, a copy that a proxy makes without the client's knowledge, and `idempotency_conflict` in the last minutes of a key's 24 hours.

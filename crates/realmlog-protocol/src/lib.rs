@@ -61,7 +61,7 @@ pub use policy::{PolicyWriter, StoredPolicy, WritePolicy};
 pub use read_token::ReadToken;
 pub use realmlog_crypto::{Hash, PublicKey, Signature, SigningKey, VerifyingKey};
 pub use receipt::{Outcome, Receipt, ReceiptBuilder};
-pub use refusals::{CLOSED_REDACTION_SUFFIX, OVERTAKEN_MESSAGE, Permanence};
+pub use refusals::{OVERTAKEN_MESSAGE, Permanence};
 pub use scope::{CircleScope, Permission, Scope, Selection};
 pub use signature::{BatchSignature, Signable, Signed, StationSignature};
 pub use state::{

@@ -8,9 +8,6 @@ use crate::{Action, ErrorCode, Outcome, Rejection};
 pub const OVERTAKEN_MESSAGE: &str =
     "an earlier attempt committed a later event of this request, and did not commit this one";
 
-/// Ends the message of a `realm_closed` whose redaction the station has stored.
-pub const CLOSED_REDACTION_SUFFIX: &str = ", so the redaction takes effect without a commit";
-
 /// Whether the refusal of one copy of an event holds for the copies that reach the station later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -57,10 +54,6 @@ impl Outcome {
         match reason.code {
             ErrorCode::VersionConflict if reason.message == OVERTAKEN_MESSAGE => {
                 Some(Self::Refused(Rejection::new(ErrorCode::Overtaken, OVERTAKEN_MESSAGE)))
-            }
-            // A refused event has no effect.
-            ErrorCode::RealmClosed if reason.message.ends_with(CLOSED_REDACTION_SUFFIX) => {
-                Some(Self::Unknown(reason.clone()))
             }
             _ => None,
         }

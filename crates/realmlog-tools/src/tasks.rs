@@ -75,7 +75,11 @@ impl RecordAccess<'_> {
         };
         let version =
             version.ok_or_else(|| reject!(VersionConflict, "task {key:?} is not dead"))?;
-        self.observe_task_retry(key, &record, version);
+        // The caller has not seen the value that was queued again, unless it has read that version.
+        let seen_version = self.resolve_expected_version(key).await.ok();
+        if seen_version == Some(realmlog_protocol::ExpectedVersion::Exact(record.version)) {
+            self.observe_task_retry(key, &record, version);
+        }
         Ok(())
     }
 }

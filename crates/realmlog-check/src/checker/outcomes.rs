@@ -98,11 +98,11 @@ fn check_refusal(
         // Without the bundle, another organization cannot tell where to forward the event.
         UnknownEvidence if is_foreign_node => return,
         Overloaded | AuthorityUnavailable | StationUnavailable | StorageUnavailable
-        | ReplicaBehind | Timeout | Overtaken => return,
+        | ReplicaBehind | Timeout => return,
         // These depend on the position at which the station judged the event, which is not reported.
         NotRealmMember | NotCircleMember | InsufficientRole | RoleNewerThanBasis | OutOfScope
         | AlreadyMember | UnknownMember | NotParentMember | VersionConflict | InvalidTransfer
-        | UnknownRealm | RecordHeld | UnknownRecord => true,
+        | UnknownRealm | RecordHeld | UnknownRecord | Overtaken => true,
         NotAuthor => match event.action {
             Action::MessageEdit(message) => message.author != history.grants[&event.grant].person,
             Action::RecordProtect { .. } => true,

@@ -23,6 +23,25 @@ impl Client {
         result.inspect(|head| _ = self.observe_head(realm, head))
     }
 
+    /// Like [`Self::get_station_head`], but returns `None` if the station is unreachable after 5 s.
+    pub async fn find_station_head(&self, realm: RealmId) -> Result<Option<Head>> {
+        const STATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+        if let Ok(result) =
+            tokio::time::timeout(STATION_TIMEOUT, self.get_station_head(realm)).await
+        {
+            return result.map(Some);
+        }
+        let path = format!("/v1/realms/{realm}/station-head");
+        let mut request = crate::transport::Request::get(&path, &())?;
+        request.authorization = Some(self.get_authorization());
+        match self.connection.transport().send_once(&request).await {
+            Err(error) if error.code() == realmlog_protocol::ErrorCode::StationUnavailable => {
+                Ok(None)
+            }
+            _ => self.get_station_head(realm).await.map(Some),
+        }
+    }
+
     /// Returns the realms of this client's person that its scope includes. Fails with
     /// `replica_behind` if no node can list all of them.
     pub async fn list_realms(&self) -> Result<Vec<RealmView>> {

@@ -36,8 +36,13 @@ pub(super) fn start_cpu_load(millicores: u32, duration: Duration) {
     let meter = CpuMeter::start();
     for _ in 0..core_count.min(millicores.div_ceil(1000) as usize) {
         tokio::task::spawn_blocking(move || {
-            while meter.started_at.elapsed() < duration {
-                if meter.compute_millicores() >= millicores {
+            let mut previous = Duration::ZERO;
+            while let elapsed = meter.started_at.elapsed()
+                && elapsed < duration
+            {
+                // A simulated clock advances only while every thread waits.
+                let has_stopped_clock = std::mem::replace(&mut previous, elapsed) == elapsed;
+                if has_stopped_clock || meter.compute_millicores() >= millicores {
                     std::thread::sleep(POLL_INTERVAL);
                 }
             }

@@ -1,7 +1,7 @@
 //! Turns the entries of one proposal into one commit per realm, or more after a final action.
 
 use realmlog_ledger::{AppliedCommit, LedgerBatch};
-use realmlog_protocol::{CLOSED_REDACTION_SUFFIX, Entry, ErrorCode, Rejection};
+use realmlog_protocol::{Entry, ErrorCode, Rejection};
 
 use super::{Applied, EntryPosition, Failure, GroupedEntries, Machine, StationState};
 
@@ -74,7 +74,7 @@ impl Machine {
             .has_machine_version(&self.ledger, StationState::GENERATION_VERSION)?
         {
             batch.store_closed_redaction(entry)?;
-            rejection.message += CLOSED_REDACTION_SUFFIX;
+            rejection.message += ", so the redaction takes effect without a commit";
         }
         Ok(())
     }

@@ -422,7 +422,7 @@ impl AgentTools {
     /// Another server of this agent may have written or read a commit that this one's node lacks.
     async fn wait_for_own_writes(&self, realm: RealmId) -> Result<()> {
         if !self.seen_versions.has_files() {
-            self.client.get_station_head(realm).await?;
+            self.client.find_station_head(realm).await?;
         }
         Ok(())
     }

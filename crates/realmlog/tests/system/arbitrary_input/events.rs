@@ -107,11 +107,7 @@ impl EventGenerator {
         let outcomes = client.connection().submit(&submissions).await;
         for (submission, outcome) in submissions.iter().zip(outcomes) {
             let event = &submission.event;
-            if let Outcome::Unknown(reason) = &outcome {
-                let is_closed_redaction = matches!(event.action, Action::MessageRedact(_))
-                    && reason.code == realmlog_protocol::ErrorCode::RealmClosed;
-                assert!(is_closed_redaction, "{event:?} has {outcome:?}");
-            }
+            assert!(!matches!(outcome, Outcome::Unknown(_)), "{event:?} has {outcome:?}");
             if let Outcome::Committed(_) = outcome {
                 self.committed_actions.insert(event.action.get_name());
                 let message =
