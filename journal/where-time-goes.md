@@ -92,3 +92,8 @@ Two runs were wasted. One of `outage.toml` was stopped during its final check by
 - **Commit p99 is 119 ms on one machine, so hosts may add 31 ms.** A commit crosses between hosts four times in series, and one such round trip had a p99 of 36 ms or more in every run.
   A pass needs hosts without steal time, or shorter ticks, which cost CPU time. One station had 24 to 53% of the late events; it is probably a distant one, with less to spare.
 - **After a partition the largest station has too little CPU time** for its backlog and live events together: see [backlog.md](backlog.md).
+
+## What the bug fixes cost
+
+`bench run workloads/sparse.toml --size small` on an idle 32-core machine, alternately, three times each: 4,428 deliveries per CPU-second (4,387 to 4,607) at 6a960ba3, and 4,384 (4,323 to 4,656) at 39d16080. Commit p99 was 120 to 121 against 123 to 124 ms.
+The three runs of 39d16080 failed `min_valid_commit_fraction`, because that build refused the generator's redactions ([the cause](bugs/body-of-other-action.md)).

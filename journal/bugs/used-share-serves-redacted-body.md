@@ -11,3 +11,5 @@
 **Test.** `deletion/used_share_serves_redacted_body`.
 
 **Cost.** That realm is unreadable there until the pause ends. The text stays in the files meanwhile, as under `max_bytes_per_station` (`deletion/paused_realm_serves_redacted_body`, open).
+
+**Open.** The refusal also covers the head and the lookups that a client needs to sign, so its clients cannot redact in that realm or leave it (`deletion/used_share_blocks_redaction`). The fix stays, because that fails visibly and the leak did not.

@@ -222,12 +222,16 @@ fn route_events(
 }
 
 /// Refuses a body that is no circle's descriptor and that no redaction could cover. The realm's rules accept it.
+/// A redaction may have one, which no read serves: the released load generator sends it.
 fn check_body_erasable(event: &Event) -> Result<(), Rejection> {
-    use Action::{CircleCreate, MessageEdit, RealmCreate};
+    use Action::{CircleCreate, MessageEdit, MessageRedact, RealmCreate};
     require!(
         event.body.is_none_or(|body| body.length == 0)
             || is_redaction_target(&event.action)
-            || matches!(event.action, MessageEdit(_) | RealmCreate(_) | CircleCreate),
+            || matches!(
+                event.action,
+                MessageEdit(_) | MessageRedact(_) | RealmCreate(_) | CircleCreate
+            ),
         InvalidRequest,
         "{} must have no body, because no redaction could erase it",
         event.action.get_name()

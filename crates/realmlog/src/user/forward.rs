@@ -22,8 +22,6 @@ use super::webhook_receiver::{MIN_RETRY_DELAY, WebhookReceiver};
 const MAX_BATCH_BYTES: usize = 512 << 10;
 /// How long a batch waits for more events after its first.
 const BATCH_DELAY: Duration = Duration::from_millis(20);
-/// After a slower delivery, the events that the stream has buffered are read again.
-const MAX_BUFFER_AGE: Duration = Duration::from_secs(1);
 /// Of the base64 of 24 bytes, the least that Standard Webhooks allows.
 const MIN_SECRET_LENGTH: usize = 32;
 
@@ -96,12 +94,11 @@ pub async fn forward_events(arguments: Arguments, session: &Session) -> Result<(
             }
             result => result?,
         };
-        let start_time = Instant::now();
         let has_failed = receiver.deliver_events(events, &client, session).await?;
         if subscription.get_cursors() != cursor_file.get_cursors() {
             cursor_file.save_subscription(&subscription)?;
         }
-        if has_failed || start_time.elapsed() >= MAX_BUFFER_AGE {
+        if has_failed {
             // The stream's buffers may hold bodies that have been redacted meanwhile.
             subscription = client.subscribe_to_all_realms(cursor_file.get_cursors());
         }

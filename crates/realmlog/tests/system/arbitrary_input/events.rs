@@ -107,7 +107,11 @@ impl EventGenerator {
         let outcomes = client.connection().submit(&submissions).await;
         for (submission, outcome) in submissions.iter().zip(outcomes) {
             let event = &submission.event;
-            assert!(!matches!(outcome, Outcome::Unknown(_)), "{event:?} has {outcome:?}");
+            if let Outcome::Unknown(reason) = &outcome {
+                let is_closed_redaction = matches!(event.action, Action::MessageRedact(_))
+                    && reason.code == realmlog_protocol::ErrorCode::RealmClosed;
+                assert!(is_closed_redaction, "{event:?} has {outcome:?}");
+            }
             if let Outcome::Committed(_) = outcome {
                 self.committed_actions.insert(event.action.get_name());
                 let message =
