@@ -66,15 +66,22 @@ impl Generator {
         self.run_shares(fault, &organizations, add_signers).await
     }
 
-    /// `mass_key_rotation`: revokes and replaces `count` active agent keys.
+    /// `mass_key_rotation`: revokes and replaces `count` active agent keys, evenly over the fault's duration.
     pub async fn rotate_keys(&self, fault: &ScheduledFault) -> Result<()> {
+        let (start_time, duration) = (get_time(), fault.interval.end - fault.interval.start);
+        let organization_count = self.driver.model.topology.organizations.len();
         let rotate_keys = |worker: Arc<Worker>, mut draw: Draw, count: usize| async move {
             let agents = worker.select_active_agents(count, &mut draw);
+            // Most organizations have one batch, so each has its own phase.
+            let phase = draw.organization as f64 / organization_count as f64;
+            let spacing = duration as f64 / agents.len().div_ceil(KEY_BATCH_SIZE) as f64;
             let batches: Vec<_> = agents
                 .chunks(KEY_BATCH_SIZE)
-                .map(|agents| {
+                .enumerate()
+                .map(|(index, agents)| {
                     worker.replace_agents(
                         agents,
+                        start_time + ((index as f64 + phase) * spacing) as Micros,
                         Draw::new(draw.realm, draw.organization, &mut draw.rng),
                     )
                 })
@@ -261,9 +268,18 @@ impl Worker {
         candidates.filter(is_eligible).take(count).cloned().collect()
     }
 
-    /// Revokes `agents` and grants each one's person a new agent. Returns how many were replaced.
-    async fn replace_agents(&self, agents: &[Arc<Signer>], mut draw: Draw) -> Result<usize> {
-        self.revoke_grants(agents).await?;
+    /// At `time`, revokes those of `agents` that are still live, and grants each one's person a new
+    /// agent. Returns how many were replaced.
+    async fn replace_agents(
+        &self,
+        agents: &[Arc<Signer>],
+        time: Micros,
+        mut draw: Draw,
+    ) -> Result<usize> {
+        sleep_until(time).await;
+        let is_live = |agent: &&Arc<Signer>| agent.get_revocation_submit_time().is_none();
+        let agents = Vec::from_iter(agents.iter().filter(is_live).cloned());
+        self.revoke_grants(&agents).await?;
         let owners: Vec<_> = {
             let population = self.driver.lock_population(draw.organization);
             let owners = agents

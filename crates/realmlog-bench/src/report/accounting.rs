@@ -228,19 +228,31 @@ impl Accounting<'_> {
     }
 
     /// Catch-up lasts until every event that was scheduled before a fault ended has been delivered on
-    /// the paths through it. If several faults delayed a delivery, the last one to end counts.
+    /// the paths through it. If several faults delayed a delivery, the time runs from the first end,
+    /// and pauses while another one impairs a whole organization of the path.
     fn add_catch_up(&mut self, path: &[usize], scheduled_time: Micros, apply_time: Micros) {
+        let is_on_path = |fault: &ScheduledFault| {
+            fault.is_outage() && path.iter().any(|index| fault.organizations.contains(index))
+        };
         let has_delayed = |fault: &&ScheduledFault| {
             fault.interval.start < apply_time
                 && scheduled_time < fault.interval.end
-                && fault.is_outage()
-                && path.iter().any(|organization| fault.organizations.contains(organization))
+                && is_on_path(fault)
         };
-        if let Some(end) =
-            self.schedule.faults.iter().filter(has_delayed).map(|fault| fault.interval.end).max()
-        {
-            self.result.record_catch_up(path, apply_time.saturating_sub(end));
+        let faults = self.schedule.faults.iter().filter(has_delayed);
+        let Some(first_end) = faults.map(|fault| fault.interval.end).min() else { return };
+        let pauses = self.schedule.faults.iter().filter(|fault| {
+            is_on_path(fault) && !fault.kind.is_leader_fault() && fault.kind != FaultKind::NodeLoss
+        });
+        let (mut time, mut duration) = (first_end, 0);
+        while time < apply_time {
+            let later_pauses = pauses.clone().filter(|fault| time < fault.interval.end);
+            let next_pause = later_pauses.map(|fault| &fault.interval).min_by_key(|it| it.start);
+            let pause = next_pause.cloned().unwrap_or(apply_time..apply_time);
+            duration += pause.start.min(apply_time).saturating_sub(time);
+            time = pause.end;
         }
+        self.result.record_catch_up(path, duration);
     }
 
     /// Times the failovers of `station`, and checks that it committed nothing while it had no majority.
@@ -461,6 +473,26 @@ mod tests {
         assert_eq!(result.commit_latencies.get_count(), 0);
         assert_eq!(result.first_events_after_crash["0.0"], (15_000_000, 16_200_000));
         assert_eq!((result.catch_up_duration, result.catch_up_path), (2_000_000, vec![1, 0, 2]));
+    }
+
+    #[test]
+    fn overlapping_fault_does_not_restart_a_catch_up() {
+        let measure_catch_up = |second_kind, second_interval| {
+            let mut model = create_test_model(|_| ());
+            let crash = model.schedule.faults[0].clone();
+            model.schedule.faults = vec![
+                ScheduledFault { kind: second_kind, interval: second_interval, ..crash.clone() },
+                ScheduledFault { kind: FaultKind::Partition, interval: 2..10, ..crash },
+            ];
+            let mut accounting = create_accounting(&model);
+            accounting.add_catch_up(&[1, 0], 5, 26);
+            accounting.result.catch_up_duration
+        };
+        assert_eq!(measure_catch_up(FaultKind::SlowLeaderLinks, 14..18), 16);
+        assert_eq!(measure_catch_up(FaultKind::PowerLoss, 14..18), 12);
+        assert_eq!(measure_catch_up(FaultKind::PowerLoss, 8..18), 8);
+        assert_eq!(measure_catch_up(FaultKind::PowerLoss, 20..40), 10);
+        assert_eq!(measure_catch_up(FaultKind::PowerLoss, 30..40), 16);
     }
 
     #[test]
