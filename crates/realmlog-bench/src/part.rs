@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::Result;
+use realmlog_server::process::MachineCpuTime;
 use realmlog_testkit::ResourceUsage;
 
 use crate::clock::{get_time, sleep_until};
-use crate::deployment::cpu_time::read_steal_seconds;
 use crate::deployment::{Deployment, DeploymentOptions, HostRole, NodeSnapshot, place_nodes};
 use crate::driver::TrafficOptions;
 use crate::hosts::{Exchange, LinkProbe, infer_faults};
@@ -167,13 +167,13 @@ async fn measure_window(
 ) -> Result<WindowMeasurement> {
     sleep_until(window.start).await;
     let start_cpu_seconds = ResourceUsage::read(std::process::id())?.cpu_seconds;
-    let start_steal_seconds = read_steal_seconds();
+    let start_steal_seconds = MachineCpuTime::read().steal_seconds;
     let start = deployment.monitor.take_snapshots().await;
     sleep_until(window.end).await;
     let generator_cpu_seconds =
         ResourceUsage::read(std::process::id())?.cpu_seconds - start_cpu_seconds;
     Ok(WindowMeasurement {
-        steal_seconds: read_steal_seconds() - start_steal_seconds,
+        steal_seconds: MachineCpuTime::read().steal_seconds - start_steal_seconds,
         start,
         end: deployment.monitor.take_snapshots().await,
         generator_cpu_seconds,

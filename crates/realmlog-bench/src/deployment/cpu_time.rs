@@ -1,4 +1,4 @@
-//! CPU time of single threads, and the time that the hypervisor withheld from this machine.
+//! CPU time of single threads.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -48,16 +48,6 @@ impl ThreadSnapshot {
     }
 }
 
-/// Returns the steal time of all CPUs since boot, or 0 on a system that does not report it.
-pub fn read_steal_seconds() -> f64 {
-    parse_steal_seconds(&fs::read_to_string("/proc/stat").unwrap_or_default()).unwrap_or(0.0)
-}
-
-fn parse_steal_seconds(stat: &str) -> Option<f64> {
-    let ticks: f64 = stat.strip_prefix("cpu ")?.split_whitespace().nth(7)?.parse().ok()?;
-    Some(ticks / TICKS_PER_SECOND)
-}
-
 /// Returns the thread's id, name, and user plus system time. The name may hold spaces and parentheses.
 fn parse_thread_stat(stat: &str) -> Option<(u32, (String, f64))> {
     let (id, rest) = stat.split_once(" (")?;
@@ -70,12 +60,6 @@ fn parse_thread_stat(stat: &str) -> Option<(u32, (String, f64))> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn steal_time_is_the_eighth_column_of_all_cpus() {
-        let stat = "cpu  1 2 3 4 5 6 7 850 9 10\ncpu0 1 2 3 4 5 6 7 400 9 10\n";
-        assert_eq!(parse_steal_seconds(stat), Some(8.5));
-    }
 
     #[test]
     fn busiest_thread_is_the_one_with_the_largest_increase() {

@@ -27,6 +27,9 @@ pub struct Report {
     pub sibling_round_trips: BTreeMap<NodeIndex, u32>,
     /// To each witness, in the order of the request. `None` if it has not answered.
     pub witness_round_trips: Vec<Option<u32>>,
+    /// The share of the machine's CPU time that its hypervisor withheld. That comes in slices which
+    /// hardly delay a timer, but it slows a busy node, which the other rules then excuse.
+    pub steal_percent: u8,
 }
 
 /// Why the leader should hand over, and to which nodes.
@@ -79,11 +82,14 @@ impl Survey<'_> {
     fn find_impairment(&self, node: NodeIndex, other: NodeIndex) -> Option<Impairment> {
         let (report, other_report) = (&self.reports[&node], &self.reports[&other]);
         let scheduling_limit = 10_000 + 8 * u64::from(other_report.scheduling_delay);
+        let steal_limit = 20 + 2 * u32::from(other_report.steal_percent);
         let quorum_limit = 20_000
             + 4 * self.compute_quorum_round_trip(other)
             + 6 * u64::from(report.runtime_delay);
         let get_log_lag = |node| self.log_lags.get(&node).copied().unwrap_or_default();
-        if u64::from(report.scheduling_delay) >= scheduling_limit {
+        if u64::from(report.scheduling_delay) >= scheduling_limit
+            || u32::from(report.steal_percent) >= steal_limit
+        {
             Some(Impairment::Cpu)
         } else if get_log_lag(node) >= MIN_LOG_LAG.max(4 * get_log_lag(other)) {
             Some(Impairment::Disk)

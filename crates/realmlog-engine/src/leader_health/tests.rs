@@ -9,6 +9,9 @@ const SURVEY_DURATION: Duration = Duration::from_millis(900);
 #[derive(Clone)]
 struct Station {
     scheduling_delays: Vec<u32>,
+    steal_percents: Vec<u8>,
+    /// Replaces a sibling's steal time while it uses the leader's CPU time.
+    loaded_steal_percent: Option<u8>,
     /// The wait for the node's own work.
     work_delays: Vec<u32>,
     /// What each node adds to a round trip between siblings.
@@ -33,6 +36,8 @@ impl Station {
     fn new(node_count: usize, apply_fault: Fault) -> Self {
         let mut station = Self {
             scheduling_delays: vec![0; node_count],
+            steal_percents: vec![0; node_count],
+            loaded_steal_percent: None,
             work_delays: vec![1; node_count],
             link_delays: vec![0; node_count],
             has_hung_disk: vec![false; node_count],
@@ -64,10 +69,13 @@ impl Station {
         let siblings = (0..self.has_report.len()).filter(|other| *other != node);
         let loaded_round_trip = self.loaded_round_trip.filter(|_| node > 0 && plan.load > 0);
         let witnesses = self.witness_round_trips[node].iter().filter(|_| plan.has_witnesses);
-        let loaded_delay = self.loaded_scheduling_delay.filter(|_| node > 0 && plan.has_cpu_load);
+        let has_cpu_load = node > 0 && plan.has_cpu_load;
+        let loaded_delay = self.loaded_scheduling_delay.filter(|_| has_cpu_load);
+        let loaded_steal_percent = self.loaded_steal_percent.filter(|_| has_cpu_load);
         Report {
             is_candidate: self.is_candidate[node],
             scheduling_delay: 1000 * loaded_delay.unwrap_or(self.scheduling_delays[node]),
+            steal_percent: loaded_steal_percent.unwrap_or(self.steal_percents[node]),
             runtime_delay: 1000 * self.get_local_delay(node),
             sibling_round_trips: siblings
                 .map(|other| (other as NodeIndex, 1000 * self.get_round_trip(node, other)))
@@ -186,13 +194,21 @@ fn throttle_leader(station: &mut Station) {
     station.scheduling_delays[0] = 28;
 }
 
+/// Gives a busy leader half of its machine's CPU time.
+fn steal_leader_cpu_time(station: &mut Station) {
+    station.scheduling_delays[0] = 4;
+    station.work_delays[0] = 30;
+    station.steal_percents = vec![50, 6, 20];
+}
+
 #[test]
 fn impaired_leader_hands_over_to_healthy_siblings_within_four_seconds() {
-    let rows: [(&str, usize, Fault, Impairment, &[NodeIndex]); 14] = [
+    let rows: [(&str, usize, Fault, Impairment, &[NodeIndex]); 15] = [
         ("no uplink", 3, cut_uplink, PeerLinks, &[1, 2]),
         ("no uplink, two nodes", 2, cut_uplink, PeerLinks, &[1]),
         ("slow uplink", 3, |it| it.witness_round_trips[0].fill(Some(140)), PeerLinks, &[1, 2]),
         ("CPU quota", 3, throttle_leader, Cpu, &[1, 2]),
+        ("steal time", 3, steal_leader_cpu_time, Cpu, &[1]),
         ("hung disk", 3, |it| it.has_hung_disk[0] = true, Disk, &[1, 2]),
         ("slow sibling links", 3, |it| it.link_delays[0] = 100, SiblingLinks, &[1, 2]),
         (
@@ -294,7 +310,7 @@ fn round_trip_to_a_sibling_does_not_count_as_its_log_lag() {
 
 #[test]
 fn leader_stays_and_surveys_rarely_unless_the_fault_is_its_own() {
-    let rows: [(&str, Fault, u64); 16] = [
+    let rows: [(&str, Fault, u64); 18] = [
         ("healthy", |_| {}, 0),
         (
             "idle and throttled",
@@ -310,6 +326,22 @@ fn leader_stays_and_surveys_rarely_unless_the_fault_is_its_own() {
             |it| {
                 throttle_leader(it);
                 it.loaded_scheduling_delay = Some(28)
+            },
+            36,
+        ),
+        (
+            "all machines have steal time",
+            |it| {
+                steal_leader_cpu_time(it);
+                it.steal_percents = vec![50, 30, 40]
+            },
+            18,
+        ),
+        (
+            "the hypervisor throttles every busy machine",
+            |it| {
+                steal_leader_cpu_time(it);
+                it.loaded_steal_percent = Some(50)
             },
             36,
         ),

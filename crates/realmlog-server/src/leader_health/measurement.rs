@@ -12,6 +12,7 @@ use tokio::time::{sleep_until, timeout_at};
 
 use crate::node::Node;
 use crate::operator::CLOCK_CHANNEL;
+use crate::process::MachineCpuTime;
 
 /// The time for sending probes.
 pub(super) const PROBING_DURATION: Duration = Duration::from_millis(600);
@@ -26,7 +27,10 @@ const MAX_PROBE_BYTES: usize = 4 << 10;
 /// Exchanges `load` bytes per second with `witnesses` meanwhile.
 pub(super) async fn measure_node(node: &Node, witnesses: &[NodeId], load: u64) -> Report {
     let start = Instant::now();
-    let scheduling_delay = tokio::task::spawn_blocking(move || measure_scheduling_delay(start));
+    let cpu_measurement = tokio::task::spawn_blocking(move || {
+        let earlier = MachineCpuTime::read();
+        (measure_scheduling_delay(start), MachineCpuTime::read().compute_steal_percent(&earlier))
+    });
     let siblings =
         node.transport.list_links().into_iter().filter_map(|status| match status.link {
             Link::Sibling(index) => Some(async move {
@@ -43,13 +47,15 @@ pub(super) async fn measure_node(node: &Node, witnesses: &[NodeId], load: u64) -
         join_all(Vec::from_iter(siblings)),
         join_all(Vec::from_iter(witnesses))
     );
+    let (scheduling_delay, steal_percent) = cpu_measurement.await.unwrap_or_default();
     let recent_handover = node.leader_condition.lock().get_recent_handover(Instant::now());
     Report {
         is_candidate: node.is_ready() && recent_handover.is_none(),
-        scheduling_delay: scheduling_delay.await.unwrap_or_default(),
+        scheduling_delay,
         runtime_delay,
         sibling_round_trips: sibling_round_trips.into_iter().flatten().collect(),
         witness_round_trips,
+        steal_percent,
     }
 }
 

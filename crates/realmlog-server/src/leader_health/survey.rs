@@ -16,7 +16,8 @@ use super::cpu_load::start_cpu_load;
 use super::measurement::{MEASUREMENT_TIMEOUT, PROBING_DURATION, measure_node};
 use crate::node::Node;
 
-/// A sibling answers a list of witnesses and a load with a [`Report`]. Release 0.3.0 has no handler.
+/// A sibling answers a list of witnesses and a load with a [`Report`]. A node of 0.3.0 has no
+/// handler, or sends a report that does not decode.
 const SURVEY_CHANNEL: Channel = Channel::new(51, Priority::High);
 /// Tells a sibling how many millicores to use during the survey that follows. Both builds of 0.3.0 drop it.
 const CPU_LOAD_CHANNEL: Channel = Channel::new(54, Priority::High);
