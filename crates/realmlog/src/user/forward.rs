@@ -94,13 +94,9 @@ pub async fn forward_events(arguments: Arguments, session: &Session) -> Result<(
             }
             result => result?,
         };
-        let has_failed = receiver.deliver_events(events, &client, session).await?;
+        receiver.deliver_events(events, &client, session).await?;
         if subscription.get_cursors() != cursor_file.get_cursors() {
             cursor_file.save_subscription(&subscription)?;
-        }
-        if has_failed {
-            // The stream's buffers may hold bodies that have been redacted meanwhile.
-            subscription = client.subscribe_to_all_realms(cursor_file.get_cursors());
         }
     }
 }

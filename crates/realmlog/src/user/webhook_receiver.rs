@@ -1,10 +1,12 @@
 //! Delivers one batch of `realmlog forward`, and repeats it until the receiver accepts it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use realmlog_client::{BodyStatus, Client, EventView, InRealm, get_current_time};
-use realmlog_protocol::{Domain, ErrorCode};
+use futures::{StreamExt, TryStreamExt};
+use realmlog_client::{BodyStatus, Client, EventQuery, EventView, InRealm, get_current_time};
+use realmlog_protocol::{Cursor, Domain, ErrorCode, RealmId};
 use reqwest::{StatusCode, Url};
 use serde_json::json;
 use standardwebhooks::Webhook;
@@ -14,6 +16,8 @@ use super::Session;
 
 pub const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// The realms whose bodies are read again at once.
+const MAX_CONCURRENT_READS: usize = 16;
 
 pub struct WebhookReceiver {
     pub http_client: reqwest::Client,
@@ -22,19 +26,18 @@ pub struct WebhookReceiver {
 }
 
 impl WebhookReceiver {
-    /// Returns whether an attempt has failed. Fails if `client` has lost its grant.
+    /// Each attempt reads its bodies again, since a stream's buffers can have any age. Fails if `client` has lost its grant.
     pub async fn deliver_events(
         &self,
         mut events: Vec<InRealm<EventView>>,
         client: &Client,
         session: &Session,
-    ) -> Result<bool> {
-        let (mut max_count, mut delay, mut has_failed) = (events.len(), MIN_RETRY_DELAY, false);
+    ) -> Result<()> {
+        let (mut max_count, mut delay) = (events.len(), MIN_RETRY_DELAY);
         while !events.is_empty() {
             let count = max_count.min(events.len());
             let batch = &mut events[..count];
-            let refresh = if has_failed { apply_redactions(batch, client).await } else { Ok(()) };
-            let result = match refresh {
+            let result = match apply_redactions(batch, client).await {
                 Ok(()) => self.send_batch(batch).await,
                 Err(error) if error.is_retryable() => Err(error.into()),
                 Err(error) => return Err(error.into()),
@@ -57,9 +60,9 @@ impl WebhookReceiver {
                 format!("warning: {message}; retrying in {delay:?}"),
             );
             sleep(delay).await;
-            (delay, has_failed) = (MAX_RETRY_DELAY.min(delay * 2), true);
+            delay = MAX_RETRY_DELAY.min(delay * 2);
         }
-        Ok(has_failed)
+        Ok(())
     }
 
     async fn send_batch(&self, events: &[InRealm<EventView>]) -> Result<StatusCode> {
@@ -82,25 +85,52 @@ async fn apply_redactions(
     events: &mut [InRealm<EventView>],
     client: &Client,
 ) -> realmlog_client::Result<()> {
-    use ErrorCode::{NotCircleMember, NotFound, NotRealmMember, UnknownRealm, UnverifiedAbsence};
-    for InRealm { realm, item } in
-        events.iter_mut().filter(|it| it.item.content.is_some() || it.item.key.is_some())
-    {
-        match client.get_event(*realm, item.event_id).await.map(|detail| detail.event) {
-            Ok(current)
-                if matches!(current.body_status, BodyStatus::Redacted | BodyStatus::Gone) =>
-            {
-                (item.body_status, item.key, item.content) = (current.body_status, None, None);
-            }
-            Ok(_) => {}
-            // A member gets the events up to its removal, and learns of no later redaction.
+    let mut events_by_realm = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for InRealm { realm, item } in events {
+        if item.content.is_some() || item.key.is_some() {
+            events_by_realm.entry(*realm).or_default().insert(item.cursor, item);
+        }
+    }
+    futures::stream::iter(events_by_realm)
+        .map(|(realm, events)| apply_realm_redactions(realm, events, client))
+        .buffer_unordered(MAX_CONCURRENT_READS)
+        .try_collect()
+        .await
+}
+
+async fn apply_realm_redactions(
+    realm: RealmId,
+    mut events: BTreeMap<Cursor, &mut EventView>,
+    client: &Client,
+) -> realmlog_client::Result<()> {
+    use ErrorCode::{Forbidden, NotRealmMember, OutOfScope, UnknownRealm, UpgradeRequired};
+    let add_offset = |cursor: &Cursor, offset| {
+        cursor.to_record_version().checked_add_signed(offset).map(Cursor::from_record_version)
+    };
+    while let Some((first, last)) = events.keys().next().zip(events.keys().next_back()) {
+        let (after, before) = (add_offset(first, -1), add_offset(last, 1));
+        let query = EventQuery { after, before, limit: Some(events.len()), ..Default::default() };
+        let page = match client.list_events(realm, &query).await {
+            Ok(page) => page,
+            // A reader gets the events up to its removal or the realm's stop, and learns of no later redaction.
             Err(error)
                 if matches!(
                     error.code(),
-                    NotCircleMember | NotRealmMember | NotFound | UnknownRealm | UnverifiedAbsence
-                ) => {}
+                    NotRealmMember | OutOfScope | UnknownRealm | Forbidden | UpgradeRequired
+                ) =>
+            {
+                break;
+            }
             Err(error) => return Err(error),
+        };
+        for current in &page.events {
+            if let Some(event) = events.get_mut(&current.cursor)
+                && matches!(current.body_status, BodyStatus::Redacted | BodyStatus::Gone)
+            {
+                (event.body_status, event.key, event.content) = (current.body_status, None, None);
+            }
         }
+        events.retain(|cursor, _| page.has_more && *cursor > page.cursor);
     }
     Ok(())
 }
