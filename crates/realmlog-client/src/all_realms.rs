@@ -1,14 +1,16 @@
 //! One stream of the events of all of a reader's realms, which resumes with no gap or repeat.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use realmlog_protocol::{Cursor, RealmId};
+use serde::Deserialize;
 
 use crate::resuming_stream::{ResumingStream, parse_data};
 use crate::transport::{Message, Request};
 use crate::{
     AllRealmsRequest, Client, EventView, InRealm, Progress, Result, StaleReason, StreamPosition,
+    get_marker_ids, is_marker_id,
 };
 
 /// A stream forgets the positions of earlier realms that the reader has left.
@@ -17,7 +19,8 @@ const MAX_LEFT_REALMS: usize = 4_096;
 /// One message of an [`AllRealmsSubscription`].
 #[derive(Clone, Debug)]
 pub enum AllRealmsItem {
-    /// A committed event. The events of one realm are in log order.
+    /// A committed event. The events of one realm are in log order, except that a circle's earlier
+    /// events come when the reader has joined it.
     Event(Box<InRealm<EventView>>),
     /// A realm's position or stale reason has changed.
     Progress(InRealm<Progress>),
@@ -25,11 +28,19 @@ pub enum AllRealmsItem {
     Heartbeat(Option<StaleReason>),
 }
 
+/// The field that a `backlog` message has besides those of an `event`.
+#[derive(Deserialize)]
+struct BacklogMarker {
+    marker: RealmId,
+}
+
 /// Follows every realm that the reader has accepted, also those joined later. Reading is
 /// cancel-safe.
 pub struct AllRealmsSubscription {
     client: Client,
     positions: BTreeMap<RealmId, StreamPosition>,
+    /// The markers that have changed since [`Self::take_marker_changes`].
+    changed_markers: BTreeSet<RealmId>,
     /// The realms whose last stale reason is `access_ended`, and when each has got it.
     left_realms: BTreeMap<RealmId, Instant>,
     stream: ResumingStream,
@@ -48,6 +59,7 @@ impl Client {
         AllRealmsSubscription {
             client: self.clone(),
             positions: positions.collect(),
+            changed_markers: BTreeSet::new(),
             left_realms: BTreeMap::new(),
             stream: ResumingStream::default(),
             is_reconnecting: false,
@@ -75,12 +87,27 @@ impl Client {
 
 impl AllRealmsSubscription {
     /// Returns the cursors with which a new subscription would continue this one. Of the realms that
-    /// the reader has left, it has the last 4,096.
+    /// the reader has left, it has the last 4,096. Some ids are [markers](is_marker_id).
     pub fn get_cursors(&self) -> BTreeMap<RealmId, Cursor> {
         self.positions
             .iter()
             .filter_map(|(realm, position)| Some((*realm, position.after?)))
             .collect()
+    }
+
+    /// Returns the markers of [`Self::get_cursors`] that have changed since the last call, with `None` for
+    /// a deleted one. A caller that stores each event's cursor under its realm must store these too.
+    pub fn take_marker_changes(&mut self) -> Vec<(RealmId, Option<Cursor>)> {
+        let ids = std::mem::take(&mut self.changed_markers).into_iter();
+        ids.map(|id| (id, self.positions.get(&id).and_then(|position| position.after))).collect()
+    }
+
+    fn set_marker(&mut self, id: RealmId, after: Option<Cursor>) {
+        self.changed_markers.insert(id);
+        match after {
+            Some(_) => self.positions.insert(id, StreamPosition { after, min_commit: None }),
+            None => self.positions.remove(&id),
+        };
     }
 
     /// Waits for the next event. Fails like [`Self::next_item`].
@@ -125,6 +152,8 @@ impl AllRealmsSubscription {
         {
             self.left_realms.remove(&oldest_realm);
             self.positions.remove(&oldest_realm);
+            let markers = self.positions.extract_if(get_marker_ids(oldest_realm), |_, _| true);
+            self.changed_markers.extend(markers.map(|(id, _)| id));
         }
     }
 
@@ -138,8 +167,25 @@ impl AllRealmsSubscription {
                 self.client.observe_streamed_commit(event.realm, event.item.cursor.commit_number);
                 AllRealmsItem::Event(event)
             }
+            b"backlog" => {
+                let event: Box<InRealm<EventView>> = parse_data(message)?;
+                let BacklogMarker { marker } = parse_data(message)?;
+                self.set_marker(marker, Some(event.item.cursor));
+                AllRealmsItem::Event(event)
+            }
+            b"markers" => {
+                for (id, text) in parse_data::<BTreeMap<RealmId, Option<String>>>(message)? {
+                    let cursor = text.map(|text| text.parse()).transpose();
+                    self.set_marker(id, cursor.map_err(crate::ClientError::from_response)?);
+                }
+                return Ok(None);
+            }
             b"progress" => {
                 let progress: InRealm<Progress> = parse_data(message)?;
+                // A node of release 0.3.0 takes a marker for a realm.
+                if is_marker_id(&progress.realm) {
+                    return Ok(None);
+                }
                 let Progress { cursor: after, min_commit, .. } = progress.item;
                 let position = StreamPosition { after, min_commit: Some(min_commit) };
                 self.positions.insert(progress.realm, position);

@@ -314,6 +314,18 @@ async def read_all_realms(client: Client, cursors: dict[str, str], count: int) -
 
 
 @register_operation
+async def resume_all_realms(client: Client, cursors: dict[str, str], count: int) -> Any:
+    texts: list[str] = []
+    async with aclosing(client.subscribe_to_all_realms(cursors)) as events:
+        while len(texts) < count:
+            realm, event = await anext(events)
+            cursors[realm] = event.cursor
+            if event.action["type"] == "message.post":
+                texts.append(str(event.text))
+    return {"texts": texts, "cursors": cursors}
+
+
+@register_operation
 async def wait_for_stale_reason(_: Client, circle: Circle) -> Any:
     reasons: asyncio.Queue[str | None] = asyncio.Queue()
 

@@ -127,7 +127,7 @@ async fn call_client(client: &Client, call: &str, arguments: &Arguments) -> Resu
             let cursors = client.get_current_cursors().await?.into_iter();
             Value::from_iter(cursors.map(|(realm, cursor)| (realm.to_string(), cursor.to_string())))
         }
-        "read_all_realms" => {
+        "read_all_realms" | "resume_all_realms" => {
             let cursors = arguments.parse::<HashMap<RealmId, String>>("cursors")?.into_iter();
             let cursors = cursors.map(|(realm, text)| (realm, text.parse().unwrap()));
             let (mut subscription, mut posts) =
@@ -138,6 +138,12 @@ async fn call_client(client: &Client, call: &str, arguments: &Arguments) -> Resu
                     let text = event.item.content.as_ref().and_then(Content::as_text);
                     posts.push(json!({ "realm": event.realm, "text": text }));
                 }
+            }
+            if call == "resume_all_realms" {
+                let cursors = subscription.get_cursors().into_iter();
+                let cursors: HashMap<_, _> = cursors.map(|(id, it)| (id, it.to_string())).collect();
+                let texts = Vec::from_iter(posts.iter().map(|post| &post["text"]));
+                return Ok(json!({ "texts": texts, "cursors": cursors }));
             }
             posts.sort_by_key(|post| post["text"].to_string());
             posts.into()

@@ -155,6 +155,16 @@ const OPERATIONS: Record<string, Operation> = {
     return posts.sort((left, right) => left.text.localeCompare(right.text));
   },
 
+  resume_all_realms: async ({ client, cursors, count }) => {
+    const texts = [];
+    for await (const { realm, cursor, action, text } of client.subscribeToAllRealms({ cursors })) {
+      cursors[realm] = cursor;
+      if (action.type === "message.post") texts.push(String(text));
+      if (texts.length === count) break;
+    }
+    return { texts, cursors };
+  },
+
   wait_for_stale_reason: async ({ circle }) => {
     const controller = new AbortController();
     const { signal } = controller;

@@ -14,9 +14,15 @@ import {
 
 /** A stream forgets the positions of earlier realms that the reader has left. */
 const MAX_LEFT_REALMS = 4096;
+/** A marker is a cursor for one circle. Its id has this many digits of its realm's id, and then these zeros. */
+const MARKER_PREFIX_LENGTH = 24;
+const MARKER_ZEROS = "0".repeat(16);
 
 export interface AllRealmsOptions {
-  /** The cursor to start after, by realm id. Any other realm starts at its first event. */
+  /**
+   * The cursor to start after, by realm id. Any other realm starts at its first event. The stream
+   * keeps a marker for each circle in this object, so store all of it.
+   */
   cursors?: Record<string, string>;
   signal?: AbortSignal;
   /** Like a circle's `onStale`, for each realm. `realmId` is null for the whole stream. */
@@ -38,6 +44,16 @@ export async function* followAllRealms(
     trackers.set(realm, tracker);
     tracker(reason);
   };
+  const setMarker = (id: string, cursor: string | null) => {
+    // `Reflect` does not throw if the caller has frozen `cursors`.
+    if (cursor === null) {
+      delete realms[id];
+      Reflect.deleteProperty(cursors, id);
+    } else {
+      realms[id] = { after: cursor };
+      Reflect.set(cursors, id, cursor);
+    }
+  };
   // The realms whose last stale reason is `access_ended`, oldest first.
   const leftRealms = new Set<string>();
   const updateLeftRealms = (realm: string, reason: StaleReason | null) => {
@@ -48,6 +64,8 @@ export async function* followAllRealms(
     leftRealms.delete(oldestRealm);
     trackers.delete(oldestRealm);
     delete realms[oldestRealm];
+    const prefix = oldestRealm.slice(0, MARKER_PREFIX_LENGTH) + MARKER_ZEROS;
+    for (const id in realms) if (id.startsWith(prefix)) setMarker(id, null);
   };
   const createRequest = () => {
     const authorization = signer.getAuthorization();
@@ -60,8 +78,17 @@ export async function* followAllRealms(
       realms[view.realm] = { ...realms[view.realm], after: view.cursor };
       getSession(view.realm).observeCursor(view.cursor);
       yield { ...parseEvent(view), realm: view.realm };
+    } else if (message?.event === "backlog") {
+      const view = parseJson<EventView & { realm: string; marker: string }>(message.data);
+      setMarker(view.marker, view.cursor);
+      yield { ...parseEvent(view), realm: view.realm };
+    } else if (message?.event === "markers") {
+      const markers: Record<string, string | null> = JSON.parse(message.data);
+      for (const [id, cursor] of Object.entries(markers)) setMarker(id, cursor);
     } else if (message?.event === "progress") {
       const { realm, cursor, min_commit, stale_reason } = JSON.parse(message.data);
+      // A node of release 0.3.0 takes a marker for a realm.
+      if (realm.startsWith(MARKER_ZEROS, MARKER_PREFIX_LENGTH)) continue;
       realms[realm] = { after: cursor, min_commit };
       getSession(realm).raiseMinCommit(min_commit);
       setReason(realm, stale_reason);

@@ -4,7 +4,7 @@
 //! The connection polls the stream only when it can send more, so nothing that waits here may hold
 //! a shared resource: subscribers open in tasks of their own, and read one at a time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,13 +17,14 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use realmlog_client::{
     AllRealmsRequest, EventQuery, HEARTBEAT_INTERVAL, InRealm, Problem, Progress, StaleReason,
-    StreamPosition,
+    StreamPosition, get_marker_ids, is_marker_id,
 };
 use realmlog_protocol::{Cursor, ErrorCode, RealmId, Rejection, reject, require};
 use tokio::sync::broadcast;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
 
+use super::circle_markers::CircleMarkers;
 use super::idle_realms::IdleRealms;
 use super::messages::{MAX_CHUNK_BYTES, add_realm_field, render_message};
 use super::start_marker::START_MARKER_ID;
@@ -34,6 +35,8 @@ use crate::{ApiState, access};
 
 /// The positions of this many realms fit in one request.
 const MAX_LISTED_REALMS: usize = 65_536;
+/// A realm gets no markers while the stream has this many markers and realms, so that its request stays valid.
+const MAX_TRACKED_POSITIONS: usize = MAX_LISTED_REALMS / 2;
 /// Realms that are judged in one step, that open at once, and that one tick tries again or checks.
 /// Also the closed realms that have a subscriber at once.
 const BATCH_REALMS: usize = 256;
@@ -46,6 +49,8 @@ const RESCAN_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 struct RealmEntry {
     position: StreamPosition,
+    /// Absent until the realm has opened, and its markers have left `listed_markers`.
+    markers: Option<Arc<CircleMarkers>>,
     /// Whether the client knows of the realm, so that it is told why the realm does not open.
     is_followed: bool,
     /// Whether the request lists the realm.
@@ -59,6 +64,10 @@ struct AllRealmsStream {
     api: Arc<ApiState>,
     reader: Reader,
     start_marker: Option<Cursor>,
+    /// The request's markers of the realms that have not opened.
+    listed_markers: BTreeMap<RealmId, Cursor>,
+    /// How many markers the client has.
+    marker_count: usize,
     realms: HashMap<RealmId, RealmEntry>,
     due_realms: VecDeque<RealmId>,
     /// Pending invitations, and realms that have failed to open.
@@ -94,6 +103,9 @@ pub(crate) async fn open_all_realms(
         InvalidRequest,
         "the request lists {count} realms, and the limit is {MAX_LISTED_REALMS}"
     );
+    let listed_markers: BTreeMap<_, _> = (request.realms.extract_if(.., |id, _| is_marker_id(id)))
+        .filter_map(|(id, position)| Some((id, position.after?)))
+        .collect();
     reader.authorize(&api).await?;
     api.record_earlier_realms().await?;
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
@@ -103,6 +115,8 @@ pub(crate) async fn open_all_realms(
         api,
         reader,
         start_marker,
+        marker_count: listed_markers.len(),
+        listed_markers,
         realms: HashMap::default(),
         due_realms: VecDeque::new(),
         deferred_realms: VecDeque::new(),
@@ -179,7 +193,10 @@ impl AllRealmsStream {
                         result.map_err(|error| reject!(Internal, "a subscription failed: {error}"))?;
                     self.opening_absent_realms.remove(&realm);
                     match result {
-                        Ok(subscriber) => self.resume_subscriber(subscriber),
+                        Ok(mut subscriber) => {
+                            subscriber.track_circles(self.get_markers(realm));
+                            self.resume_subscriber(subscriber)
+                        }
                         Err(error) => self.handle_failure(realm, error)?,
                     }
                 }
@@ -253,6 +270,32 @@ impl AllRealmsStream {
         self.realms.entry(realm).or_default()
     }
 
+    fn get_markers(&mut self, realm: RealmId) -> Arc<CircleMarkers> {
+        let take_listed = || {
+            let markers = self.listed_markers.extract_if(get_marker_ids(realm), |_, _| true);
+            Arc::new(CircleMarkers(markers.collect()))
+        };
+        self.realms.entry(realm).or_default().markers.get_or_insert_with(take_listed).clone()
+    }
+
+    /// Stores the markers that `subscriber` has sent. Deletes them if the stream has too many, or if
+    /// the realm `is_final`, since nobody can join a circle of a closed realm.
+    fn update_markers(&mut self, subscriber: &mut Subscriber, is_final: bool) {
+        let Some(mut markers) = subscriber.get_markers() else { return };
+        let previous = self.get_markers(subscriber.realm);
+        self.marker_count -= previous.0.len();
+        let position_count = self.realms.len() + self.marker_count + markers.0.len();
+        let has_grown = markers.0.len() > previous.0.len();
+        if is_final || (has_grown && position_count > MAX_TRACKED_POSITIONS) {
+            self.output
+                .extend(markers.render_change(&CircleMarkers::default()).unwrap_or_default());
+            subscriber.stop_tracking_circles();
+            markers = Arc::default();
+        }
+        self.marker_count += markers.0.len();
+        self.get_entry(subscriber.realm).markers = Some(markers);
+    }
+
     fn queue_realm(&mut self, realm: RealmId) {
         if !std::mem::replace(&mut self.get_entry(realm).is_active, true) {
             self.due_realms.push_back(realm);
@@ -300,6 +343,7 @@ impl AllRealmsStream {
 
     fn open_subscriber(&mut self, realm: RealmId) {
         let StreamPosition { after, min_commit } = self.get_entry(realm).position;
+        let after = self.get_markers(realm).find_start(realm, after);
         let query = EventQuery { after, min_commit, ..EventQuery::default() };
         let subscriber = Subscriber::open(self.api.clone(), self.reader.clone(), realm, query);
         self.opening.spawn(subscriber.map(move |result| (realm, result)));
@@ -379,6 +423,7 @@ impl AllRealmsStream {
         let entry = self.get_entry(subscriber.realm);
         (entry.position, entry.is_followed) = (subscriber.get_position(), true);
         let final_counts = subscriber.finish_closed_realm();
+        self.update_markers(&mut subscriber, final_counts.is_some());
         if let Some(progress) = subscriber.take_progress() {
             self.send_progress(subscriber.realm, progress);
         }

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::error::Result;
 use crate::reader::RealmSource;
-use crate::scan::ScanRequest;
+use crate::scan::{Scan, ScanRequest};
 use crate::views::Labels;
 
 /// A chunk ends with the event or transaction that takes it over this size.
@@ -46,11 +46,26 @@ pub(super) fn render_message(name: &str, id: Option<Cursor>, data: &impl Seriali
     output.into()
 }
 
-/// Appends a rendered event to `output`, without its id and with the field `realm`.
+/// Returns what follows the opening brace of a rendered event's data.
+fn get_fields(message: &[u8]) -> &[u8] {
+    message.splitn(2, |byte| *byte == b'{').nth(1).unwrap_or_default()
+}
+
+/// Appends a rendered event to `output`, without its id and with the field `realm`. A message
+/// without an id is appended as it is.
 pub(super) fn add_realm_field(message: &[u8], realm: &RealmId, output: &mut Vec<u8>) {
-    let fields = message.splitn(2, |byte| *byte == b'{').nth(1).unwrap_or_default();
+    if !message.starts_with(b"id: ") {
+        return output.extend_from_slice(message);
+    }
     output.extend_from_slice(format!("event: event\ndata: {{\"realm\":\"{realm}\",").as_bytes());
-    output.extend_from_slice(fields);
+    output.extend_from_slice(get_fields(message));
+}
+
+/// Turns a rendered event into a `backlog` message, which advances the marker `marker_id`.
+pub(super) fn render_backlog_event(message: &[u8], realm: RealmId, marker_id: RealmId) -> Bytes {
+    let start =
+        format!("event: backlog\ndata: {{\"marker\":\"{marker_id}\",\"realm\":\"{realm}\",");
+    [start.as_bytes(), get_fields(message)].concat().into()
 }
 
 fn render_event(mut event: EventView, generation: Generation) -> Bytes {
@@ -62,8 +77,16 @@ fn is_redacted(event: &EventView) -> bool {
     event.body_status == BodyStatus::Redacted
 }
 
-fn create_request(start: Cursor, end_commit: u64) -> ScanRequest {
-    ScanRequest { start, end_commit, max_events: MAX_CHUNK_EVENTS, max_bytes: MAX_CHUNK_BYTES }
+/// Reads the selected events of one chunk.
+pub(super) fn scan_chunk(
+    source: &RealmSource<'_>,
+    start: Cursor,
+    end_commit: u64,
+    is_selected: impl Fn(&CircleId) -> bool,
+) -> Result<Scan> {
+    let request =
+        ScanRequest { start, end_commit, max_events: MAX_CHUNK_EVENTS, max_bytes: MAX_CHUNK_BYTES };
+    source.scan_events(&request, is_selected)
 }
 
 /// Renders `events` for a reader who has `labels`.
@@ -86,7 +109,7 @@ pub(super) fn render_chunk(
     labels: &Labels,
     is_selected: impl Fn(&CircleId) -> bool,
 ) -> Result<Chunk> {
-    let mut scan = source.scan_events(&create_request(start, end_commit), is_selected)?;
+    let mut scan = scan_chunk(source, start, end_commit, is_selected)?;
     let is_waiting_for_body = scan.stop_at_body_in_transit();
     let has_redacted_body = scan.events.iter().any(is_redacted);
     let last_cursor = scan.events.last().map(|event| event.cursor);
@@ -203,7 +226,7 @@ impl RecentMessages {
             self.byte_count -= message.count_retained_bytes();
             self.start = self.messages.front().map_or(self.end, |message| message.cursor);
         }
-        let mut scan = source.scan_events(&create_request(self.end, end_commit), |_| true)?;
+        let mut scan = scan_chunk(source, self.end, end_commit, |_| true)?;
         source.api.add_display_names(
             source.realm,
             scan.events.iter_mut().map(|event| &mut event.author),

@@ -7,6 +7,7 @@
 //! transit.
 
 mod all_realms;
+mod circle_markers;
 mod hub;
 mod idle_realms;
 mod limits;

@@ -1,5 +1,7 @@
 //! One subscriber's stream. The connection polls it only when it can send more.
 
+mod backlog;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,6 +15,7 @@ use realmlog_ledger::detect_pending_fetch;
 use realmlog_protocol::{CircleId, Cursor, Generation, RealmId, require};
 use tokio::sync::watch;
 
+use self::backlog::Backlog;
 use super::hub::{FeedHandle, Release};
 use super::idle_realms::RealmCounts;
 use super::messages::{Chunk, MAX_CHUNK_EVENTS, render_chunk, render_events, render_message};
@@ -58,6 +61,8 @@ pub(super) struct Subscriber {
     readable_circles: HashSet<CircleId>,
     /// The realm's last change of membership that `readable_circles` reflects.
     authority_change: Option<u64>,
+    /// Set in the stream of all realms.
+    backlog: Option<Backlog>,
     /// Set while the body of the event at `position` is in transit.
     body_wait: Option<BodyWait>,
     /// Whether the last chunk may reveal a commit after the release.
@@ -149,6 +154,7 @@ impl Subscriber {
             is_woken: false,
             readable_circles: HashSet::default(),
             authority_change: None,
+            backlog: None,
             body_wait: None,
             has_read_redacted_body: false,
             skipped_count: 0,
@@ -244,12 +250,15 @@ impl Subscriber {
         self.accept_release();
         let api = self.api.clone();
         let source = self.check_access(&api)?;
+        if self.has_circle_backlog() {
+            return self.advance_backlog(&source);
+        }
         if !self.has_unread_commits() {
             return self.advance_redactions(&source);
         }
         (self.redaction_cursor, self.redaction_position) = (None, None);
         let Chunk {
-            messages,
+            mut messages,
             last_cursor,
             skipped_count,
             next,
@@ -265,6 +274,9 @@ impl Subscriber {
             self.reported_skipped_count += std::mem::take(&mut self.skipped_count);
         } else if last_cursor.is_some() {
             self.reported_position = find_start(last_cursor)?;
+        }
+        if last_cursor.is_some() {
+            messages.extend(self.clear_start_floor());
         }
         Ok(messages)
     }
@@ -296,7 +308,7 @@ impl Subscriber {
     }
 
     fn has_backlog(&self) -> bool {
-        self.has_unread_commits() || self.has_unread_redactions()
+        self.has_unread_commits() || self.has_unread_redactions() || self.has_circle_backlog()
     }
 
     fn has_unread_commits(&self) -> bool {

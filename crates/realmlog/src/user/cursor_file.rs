@@ -41,7 +41,19 @@ impl<'a> CursorFile<'a> {
         self.cursors.clone()
     }
 
-    pub fn set_cursor(&mut self, realm: RealmId, cursor: Option<Cursor>) {
+    /// Records the last item of `subscription`, which has been delivered.
+    pub fn set_cursor(
+        &mut self,
+        realm: RealmId,
+        cursor: Option<Cursor>,
+        subscription: &mut AllRealmsSubscription,
+    ) {
+        for (id, marker) in subscription.take_marker_changes() {
+            match marker {
+                Some(marker) => self.cursors.insert(id, marker),
+                None => self.cursors.remove(&id),
+            };
+        }
         self.cursors.extend(cursor.map(|cursor| (realm, cursor)));
         self.has_changed = true;
     }

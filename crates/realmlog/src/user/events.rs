@@ -186,12 +186,12 @@ async fn follow_all_realms(
                     format_columns(&event.item).join("  ")
                 );
                 session.output.print(&event, escape_text(&text))?;
-                cursor_file.set_cursor(event.realm, Some(event.item.cursor));
+                cursor_file.set_cursor(event.realm, Some(event.item.cursor), &mut subscription);
                 cursor_file.save_cursors_if_due()?;
                 remaining_count = reduce_count(remaining_count, &event.item);
             }
             AllRealmsItem::Progress(InRealm { realm, item }) => {
-                cursor_file.set_cursor(realm, item.cursor);
+                cursor_file.set_cursor(realm, item.cursor, &mut subscription);
                 reasons.report_change(Some(realm), item.stale_reason, session)
             }
             AllRealmsItem::Heartbeat(reason) => {

@@ -1,7 +1,7 @@
 """One stream of the events of all of a reader's realms, which resumes with no gap or repeat."""
 
 import json
-from collections.abc import AsyncGenerator, Callable, Mapping
+from collections.abc import AsyncGenerator, Callable, Mapping, MutableMapping
 from contextlib import aclosing
 from functools import partial
 
@@ -14,6 +14,8 @@ from .types import Event, StaleReason, parse_event
 
 # A stream forgets the positions of earlier realms that the reader has left.
 MAX_LEFT_REALMS = 4096
+# A marker's id has this many digits of its realm's id, and then these zeros.
+MARKER_PREFIX_LENGTH, MARKER_ZEROS = 24, "0" * 16
 
 RealmStaleHandler = Callable[[str | None, StaleReason | None], object]
 
@@ -36,6 +38,14 @@ async def follow_all_realms(
             trackers[realm] = StalenessTracker(subject, on_stale and partial(on_stale, realm))
         trackers[realm].set_reason(reason)
 
+    def set_marker(marker_id: str, cursor: str | None) -> None:
+        stored_cursors = cursors if isinstance(cursors, MutableMapping) else {}
+        if cursor is None:
+            positions.pop(marker_id, None)
+            stored_cursors.pop(marker_id, None)
+        else:
+            positions[marker_id], stored_cursors[marker_id] = {"after": cursor}, cursor
+
     def update_left_realms(realm: str, reason: StaleReason | None) -> None:
         left_realms.pop(realm, None)
         if reason == "access_ended":
@@ -43,6 +53,9 @@ async def follow_all_realms(
         if len(left_realms) > MAX_LEFT_REALMS:
             oldest_realm = next(iter(left_realms))
             del left_realms[oldest_realm], positions[oldest_realm], trackers[oldest_realm]
+            prefix = oldest_realm[:MARKER_PREFIX_LENGTH] + MARKER_ZEROS
+            for marker_id in [key for key in positions if key.startswith(prefix)]:
+                set_marker(marker_id, None)
 
     def create_request() -> Request:
         return Request("/v1/subscription", {}, {"realms": positions}, signer.get_authorization())
@@ -55,9 +68,19 @@ async def follow_all_realms(
                 positions.setdefault(view["realm"], {})["after"] = view["cursor"]
                 get_session(view["realm"]).observe_cursor(view["cursor"])
                 yield view["realm"], parse_event(view)
+            elif name == b"backlog":
+                view = json.loads(data)
+                set_marker(view["marker"], view["cursor"])
+                yield view["realm"], parse_event(view)
+            elif name == b"markers":
+                for marker_id, cursor in json.loads(data).items():
+                    set_marker(marker_id, cursor)
             elif name == b"progress":
                 progress = json.loads(data)
                 realm = progress["realm"]
+                # A node of release 0.3.0 takes a marker for a realm.
+                if realm.startswith(MARKER_ZEROS, MARKER_PREFIX_LENGTH):
+                    continue
                 positions[realm] = {
                     "after": progress["cursor"],
                     "min_commit": progress["min_commit"],

@@ -128,9 +128,13 @@ class Client:
         A realm starts after its cursor in `cursors`, and any other, such as one that is joined
         later, at its first event. `on_stale` gets a realm's id, or `None` for the whole stream, and
         the reason.
+
+        A circle's earlier events come when the signer has joined it. For that, the stream keeps a
+        marker for each circle in `cursors`, so store all of it.
         """
+        cursors = {} if cursors is None else cursors
         return follow_all_realms(
-            self.connection, self._signer, self._get_session, cursors or {}, on_stale
+            self.connection, self._signer, self._get_session, cursors, on_stale
         )
 
     async def accept_realm(self, reference: str) -> Circle:

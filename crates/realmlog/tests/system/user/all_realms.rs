@@ -108,7 +108,9 @@ async fn stream_follows_acceptance_removal_scope_and_revocation() {
     assert_eq!(read_post(&mut subscription).await, (offer, "while removed".to_owned()));
 
     assert_eq!(read_post(&mut narrow).await, (*realm, "task".to_owned()));
-    assert_eq!(Vec::from_iter(narrow.get_cursors().into_keys()), [*realm]);
+    let markers = realmlog_client::get_marker_ids(*realm);
+    let ids = narrow.get_cursors().into_keys().filter(|id| !markers.contains(id));
+    assert_eq!(Vec::from_iter(ids), [*realm]);
     bob.revoke_grant(agent.credential().grant_id()).await.unwrap();
     alice.post_message(*realm, *tasks, "later").await.unwrap();
     assert_eq!(get_error_code(narrow.next_event().await), ErrorCode::GrantRevoked);

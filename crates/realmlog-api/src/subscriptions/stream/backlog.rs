@@ -1,0 +1,133 @@
+//! Sends the backlog of each circle that the reader has joined, before any later event of the realm.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use realmlog_client::derive_marker_id;
+use realmlog_protocol::{CircleId, Cursor, EventId};
+
+use super::Subscriber;
+use crate::body_wait::BodyWait;
+use crate::error::Result;
+use crate::reader::RealmSource;
+use crate::scan::{find_cursor_before, find_start};
+use crate::subscriptions::circle_markers::{CircleMarkers, UNSENT};
+use crate::subscriptions::messages::{render_backlog_event, render_events, scan_chunk};
+
+pub(super) struct Backlog {
+    markers: Arc<CircleMarkers>,
+    /// The subscriber's `authority_change` that `markers` and `circles` reflect.
+    authority_change: Option<u64>,
+    /// The readable circles that have a backlog. The last one is being sent.
+    circles: Vec<CircleId>,
+    /// Where the scan for the last of `circles` continues, once it has begun.
+    position: Option<Cursor>,
+}
+
+impl Subscriber {
+    /// Makes the subscriber also return `markers` and `backlog` messages, to a client that has `markers`.
+    pub fn track_circles(&mut self, markers: Arc<CircleMarkers>) {
+        self.backlog =
+            Some(Backlog { markers, authority_change: None, circles: Vec::new(), position: None });
+    }
+
+    pub fn stop_tracking_circles(&mut self) {
+        self.backlog = None;
+    }
+
+    /// Returns the client's markers after the messages that have been returned.
+    pub fn get_markers(&self) -> Option<Arc<CircleMarkers>> {
+        self.backlog.as_ref().map(|backlog| backlog.markers.clone())
+    }
+
+    pub(super) fn has_circle_backlog(&self) -> bool {
+        self.backlog.as_ref().is_some_and(|backlog| {
+            backlog.authority_change != self.authority_change || !backlog.circles.is_empty()
+        })
+    }
+
+    /// Call it after an event, whose cursor the client stores as the realm's.
+    pub(super) fn clear_start_floor(&mut self) -> Option<Bytes> {
+        let (markers, root) = (&mut self.backlog.as_mut()?.markers, self.realm.get_root_circle());
+        (markers.has_cursor(self.realm, root))
+            .then(|| Arc::make_mut(markers).mark_current(self.realm, root))
+    }
+
+    /// Returns the next `markers` and `backlog` messages. After an error, nothing has changed.
+    pub(super) fn advance_backlog(&mut self, source: &RealmSource<'_>) -> Result<Vec<Bytes>> {
+        let Some(mut backlog) = self.backlog.take() else { return Ok(Vec::new()) };
+        let result = match backlog.circles.last() {
+            Some(&circle) if backlog.authority_change == self.authority_change => {
+                self.read_backlog(source, &mut backlog, circle)
+            }
+            _ => Ok(Vec::from_iter(self.select_circles(&mut backlog))),
+        };
+        self.backlog = Some(backlog);
+        result
+    }
+
+    fn select_circles(&mut self, backlog: &mut Backlog) -> Option<Bytes> {
+        let end = find_cursor_before(self.reported_position);
+        let end = end.map(|cursor| self.generation.encode_cursor(cursor));
+        let (markers, circles) =
+            backlog.markers.select_circles(self.realm, &self.readable_circles, end);
+        let message = backlog.markers.render_change(&markers);
+        if message.is_some() {
+            // The hidden events after `reported_position` are scanned again with the new selection.
+            (self.position, self.skipped_count, self.body_wait) = (self.reported_position, 0, None);
+        }
+        let position = backlog.position.filter(|_| backlog.circles.last() == circles.last());
+        let (markers, authority_change) = (Arc::new(markers), self.authority_change);
+        *backlog = Backlog { markers, authority_change, circles, position };
+        message
+    }
+
+    fn read_backlog(
+        &mut self,
+        source: &RealmSource<'_>,
+        backlog: &mut Backlog,
+        circle: CircleId,
+    ) -> Result<Vec<Bytes>> {
+        let (realm, end) = (self.realm, self.position);
+        let marker_id = derive_marker_id(realm, circle);
+        let start = match (backlog.position, backlog.markers.0.get(&marker_id)) {
+            (Some(position), _) => position,
+            (None, Some(&marker)) if marker != UNSENT => {
+                find_start(Some(self.generation.decode_cursor(marker)?))?
+            }
+            (None, _) => self.find_creation(source, circle)?,
+        };
+        let (mut messages, mut next, mut is_waiting_for_body) = (Vec::new(), start, false);
+        if start < end {
+            let mut scan = scan_chunk(source, start, end.commit_number + 1, |id| *id == circle)?;
+            is_waiting_for_body = scan.stop_at_body_in_transit() && scan.next < end;
+            scan.events.retain(|event| event.cursor < end);
+            if let Some(last) = scan.events.last_mut().and_then(|event| event.transaction.as_mut())
+            {
+                last.has_more = false;
+            }
+            let last_cursor = scan.events.last().map(|event| event.cursor);
+            let events = render_events(source, scan.events, &self.labels)?;
+            messages.extend(events.iter().map(|it| render_backlog_event(it, realm, marker_id)));
+            if let Some(cursor) = last_cursor {
+                let marker = self.generation.encode_cursor(cursor);
+                Arc::make_mut(&mut backlog.markers).0.insert(marker_id, marker);
+                // The membership, like a redaction, can be in a commit after the release.
+                self.has_read_redacted_body = true;
+            }
+            next = scan.next;
+        }
+        let earlier_wait = self.body_wait.filter(|_| next == start);
+        self.body_wait = is_waiting_for_body.then(|| earlier_wait.unwrap_or_else(BodyWait::start));
+        backlog.position = (next < end).then_some(next);
+        if backlog.position.is_none() {
+            backlog.circles.pop();
+            messages.push(Arc::make_mut(&mut backlog.markers).mark_current(realm, circle));
+        }
+        Ok(messages)
+    }
+
+    fn find_creation(&self, source: &RealmSource<'_>, circle: CircleId) -> Result<Cursor> {
+        Ok(source.read_event_as(&self.reader.bundle, EventId(circle.0))?.position)
+    }
+}
