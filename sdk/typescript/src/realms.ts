@@ -8,14 +8,23 @@ import { fetchRealmList } from "./realm-lists.js";
 import type { Signer } from "./signer.js";
 import type { Head } from "./types.js";
 
-export type RealmView = NamedView & { head: Head };
+export type RealmView = NamedView & { head: Head; successor?: string | null };
 
-function queryRealms(connection: Connection, signer: Signer, reference: string, pending?: "true") {
+async function queryRealms(
+  connection: Connection,
+  signer: Signer,
+  reference: string,
+  pending?: "true",
+) {
   encodeText("the reference", reference);
-  return signer.fetchJson<RealmView[]>(connection, {
+  const views = await signer.fetchJson<RealmView[]>(connection, {
     path: "/v1/realms",
     query: { reference, pending },
   });
+  // A name passes to the accepted successor.
+  return views.filter(
+    ({ name, successor }) => name !== reference || !views.some(({ id }) => id === successor),
+  );
 }
 
 /** Repeats the query until it finds a realm or the node's list is complete. */

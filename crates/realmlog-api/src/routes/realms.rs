@@ -233,6 +233,9 @@ async fn try_build_realm_list(
     state.station.record_served(&served_realms).await?;
     // A realm's name may have arrived after the first barrier began.
     reader.authorize(state).await?;
+    if let Some(reference) = &query.reference {
+        remove_replaced_realms(&mut views, reference, &reader.bundle);
+    }
     // An inviter can compute a realm whose id starts with a name such as `20270108`.
     let is_named = |view: &RealmView| !view.is_pending && view.name == query.reference;
     let is_whole_id = |reference: &String| reference.parse::<RealmId>().is_ok();
@@ -248,6 +251,19 @@ async fn try_build_realm_list(
         start_cursors,
         ..RealmList::default()
     })
+}
+
+/// A name passes to the accepted successor, unless the scope excludes that. The old realm stays beside
+/// a listed successor, so that the name is ambiguous for a client that makes no checks of predecessors.
+fn remove_replaced_realms(views: &mut Vec<RealmView>, reference: &str, bundle: &VerifiedBundle) {
+    let ids = Vec::from_iter(views.iter().filter(|view| !view.is_pending).map(|view| view.id));
+    let is_in_scope = |successor: RealmId| {
+        bundle.list_links().all(|link| link.grant.scope.realms.has_match(|id| *id == successor))
+    };
+    views.retain(|view| {
+        is_id_prefix(reference, view.id)
+            || view.successor.is_none_or(|id| ids.contains(&id) || !is_in_scope(id))
+    });
 }
 
 fn may_be_id_prefix(reference: &str) -> bool {
@@ -268,13 +284,6 @@ fn build_listed_view(
         return Ok(None);
     }
     let view = build_realm_view(&RealmSource::open(api, realm)?, bundle)?;
-    // The name passes to the accepted successor, unless the scope excludes that.
-    let is_in_scope = |successor: RealmId| {
-        bundle.list_links().all(|link| link.grant.scope.realms.has_match(|id| *id == successor))
-    };
-    if !has_id && view.successor.is_some_and(is_in_scope) {
-        return Ok(None);
-    }
     let is_selected =
         pending.map_or(has_id || !view.is_pending, |pending| view.is_pending == pending);
     Ok(is_selected.then_some(view))

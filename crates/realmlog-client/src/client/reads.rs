@@ -277,7 +277,14 @@ impl Client {
 
     async fn query_realms(&self, reference: &str, pending: Option<bool>) -> Result<Vec<RealmView>> {
         let query = RealmQuery { reference: Some(reference.to_owned()), pending };
-        self.get_json("/v1/realms", &query).await
+        let mut views: Vec<RealmView> = self.get_json("/v1/realms", &query).await?;
+        let ids = Vec::from_iter(views.iter().map(|view| view.id));
+        // A name passes to the accepted successor.
+        views.retain(|view| {
+            view.name.as_deref() != Some(reference)
+                || view.successor.is_none_or(|id| !ids.contains(&id))
+        });
+        Ok(views)
     }
 
     fn create_query(&self, realm: RealmId) -> ReadQuery {

@@ -14,7 +14,10 @@ async def query_realms(
 ) -> list[Fields]:
     encode_text("the reference", reference)
     query = {"reference": reference, "pending": "true" if only_pending else None}
-    return list(await signer.fetch_json(connection, Request("/v1/realms", query)))
+    views = await signer.fetch_json(connection, Request("/v1/realms", query))
+    ids = {view["id"] for view in views}
+    # A name passes to the accepted successor.
+    return [view for view in views if view["name"] != reference or view.get("successor") not in ids]
 
 
 async def resolve_realm(connection: Connection, signer: Signer, reference: str) -> Fields:
