@@ -9,7 +9,7 @@
 | The repetition after `unknown_outcome` got `record_held`, and the first call then committed | The repetition is another event, and a refusal leaves the key free | A client keeps its unknown keyed transactions. A repetition that commits nothing submits them again, and stays unknown unless each is expired or permanently refused |
 | A repetition after a read got `invalid_request` | The default version was chosen before the key was looked up | The key is looked up after that error too |
 | A label, display name or acceptance took effect after `unreachable` | They used the retry loop of reads | `unknown_outcome` once a request may have been processed |
-| A `refused` redaction erased a body in a closed realm | The outcome described only the commit | Open. With `unknown` instead, the released `record erase` repeated its first request and left the other values readable (`upgrade/released_erasure_leaves_values`), so that fix was undone |
+| A `refused` redaction erased a body in a closed realm | The outcome described only the commit | A node answers `unknown` once, and refuses the repetition, which has no further effect. With `unknown` every time, the released `record erase` repeated its first request and left the other values readable (`upgrade/released_erasure_leaves_values`). A node remembers up to 131,072 such ids |
 
 `ErrorCode::get_permanence` is the one table, and `vectors/refusals.json` holds the other SDKs to it.
 

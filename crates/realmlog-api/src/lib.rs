@@ -22,6 +22,7 @@ mod access;
 mod annotations;
 mod body_memory;
 mod body_wait;
+mod closed_redaction_outcomes;
 mod closed_redactions;
 mod connections;
 mod continuations;
@@ -134,6 +135,7 @@ struct ApiState {
     hub: Arc<Hub>,
     connections: Arc<Connections>,
     denials: DenialLog,
+    answered_redactions: Arc<closed_redaction_outcomes::AnsweredRedactions>,
     views: ViewCache,
     station_times: StationTimes,
     search_index: SearchIndex,
@@ -154,6 +156,7 @@ impl Api {
             node,
             connections: Arc::default(),
             denials: DenialLog::default(),
+            answered_redactions: Arc::default(),
             views: ViewCache::default(),
             station_times: StationTimes::default(),
             search_index: SearchIndex::default(),

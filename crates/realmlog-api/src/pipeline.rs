@@ -27,6 +27,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use crate::ApiState;
 use crate::body_memory::{BodyKind, Charge, MIN_CHARGED_BYTES, create_eviction_error};
+use crate::closed_redaction_outcomes::PendingRedactions;
 use crate::connections::{ClientConnection, OpenRequest};
 use crate::denials::Attempt;
 use crate::outbox::{Answer, Answers, Outbox};
@@ -84,6 +85,7 @@ struct Connection<'a, S> {
     socket: PipelineSocket<S>,
     client_connection: &'a Arc<ClientConnection>,
     submitter: Submitter,
+    redactions: Arc<PendingRedactions>,
     outbox: Arc<Outbox>,
     /// Taken from `outbox`, and waiting for space in the socket's output.
     answers: Answers,
@@ -114,7 +116,10 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
 ) -> io::Result<Option<(S, Vec<u8>)>> {
     let outbox = Arc::<Outbox>::default();
     let (station_outbox, placement) = (outbox.clone(), client_connection.placement.clone());
+    let redactions = Arc::new(PendingRedactions::new(state.answered_redactions.clone()));
+    let station_redactions = redactions.clone();
     let submitter = state.station.create_submitter(client, move |token, outcomes| {
+        let outcomes = &station_redactions.finish_request(token, outcomes);
         placement.record_outcomes(outcomes);
         station_outbox.push_outcomes(token, outcomes)
     });
@@ -123,6 +128,7 @@ pub(crate) async fn serve_submissions<S: AsyncRead + AsyncWrite + Unpin>(
         socket: PipelineSocket::new(socket),
         client_connection,
         submitter,
+        redactions,
         outbox,
         answers: Answers::default(),
         in_flight: Slab::new(),
@@ -291,6 +297,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<'_, S> {
                 let attempts = submissions.iter().map(Attempt::from).collect();
                 let token = self.in_flight.insert(PendingRequest { id, body_length, attempts });
                 self.in_flight_bytes += body_length + REQUEST_OVERHEAD_BYTES;
+                self.redactions.add_request(token, &submissions);
                 self.submitter.start_request(token, submissions);
             }
             Err(error) => self.queue_problem(id, error.0),

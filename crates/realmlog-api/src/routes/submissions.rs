@@ -15,6 +15,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use crate::ApiState;
+use crate::closed_redaction_outcomes::list_redactions;
 use crate::connections::ClientConnection;
 use crate::denials::{Attempt, MAX_DENIALS, SiblingDenials, select_denials};
 use crate::error::Result;
@@ -67,7 +68,9 @@ pub(super) async fn submit_all(
     submissions: Vec<Submission>,
 ) -> Vec<Outcome> {
     let attempts: Vec<_> = submissions.iter().map(Attempt::from).collect();
-    let outcomes = state.station.submit(client, submissions).await;
+    let redactions = list_redactions(&submissions);
+    let mut outcomes = state.station.submit(client, submissions).await;
+    state.answered_redactions.translate_outcomes(&redactions, &mut outcomes);
     state.denials.record_denials(&attempts, select_denials(&outcomes));
     outcomes
 }
