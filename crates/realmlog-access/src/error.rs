@@ -22,11 +22,13 @@ pub struct AccessError {
     /// An OAuth `error` or a SCIM `scimType`.
     pub code: &'static str,
     pub message: String,
+    /// Whether a node has refused the request with `grant_revoked`.
+    pub is_revoked: bool,
 }
 
 impl AccessError {
     pub fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
-        Self { status, code, message: message.to_string() }
+        Self { status, code, message: message.to_string(), is_revoked: false }
     }
 
     pub fn invalid(code: &'static str, message: impl ToString) -> Self {
@@ -74,7 +76,9 @@ impl From<ClientError> for AccessError {
         match status {
             _ if is_transient || status >= 500 => Self::unavailable(error),
             _ if SERVER_FAULTS.contains(&code) => Self::unavailable(error),
-            _ if code == ErrorCode::GrantRevoked => Self::denied(error),
+            _ if code == ErrorCode::GrantRevoked => {
+                Self { is_revoked: true, ..Self::denied(error) }
+            }
             401 | 403 => Self::denied(error),
             _ => Self::invalid("invalid_request", error),
         }

@@ -36,7 +36,7 @@ impl LoginRenewal<'_> {
         if let Some(nonce) = self.find_previous_nonce() {
             request.terms.identity_nonce = nonce;
             match issue(request.clone()).await {
-                Err(error) if !error.status.is_server_error() => {}
+                Err(error) if error.is_revoked => {}
                 result => return result,
             }
         }
@@ -63,9 +63,33 @@ impl LoginRenewal<'_> {
 
 #[cfg(test)]
 mod tests {
-    use realmlog_protocol::{Hash, SigningKey};
+    use realmlog_protocol::{ErrorCode, Hash, Rejection, SigningKey};
 
     use super::*;
+
+    #[tokio::test]
+    async fn only_a_revocation_replaces_the_agent() {
+        let key = SigningKey::from_seed([1; 32]);
+        let (secret, person) = (&Secret::new(&key), PersonId::ZERO);
+        let first = LoginRenewal { secret, person, subject: "pod", previous_nonces: "" };
+        let nonce = first.complete_nonce([3; 16]);
+        let renewal = LoginRenewal { previous_nonces: &hex::encode(nonce), ..first };
+        for (code, expected_count) in [
+            (ErrorCode::GrantRevoked, 2),
+            (ErrorCode::GrantExpired, 1),
+            (ErrorCode::LimitExceeded, 1),
+            (ErrorCode::Unauthenticated, 1),
+        ] {
+            let count = std::cell::Cell::new(0);
+            let refuse = |_| {
+                count.set(count.get() + 1);
+                async { Err(Rejection::new(code, "refused").into()) }
+            };
+            let request = GrantRequest::agent("pod", key.public_key());
+            assert!(renewal.issue_grant(request, refuse).await.is_err());
+            assert_eq!(count.get(), expected_count, "{code}");
+        }
+    }
 
     #[test]
     fn nonce_continues_only_the_agent_of_the_same_person_and_subject() {

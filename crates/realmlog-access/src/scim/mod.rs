@@ -40,7 +40,7 @@ impl<E: Into<AccessError>> From<E> for ScimError {
 
 impl IntoResponse for ScimError {
     fn into_response(self) -> Response {
-        let AccessError { mut status, code, message } = self.0;
+        let AccessError { mut status, code, message, .. } = self.0;
         // The station has refused the server's own request. A provider repeats only after a 5xx.
         if (status, code) == (StatusCode::BAD_REQUEST, "invalid_request") {
             status = StatusCode::SERVICE_UNAVAILABLE;
