@@ -1,7 +1,8 @@
 //! Keeps the keyed transactions with an unknown outcome in the home directory, so that the process which
 //! repeats one reports no refusal while it can still commit. The files hold no content.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -10,6 +11,19 @@ use realmlog_client::{Client, ClientError, CommittedTransaction, Operation, get_
 use realmlog_protocol::{Idempotency, RealmId, Submission, decode, encode};
 
 use crate::seen_versions::SeenVersions;
+
+/// A key is free again after this time, so a later call is no repetition.
+const FILE_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// A file that cannot be removed is tried again by the next call.
+fn remove_expired_files(directory: &Path) {
+    for entry in std::fs::read_dir(directory).into_iter().flatten().flatten() {
+        let time = entry.metadata().and_then(|metadata| metadata.modified());
+        if time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age > FILE_LIFETIME)) {
+            let _ = std::fs::remove_file(entry.path());
+        }
+    }
+}
 
 /// The earlier calls with one key and one list of operations.
 pub(crate) struct UnresolvedFile {
@@ -32,6 +46,7 @@ impl UnresolvedFile {
             .ok()
             .filter(|_| seen_versions.has_files())
             .map(|home| home.join(name));
+        path.iter().filter_map(|path| path.parent()).for_each(remove_expired_files);
         let content = path.as_ref().and_then(|path| std::fs::read(path).ok());
         let transactions: Vec<Vec<Submission>> =
             content.and_then(|content| decode(&content).ok()).unwrap_or_default();
