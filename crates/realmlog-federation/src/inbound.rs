@@ -252,6 +252,13 @@ impl Context {
             Message::Evidence(objects) if is_copy => {
                 return Ok(Some(PushedData::Evidence(objects)));
             }
+            Message::Revocations(segment) => {
+                self.counters.evidence_objects_received.add(segment.grants.len());
+                if is_copy {
+                    return Ok(Some(PushedData::Revocations(segment)));
+                }
+                self.receive_pushed_revocations(sender, segment)
+            }
             Message::Bodies { realm, bodies } if is_copy => {
                 return Ok(Some(PushedData::Bodies(realm, bodies)));
             }

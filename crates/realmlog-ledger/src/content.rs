@@ -62,6 +62,8 @@ pub(crate) struct Content {
     pub missing_bodies: Mutex<MissingBodies>,
     /// Ids that are known to be in the store.
     pub stored_evidence: Mutex<RecentIdSet>,
+    /// The record of revocation entries that the last lookup hashed.
+    pub last_hashed_block: Mutex<Option<Arc<realmlog_protocol::HashedSegment>>>,
     pub remote: Arc<RemoteReads>,
     pub expiry_cutoffs: ExpiryCutoffs,
     /// Each write holds it shared, and the beginning of a checkpoint holds it exclusively.

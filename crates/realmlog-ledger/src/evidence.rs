@@ -4,17 +4,16 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use foldhash::HashSet;
-use realmlog_protocol::{EvidenceId, EvidenceObject, RealmId};
+use realmlog_protocol::{EvidenceId, EvidenceObject, HashedSegment, RealmId, RevocationSegment};
 use realmlog_store::StoreError;
 
 use crate::batch::LedgerBatch;
 use crate::content::Content;
 use crate::error::{LedgerError, Result};
-use crate::evidence_closure::{EvidenceReader, load_closure, preload_closures};
+use crate::evidence_closure::{EvidenceBatch, EvidenceReader, load_closure, preload_closures};
 use crate::keys::Key;
 use crate::ledger::Ledger;
 use crate::remote::EvidenceMarks;
-use crate::revocation_log::RevocationSegment;
 use crate::side_record::SideRecord;
 
 /// Fills a hash table of 2^17 slots, 4.3 MB, without a further resize.
@@ -70,11 +69,14 @@ impl Content {
     fn read_stored_evidence(&self, id: &EvidenceId) -> Result<Option<EvidenceObject>, StoreError> {
         self.find_side_record(Key::Evidence(id), 0, |record| match record {
             SideRecord::Evidence { id: found, object } if found == *id => Some(object.into_owned()),
+            SideRecord::Revocations { last_id, segment } => self
+                .find_revocation_index(&last_id, segment.into_owned(), id)
+                .map(|(block, index)| EvidenceObject::Revocation(block.get_entry(index))),
             _ => None,
         })
     }
 
-    fn has_evidence(&self, id: &EvidenceId) -> Result<bool, StoreError> {
+    pub fn has_evidence(&self, id: &EvidenceId) -> Result<bool, StoreError> {
         let mut recent_ids = self.stored_evidence.lock();
         while !recent_ids.refresh(id) {
             let change_count = recent_ids.change_count;
@@ -132,10 +134,20 @@ impl LedgerBatch<'_> {
         &mut self,
         objects: impl IntoIterator<Item = (EvidenceId, &'a EvidenceObject)>,
     ) -> Result<()> {
+        let uses_segments = self.ledger.has_revocation_segments();
         self.ledger.shared.write(|content| {
-            let mut last_new_id = EvidenceId::ZERO;
+            let (mut last_new_id, mut segments) = (EvidenceId::ZERO, Vec::new());
+            let write_segments = |segments: &mut Vec<HashedSegment>| {
+                let write = |segment| content.write_revocations(&segment, uses_segments);
+                segments.drain(..).try_for_each(write)
+            };
             for (id, object) in objects {
-                // What depends on a new object is new too, which saves a lookup per revocation.
+                if let EvidenceObject::Revocation(entry) = object {
+                    HashedSegment::append_entry(&mut segments, id, *entry);
+                    continue;
+                }
+                write_segments(&mut segments)?;
+                // What depends on a new object is new too.
                 let is_new = object.list_dependencies().any(|id| id == last_new_id);
                 if !is_new && content.has_evidence(&id)? {
                     continue;
@@ -149,8 +161,14 @@ impl LedgerBatch<'_> {
                     .write_side_record(SideRecord::Evidence { id, object: Cow::Borrowed(object) });
                 last_new_id = id;
             }
-            Ok(())
+            write_segments(&mut segments)
         })
+    }
+
+    /// Like [`Self::put_evidence`] for a part of another ledger's closure.
+    pub fn put_evidence_batch(&mut self, batch: EvidenceBatch) -> Result<()> {
+        self.put_identified_segments(batch.segments)?;
+        self.put_identified_evidence(batch.objects.iter().map(|(id, object)| (*id, object)))
     }
 }
 
@@ -194,7 +212,7 @@ impl Ledger {
     /// Loads the object `id` and its dependencies into the evidence cache. Returns `false` if it
     /// is neither cached nor stored.
     pub fn load_evidence(&self, id: &EvidenceId) -> Result<bool> {
-        load_closure(&self.shared.evidence_cache, id, self)
+        load_closure(&self.shared.evidence_cache, id, self, usize::MAX)
     }
 
     /// Tries to load `ids` together, which makes [`Self::load_evidence`] for each of them cheaper.
@@ -208,12 +226,8 @@ impl EvidenceReader for Content {
         Ok(self.read_evidence(id)?)
     }
 
-    fn read_revocation_segment(
-        &self,
-        last_id: &EvidenceId,
-        max_count: usize,
-    ) -> Result<Option<RevocationSegment>> {
-        Ok(self.read_revocations(last_id, max_count)?)
+    fn read_revocation_block(&self, last_id: &EvidenceId) -> Result<Option<RevocationSegment>> {
+        Ok(self.read_revocations(last_id)?)
     }
 }
 
@@ -222,11 +236,7 @@ impl EvidenceReader for Ledger {
         self.get_evidence(id)
     }
 
-    fn read_revocation_segment(
-        &self,
-        last_id: &EvidenceId,
-        max_count: usize,
-    ) -> Result<Option<RevocationSegment>> {
-        self.shared.read(|content| content.read_revocations(last_id, max_count))
+    fn read_revocation_block(&self, last_id: &EvidenceId) -> Result<Option<RevocationSegment>> {
+        self.shared.read(|content| content.read_revocations(last_id))
     }
 }

@@ -90,6 +90,7 @@ pub(crate) struct Shared {
     /// Held by each maintenance task and each repair of a body. Taken before `content`.
     pub maintenance_lock: Mutex<()>,
     pub retention: Retention,
+    pub has_revocation_segments: std::sync::atomic::AtomicBool,
     pub failure_handler: RwLock<Option<FailureHandler>>,
     pub damage_handler: RwLock<Option<DamageHandler>>,
     pub damaged_mirrors: Mutex<Vec<DamagedMirror>>,
@@ -133,6 +134,7 @@ impl Ledger {
     ) -> Self {
         let shared = Arc::new(Shared {
             retention: Retention::new(options.message_retention),
+            has_revocation_segments: false.into(),
             directory: directory.to_owned(),
             kind: content.kind,
             evidence_cache,

@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use realmlog_protocol::{
-    EvidenceId, EvidenceObject, Generation, Identity, OrganizationId, RealmId,
+    EvidenceId, EvidenceObject, Generation, Identity, OrganizationId, RealmId, RevocationSegment,
 };
 
 use crate::error::Result;
-use crate::evidence_closure::{EvidenceReader, load_closure};
+use crate::evidence_closure::{EvidenceReader, MAX_BATCH_REVOCATIONS, load_closure};
 use crate::ledger::{BatchListener, Ledger};
 use crate::realm::RealmHead;
-use crate::revocation_log::RevocationSegment;
 
 /// The ledgers of one node. They share an evidence cache.
 #[derive(Clone)]
@@ -96,7 +95,13 @@ impl Ledgers {
 
     /// Like [`Ledger::load_evidence`], from either ledger.
     pub fn load_evidence(&self, id: &EvidenceId) -> Result<bool> {
-        load_closure(self.mirror.get_evidence_cache(), id, self)
+        load_closure(self.mirror.get_evidence_cache(), id, self, usize::MAX)
+    }
+
+    /// Like [`Self::load_evidence`], but also returns `false` if the cache lacks thousands of entries
+    /// of a revocation log. It is for threads that unrelated events wait for.
+    pub fn load_small_evidence(&self, id: &EvidenceId) -> Result<bool> {
+        load_closure(self.mirror.get_evidence_cache(), id, self, MAX_BATCH_REVOCATIONS)
     }
 
     /// Adds `listener` to both ledgers.
@@ -162,13 +167,9 @@ impl EvidenceReader for Ledgers {
         self.get_evidence(id)
     }
 
-    fn read_revocation_segment(
-        &self,
-        last_id: &EvidenceId,
-        max_count: usize,
-    ) -> Result<Option<RevocationSegment>> {
-        match self.mirror.read_revocation_segment(last_id, max_count)? {
-            None => self.governed.read_revocation_segment(last_id, max_count),
+    fn read_revocation_block(&self, last_id: &EvidenceId) -> Result<Option<RevocationSegment>> {
+        match self.mirror.read_revocation_block(last_id)? {
+            None => self.governed.read_revocation_block(last_id),
             found => Ok(found),
         }
     }

@@ -74,7 +74,7 @@ pub use entry_reads::{
     EntryAccess, EntryPage, EntryRequest, MissingBody, MissingBodyPage, StoredEntry,
 };
 pub use error::{LedgerError, Result};
-pub use evidence_closure::{EvidenceClosure, EvidenceReader};
+pub use evidence_closure::{EvidenceBatch, EvidenceClosure, EvidenceReader};
 pub use failure::{DamageHandler, FailureHandler, LedgerFailure};
 pub use forks::{CertifiedCommit, CommitId, Fork, UnconfirmedTakeover};
 pub use history::LedgerHistory;
@@ -94,7 +94,6 @@ pub use remote::{
 };
 pub use retention::{RetentionClock, RetentionPolicy};
 pub use revocation_archive::DiskRevocationArchive;
-pub use revocation_log::RevocationSegment;
 pub use salvage::{SalvagedPage, SalvagedRealm, get_damaged_mirrors_directory};
 pub use search::{
     EntryFilter, LogId, SearchIndex, SearchPage, SearchRange, SizedCache, map_in_parallel,

@@ -96,7 +96,7 @@ impl Content {
                 Vec::from_iter(unverified.input.commits.iter().flat_map(Commit::list_evidence_ids));
             let _pin = cache.pin_evidence(ids.clone());
             for id in ids {
-                if !load_closure(cache, &id, self)? {
+                if !load_closure(cache, &id, self, usize::MAX)? {
                     return Err(LedgerError::MissingEvidence(id));
                 }
             }

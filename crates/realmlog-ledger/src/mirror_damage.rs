@@ -87,6 +87,11 @@ impl Ledger {
                 {
                     evidence_ids.insert(id);
                 }
+                LogItem::Side(_, SideRecord::Revocations { segment, .. })
+                    if evidence_ids.contains(&segment.previous) =>
+                {
+                    evidence_ids.extend(segment.list_objects().map(|(id, _)| id));
+                }
                 LogItem::Commit(header, record) => {
                     if let Some((head, next_number)) = realms.get_mut(&header.realm_start)
                         && header.commit_number == *next_number

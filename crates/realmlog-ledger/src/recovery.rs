@@ -82,6 +82,7 @@ impl Content {
             changes: Mutex::new(changes),
             missing_bodies: Mutex::default(),
             stored_evidence: Mutex::default(),
+            last_hashed_block: Mutex::default(),
             remote: Arc::default(),
             write_gate: RwLock::new(()),
             creation_lock: Mutex::new(()),

@@ -1,110 +1,168 @@
-//! Reads revocation logs in segments, so that no operation holds a whole log in memory.
+//! Stores and reads revocation logs in segments, so that no operation holds a whole log in memory.
+//!
+//! A record holds one segment, and the index finds it by the id of any of its entries. Until
+//! [`Ledger::enable_revocation_segments`], each entry is a record of its own.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_protocol::{EvidenceId, EvidenceObject, GrantId, OrganizationId, RevocationEntry};
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use realmlog_protocol::{
+    EvidenceId, EvidenceObject, HashedSegment, RevocationEntry, RevocationSegment,
+};
 use realmlog_store::{Record, Result};
 
+use crate::batch::LedgerBatch;
 use crate::content::Content;
+use crate::error::LedgerError;
 use crate::keys::Key;
+use crate::ledger::Ledger;
 use crate::side_record::SideRecord;
 
-/// Records per read when consecutive entries are adjacent in the record log.
-const MAX_RECORDS_PER_READ: usize = 512;
+/// The most entries in one record or block. Finding any entry but the last hashes all of them.
+const MAX_BLOCK_LENGTH: usize = 128;
 
-/// Consecutive entries of one revocation log, at 32 bytes each.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RevocationSegment {
-    /// The organization of every entry.
-    pub organization: OrganizationId,
-    /// The count of the first entry.
-    pub first_count: u64,
-    /// The entry before the first, or zero.
-    pub previous: EvidenceId,
-    /// The grant of each entry, in order.
-    pub grants: Vec<GrantId>,
-}
-
-impl RevocationSegment {
-    /// Yields the entries with their evidence ids.
-    pub fn list_objects(&self) -> impl Iterator<Item = (EvidenceId, EvidenceObject)> {
-        let Self { organization, first_count, mut previous, .. } = *self;
-        self.grants.iter().zip(0..).map(move |(&grant, offset)| {
-            let count = first_count.wrapping_add(offset);
-            let entry = RevocationEntry { organization, count, previous, grant };
-            let object = EvidenceObject::Revocation(entry);
-            previous = object.compute_id();
-            (previous, object)
-        })
+impl Ledger {
+    /// Lets this ledger write records that 6391ee76 and earlier releases cannot read.
+    pub fn enable_revocation_segments(&self) {
+        self.shared.has_revocation_segments.store(true, Ordering::Relaxed);
     }
 
-    /// Removes the first entries, whose ids are `is_known`. A known entry implies those before it.
-    pub fn remove_prefix(&mut self, is_known: impl FnMut(&EvidenceId) -> bool) {
-        let ids: Vec<_> = self.list_objects().map(|(id, _)| id).collect();
-        let known_count = ids.partition_point(is_known);
-        self.previous = ids[..known_count].last().copied().unwrap_or(self.previous);
-        self.first_count = self.first_count.wrapping_add(known_count as u64);
-        self.grants.drain(..known_count);
+    /// Returns whether [`Self::enable_revocation_segments`] has been called.
+    pub fn has_revocation_segments(&self) -> bool {
+        self.shared.has_revocation_segments.load(Ordering::Relaxed)
+    }
+}
+
+impl LedgerBatch<'_> {
+    /// Stores the new entries of `segment`, which the caller has found valid. Fails if this ledger
+    /// lacks the entry before the first.
+    pub fn put_revocations(&mut self, segment: &HashedSegment) -> crate::Result<()> {
+        let uses_segments = self.ledger.has_revocation_segments();
+        self.ledger.shared.write(|content| content.write_revocations(segment, uses_segments))
+    }
+
+    /// Like [`Self::put_revocations`] for segments with the ids of their last entries. A segment that
+    /// is already stored is not hashed.
+    pub fn put_identified_segments(
+        &mut self,
+        segments: Vec<(EvidenceId, RevocationSegment)>,
+    ) -> crate::Result<()> {
+        for (last_id, segment) in segments {
+            if !self.ledger.has_evidence(&last_id)? {
+                self.put_revocations(&HashedSegment::new(segment))?;
+            }
+        }
+        Ok(())
     }
 }
 
 impl Content {
-    /// Reads the entry `last_id` and those before it, `max_count` in all or to the log's start.
-    /// Returns `None` if `last_id` is not a stored revocation entry.
-    pub fn read_revocations(
+    pub fn write_revocations(
         &self,
-        last_id: &EvidenceId,
-        max_count: usize,
-    ) -> Result<Option<RevocationSegment>> {
-        let (mut grants, mut next_id) = (Vec::new(), *last_id);
-        loop {
-            let Some((record, mut first)) = self.find_revocation_record(&next_id)? else {
-                return Ok(None);
-            };
-            grants.push(first.grant);
-            self.read_adjacent_revocations(&record, &mut first, &mut grants, max_count)?;
-            next_id = first.previous;
-            if grants.len() >= max_count || next_id == EvidenceId::ZERO {
-                grants.reverse();
-                let RevocationEntry { organization, count: first_count, previous, .. } = first;
-                return Ok(Some(RevocationSegment { organization, first_count, previous, grants }));
-            }
+        segment: &HashedSegment,
+        uses_segments: bool,
+    ) -> crate::Result<()> {
+        let mut lookup_result = Ok(());
+        let known_count = segment.count_known_entries(|id| {
+            self.has_evidence(id).map_err(|error| lookup_result = Err(error)).unwrap_or(false)
+        });
+        lookup_result?;
+        let previous = segment.previous;
+        if known_count == 0 && previous != EvidenceId::ZERO && !self.has_evidence(&previous)? {
+            return Err(LedgerError::MissingEvidence(previous));
         }
+        if !uses_segments {
+            for (id, object) in segment.list_objects().skip(known_count) {
+                self.write_side_record(SideRecord::Evidence { id, object: Cow::Borrowed(&object) });
+            }
+            return Ok(());
+        }
+        for block in segment.list_chunks(known_count, MAX_BLOCK_LENGTH) {
+            let (last_id, segment) = (block.get_last_id(), Cow::Borrowed(&*block));
+            let record = SideRecord::Revocations { last_id, segment };
+            let location = record.append(&mut self.store.lock_writer());
+            self.index_revocations(&block, location);
+        }
+        Ok(())
     }
 
-    fn find_revocation_record(&self, id: &EvidenceId) -> Result<Option<(Record, RevocationEntry)>> {
+    /// Indexes the record at `location`, which holds `block`.
+    pub fn index_revocations(&self, block: &HashedSegment, location: u64) {
+        let (hasher, mut writer) = (self.store.get_key_hasher(), self.store.lock_writer());
+        for id in block.get_ids() {
+            writer.insert_key(Key::Evidence(id).hash(hasher), location);
+        }
+        drop(writer);
+        self.stored_evidence.lock().insert(block.get_last_id());
+    }
+
+    /// Returns the stored `segment` with its ids, and the index of the entry `id` in it. A walk along a
+    /// log hashes each record once.
+    pub fn find_revocation_index(
+        &self,
+        last_id: &EvidenceId,
+        segment: RevocationSegment,
+        id: &EvidenceId,
+    ) -> Option<(Arc<HashedSegment>, usize)> {
+        let is_same = |block: &Arc<HashedSegment>| {
+            (block.get_last_id(), block.previous) == (*last_id, segment.previous)
+        };
+        let cached_block = self.last_hashed_block.lock().clone().filter(is_same);
+        let block = cached_block.unwrap_or_else(|| {
+            let block = Arc::new(HashedSegment::new(segment));
+            *self.last_hashed_block.lock() = Some(block.clone());
+            block
+        });
+        let index = block.get_ids().iter().position(|other| other == id)?;
+        Some((block, index))
+    }
+
+    /// Reads the entry `id` and those before it that were stored with it, [`MAX_BLOCK_LENGTH`] at most.
+    /// Returns `None` if `id` is not a stored revocation entry.
+    pub fn read_revocations(&self, id: &EvidenceId) -> Result<Option<RevocationSegment>> {
         self.store.find_by_key(self.hash_key(Key::Evidence(id)), 0, |location| {
-            let record = self.store.create_reader().read_local_record(location)?;
-            Ok(record.and_then(|record| {
-                decode_revocation(&record.payload, id).map(|entry| (record, entry))
-            }))
+            let mut reader = self.store.create_reader();
+            let Some(record) = reader.read_local_record(location)? else { return Ok(None) };
+            if let Some(entry) = decode_revocation(&record.payload, id) {
+                return self.read_adjacent_revocations(&record, entry).map(Some);
+            }
+            Ok(match SideRecord::decode(&mut reader, &record)? {
+                Some(SideRecord::Revocations { last_id, segment }) if last_id == *id => {
+                    Some(segment.into_owned())
+                }
+                Some(SideRecord::Revocations { last_id, segment }) => self
+                    .find_revocation_index(&last_id, segment.into_owned(), id)
+                    .map(|(block, index)| block.copy_range(0..index + 1).into_segment()),
+                _ => None,
+            })
         })
     }
 
-    /// Entries that were stored together are adjacent, and reading them needs no index lookup.
-    /// Moves `first`, the entry of `record`, backwards over those, and appends their grants.
+    /// Records of single entries that were stored together are adjacent, and reading them needs no
+    /// index lookup. Returns `last`, the entry of `record`, and such entries before it.
     fn read_adjacent_revocations(
         &self,
         record: &Record,
-        first: &mut RevocationEntry,
-        grants: &mut Vec<GrantId>,
-        max_count: usize,
-    ) -> Result<()> {
-        let (reader, mut location, mut read_count) =
-            (self.store.create_reader(), record.location, 1);
-        loop {
-            let (end, count) = (location, read_count.min(max_count.saturating_sub(grants.len())));
+        last: RevocationEntry,
+    ) -> Result<RevocationSegment> {
+        let (reader, mut location) = (self.store.create_reader(), record.location);
+        let (mut first, mut grants) = (last, vec![last.grant]);
+        'reads: loop {
+            let (end, count) = (location, (3 * grants.len()).min(MAX_BLOCK_LENGTH - grants.len()));
             for (start, payload) in reader.read_preceding_payloads(record, end, count)? {
                 let Some(entry) = decode_revocation(&payload, &first.previous) else {
-                    return Ok(());
+                    break 'reads;
                 };
                 grants.push(entry.grant);
-                (location, *first) = (start, entry);
+                (location, first) = (start, entry);
             }
-            if location == end {
-                return Ok(());
+            if location == end || grants.len() == MAX_BLOCK_LENGTH {
+                break;
             }
-            read_count = MAX_RECORDS_PER_READ.min(4 * read_count);
         }
+        grants.reverse();
+        Ok(RevocationSegment { grants, ..first.into() })
     }
 }
 

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use realmlog_crypto::MountainRange;
 use realmlog_protocol::{
-    CircleId, CommitCertificate, Cursor, Entry, EvidenceId, EvidenceObject, Hash, RealmId,
+    CircleId, CommitCertificate, Cursor, Entry, EvidenceId, EvidenceObject, Hash, HashedSegment,
+    RealmId, RevocationSegment,
 };
 use realmlog_store::codec::{read_borsh, write_borsh};
 use realmlog_store::{BodyLocation, Record, Result, StoreReader, StoreWriter};
@@ -61,6 +62,10 @@ pub(crate) enum SideRecord<'a> {
         index: u64,
         entry: Box<Entry>,
     },
+    Revocations {
+        last_id: EvidenceId,
+        segment: Cow<'a, RevocationSegment>,
+    },
 }
 
 impl SideRecord<'_> {
@@ -95,6 +100,9 @@ impl Content {
             SideRecord::Evidence { id, .. } => {
                 insert_key(Key::Evidence(&id));
                 self.stored_evidence.lock().insert(id);
+            }
+            SideRecord::Revocations { segment, .. } => {
+                self.index_revocations(&HashedSegment::new(segment.into_owned()), location)
             }
             SideRecord::LateBody { realm, position, body } => {
                 self.update_realm(&realm, |realm| {

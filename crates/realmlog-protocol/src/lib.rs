@@ -24,6 +24,7 @@ mod policy;
 mod read_token;
 mod receipt;
 mod refusals;
+mod revocation_segment;
 mod scope;
 mod signature;
 mod state;
@@ -62,6 +63,7 @@ pub use read_token::ReadToken;
 pub use realmlog_crypto::{Hash, PublicKey, Signature, SigningKey, VerifyingKey};
 pub use receipt::{Outcome, Receipt, ReceiptBuilder};
 pub use refusals::{OVERTAKEN_MESSAGE, Permanence};
+pub use revocation_segment::{HashedSegment, RevocationSegment};
 pub use scope::{CircleScope, Permission, Scope, Selection};
 pub use signature::{BatchSignature, Signable, Signed, StationSignature};
 pub use state::{

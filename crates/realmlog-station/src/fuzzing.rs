@@ -12,6 +12,7 @@ pub fn decode_messages(bytes: &[u8]) {
     let _ = decode::<Vec<SignedCheckpoint>>(bytes);
     let _ = decode::<LeaderRequest>(bytes);
     let _ = decode::<Proposal>(bytes);
+    let _ = Proposal::decode(bytes);
     let _ = decode_parts(ProposalFormat::Compact, bytes);
     let _ = decode::<StationState>(bytes);
 }

@@ -101,12 +101,19 @@ impl Node {
             && (self.ledgers.has_evidence(id).unwrap_or(false) || !self.evidence.contains_valid(id))
     }
 
-    /// Returns those of `ids` for which [`Self::is_evidence_available`] is false.
+    /// Like [`Self::is_evidence_available`], but `false` if that would read a long revocation log.
+    /// [`Self::fetch_evidence`] reads such a log on a thread that no other event waits for.
+    pub fn is_evidence_ready(&self, id: &EvidenceId) -> bool {
+        (self.evidence.contains(id) || self.ledgers.load_small_evidence(id).unwrap_or(false))
+            && self.is_evidence_available(id)
+    }
+
+    /// Returns those of `ids` for which [`Self::is_evidence_ready`] is false.
     pub fn list_unavailable_evidence(&self, ids: &[EvidenceId]) -> HashSet<EvidenceId> {
         let unreplicated_ids = self.ledgers.governed.list_missing_evidence(ids);
         let mut candidates = HashSet::from_iter(unreplicated_ids.unwrap_or_else(|_| ids.to_vec()));
         candidates.extend(self.evidence.list_missing(ids));
-        candidates.retain(|id| !self.is_evidence_available(id));
+        candidates.retain(|id| !self.is_evidence_ready(id));
         candidates
     }
 

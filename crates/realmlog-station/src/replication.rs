@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use foldhash::HashSet;
 use realmlog_consensus::{PendingProposal, Priority};
-use realmlog_ledger::{EvidenceClosure, Ledgers};
+use realmlog_ledger::{EvidenceBatch, EvidenceClosure, Ledgers};
 use realmlog_protocol::limits::{MAX_CHAIN_LENGTH, MAX_ROOT_GENERATION};
-use realmlog_protocol::{EvidenceId, EvidenceObject, Rejection, reject, require};
+use realmlog_protocol::{EvidenceId, Rejection, reject, require};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::errors::{convert_consensus_error, convert_ledger_error};
@@ -30,7 +30,9 @@ pub(crate) struct DeferredCommand {
 #[derive(Default)]
 pub(crate) struct EvidenceCollector {
     covered_ids: HashSet<EvidenceId>,
-    objects: Vec<EvidenceObject>,
+    batch: EvidenceBatch,
+    /// Whether every replica decodes a proposal with segments.
+    uses_segments: bool,
     large_closure_roots: Vec<EvidenceId>,
     /// The most keys and grants that one id may add.
     max_new_object_count: Option<usize>,
@@ -49,13 +51,14 @@ impl EvidenceCollector {
         ids: impl IntoIterator<Item = EvidenceId>,
     ) -> Result<(), Rejection> {
         let is_replicated = |id: &EvidenceId| ledgers.governed.has_evidence(id).unwrap_or(false);
+        self.uses_segments = ledgers.governed.has_revocation_segments();
         for id in ids {
             if id == EvidenceId::ZERO || self.covered_ids.contains(&id) {
                 continue;
             }
             if !is_replicated(&id) {
                 let is_known = |id: &EvidenceId| self.covered_ids.contains(id) || is_replicated(id);
-                let closure = EvidenceClosure::find(ledgers, &[id], is_known);
+                let closure = EvidenceClosure::find_missing(ledgers, &[id], is_known);
                 self.add_closure(id, closure.map_err(convert_ledger_error)?)?;
             }
             self.covered_ids.insert(id);
@@ -65,8 +68,8 @@ impl EvidenceCollector {
 
     /// Returns a proposal of the evidence alone.
     pub fn into_proposal(self) -> Proposal {
-        let Self { objects: evidence, large_closure_roots, .. } = self;
-        Proposal { evidence, large_closure_roots, ..Proposal::default() }
+        let Self { batch, uses_segments, large_closure_roots, .. } = self;
+        Proposal { large_closure_roots, ..build_proposal(batch, uses_segments) }
     }
 
     fn add_closure(
@@ -86,12 +89,28 @@ impl EvidenceCollector {
             self.large_closure_roots.push(root);
             return Ok(());
         }
-        for (id, object) in closure.collect_objects().map_err(convert_ledger_error)? {
-            self.covered_ids.insert(id);
-            self.objects.push(object);
+        for batch in closure {
+            let EvidenceBatch { segments, objects } = batch.map_err(convert_ledger_error)?;
+            self.covered_ids.extend(segments.iter().map(|(last_id, _)| last_id));
+            self.covered_ids.extend(objects.iter().map(|(id, _)| id));
+            self.batch.segments.extend(segments);
+            self.batch.objects.extend(objects);
         }
         Ok(())
     }
+}
+
+fn build_proposal(mut batch: EvidenceBatch, uses_segments: bool) -> Proposal {
+    let revocations = if uses_segments { std::mem::take(&mut batch.segments) } else { Vec::new() };
+    let evidence = batch.into_objects().into_iter().map(|(_, object)| object).collect();
+    Proposal { revocations, evidence, ..Proposal::default() }
+}
+
+/// Returns the payload that only stores the evidence of `proposal`, and removes that evidence.
+fn take_evidence_payload(proposal: &mut Proposal) -> Bytes {
+    let revocations = std::mem::take(&mut proposal.revocations);
+    Proposal { revocations, ..Proposal::from_evidence(std::mem::take(&mut proposal.evidence)) }
+        .encode_with_entries(&[])
 }
 
 /// A proposal as Raft payloads.
@@ -106,14 +125,20 @@ pub(crate) struct EncodedProposal {
 impl EncodedProposal {
     pub fn new(mut proposal: Proposal, entries: Vec<EntryWithBody>) -> Self {
         let (mut evidence_payloads, mut evidence_bytes) = (Vec::new(), 0);
-        for object in std::mem::take(&mut proposal.evidence) {
+        let mut reserve_bytes = |proposal: &mut Proposal, byte_count: std::io::Result<usize>| {
             if evidence_bytes > MAX_EVIDENCE_BYTES_PER_PROPOSAL {
-                let evidence = std::mem::take(&mut proposal.evidence);
-                let part = Proposal::from_evidence(evidence);
-                evidence_payloads.push(part.encode_with_entries(&[]));
+                evidence_payloads.push(take_evidence_payload(proposal));
                 evidence_bytes = 0;
             }
-            evidence_bytes += borsh::object_length(&object).unwrap_or(0);
+            evidence_bytes += byte_count.unwrap_or(0);
+        };
+        let objects = std::mem::take(&mut proposal.evidence);
+        for segment in std::mem::take(&mut proposal.revocations) {
+            reserve_bytes(&mut proposal, borsh::object_length(&segment));
+            proposal.revocations.push(segment);
+        }
+        for object in objects {
+            reserve_bytes(&mut proposal, borsh::object_length(&object));
             proposal.evidence.push(object);
         }
         let payload = proposal.encode_with_entries(&entries);
@@ -157,7 +182,7 @@ impl Node {
     }
 
     /// Replicates what the governed ledger lacks of the closure of `root`, one batch at a time.
-    async fn replicate_large_closure(
+    pub async fn replicate_large_closure(
         &self,
         root: EvidenceId,
         priority: Priority,
@@ -166,15 +191,15 @@ impl Node {
         tokio::task::spawn_blocking(move || {
             let is_known = |id: &EvidenceId| ledgers.governed.has_evidence(id).unwrap_or(false);
             let send_batch = |batch| sender.blocking_send(batch).is_ok();
-            match EvidenceClosure::find(&ledgers, &[root], is_known) {
+            match EvidenceClosure::find_missing(&ledgers, &[root], is_known) {
                 Ok(mut closure) => closure.all(send_batch),
                 Err(error) => send_batch(Err(error)),
             }
         });
         while let Some(batch) = batches.recv().await {
-            let objects = batch.map_err(convert_ledger_error)?.into_iter();
-            let evidence = objects.map(|(_, object)| object).collect();
-            let payload = Proposal::from_evidence(evidence).encode_with_entries(&[]);
+            let uses_segments = self.ledgers.governed.has_revocation_segments();
+            let mut proposal = build_proposal(batch.map_err(convert_ledger_error)?, uses_segments);
+            let payload = take_evidence_payload(&mut proposal);
             self.propose(payload, GroupedEntries::default(), priority).await?;
         }
         Ok(())
@@ -215,7 +240,7 @@ impl Node {
         if !self.transport.ticker().is_paced()
             || !self.has_base_machine_version()?
             || !proposal.large_closure_roots.is_empty()
-            || borsh::object_length(&proposal).is_ok_and(|length| length > MAX_DEFERRED_BYTES)
+            || proposal.count_bytes() > MAX_DEFERRED_BYTES
         {
             return self.replicate(proposal, Vec::new(), Priority::Normal).await;
         }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use realmlog_crypto::Hash;
 use realmlog_protocol::{
-    ErrorCode, EvidenceId, EvidenceObject, GrantEvidence, Rejection, RevocationEntry,
-    RootAuthority, Signed, StationCertificate, VerifyingKey, reject, require,
+    ErrorCode, EvidenceId, EvidenceObject, GrantEvidence, HashedSegment, Rejection, RootAuthority,
+    Signed, StationCertificate, VerifyingKey, reject, require,
 };
 
 use super::{
@@ -19,6 +19,8 @@ use crate::{CheckError, SignaturePolicy, signature_batch::SignatureBatch};
 
 /// The objects that are hashed together.
 const GROUP_LENGTH: usize = 96;
+/// Every check of an entry waits for the forest's lock.
+const REVOCATIONS_PER_LOCK: usize = 256;
 
 /// A bundle part that has passed every check except its two signatures.
 struct StagedPart<'a> {
@@ -108,7 +110,9 @@ impl EvidenceCache {
                 (None, EvidenceObject::StationCertificate(certificate)) => {
                     self.insert_station(id, certificate)
                 }
-                (None, EvidenceObject::Revocation(entry)) => self.insert_revocation(id, entry),
+                (None, EvidenceObject::Revocation(entry)) => {
+                    self.insert_revocations(&HashedSegment::from_entry(id, *entry))
+                }
                 (None, EvidenceObject::Grant(part)) => {
                     let prepared =
                         prepared.unwrap_or_else(|| prepare_parts(&[part], policy).swap_remove(0));
@@ -180,17 +184,26 @@ impl EvidenceCache {
         Ok(())
     }
 
-    fn insert_revocation(&self, id: EvidenceId, entry: &RevocationEntry) -> Result<(), CheckError> {
-        require!(entry.count > 0, InvalidEvidence, "a revocation entry has count 0");
-        let parent = self.resolve_log(
-            &entry.organization,
-            entry.count - 1,
-            &entry.previous,
+    /// Verifies that `segment` continues a cached log, and inserts its entries. An invalid segment
+    /// leaves no verdict.
+    pub fn insert_revocations(&self, segment: &HashedSegment) -> Result<(), CheckError> {
+        require!(segment.first_count > 0, InvalidEvidence, "a revocation entry has count 0");
+        let organization = segment.organization;
+        let mut log = self.resolve_log(
+            &organization,
+            segment.first_count - 1,
+            &segment.previous,
             ErrorCode::InvalidEvidence,
         )?;
-        let unflushed_archive = self.forest.write().insert_entry(id, entry, parent);
-        if let Some(archive) = unflushed_archive {
-            archive.flush_entries();
+        let id_groups = segment.get_ids().chunks(REVOCATIONS_PER_LOCK);
+        for (ids, grants) in id_groups.zip(segment.grants.chunks(REVOCATIONS_PER_LOCK)) {
+            let mut forest = self.forest.write();
+            log = forest.insert_entries(organization, ids, grants, log);
+            let unflushed_archive = forest.archive_excess_entries();
+            drop(forest);
+            if let Some(archive) = unflushed_archive {
+                archive.flush_entries();
+            }
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_protocol::{EvidenceId, GrantId, OrganizationId, RevocationEntry};
+use realmlog_protocol::{EvidenceId, GrantId, OrganizationId};
 
 use super::revocation_branches::{Branch, Branches, LogHandle};
 
@@ -170,21 +170,30 @@ impl RevocationForest {
         self.branches.has_prefix(log, prefix)
     }
 
-    /// Adds `entry`, whose evidence id is `id`, after the log `parent`. Returns the archive if the
-    /// caller must flush it after releasing the forest.
-    #[must_use]
-    pub fn insert_entry(
+    /// Adds consecutive entries of `organization` after the log `parent`, and returns the log of the
+    /// last. `ids` has the evidence id of the entry of each of `grants`.
+    pub fn insert_entries(
         &mut self,
-        id: EvidenceId,
-        entry: &RevocationEntry,
+        organization: OrganizationId,
+        ids: &[EvidenceId],
+        grants: &[GrantId],
         parent: LogHandle,
-    ) -> Option<Arc<dyn RevocationArchive>> {
-        if !self.branches.is_leaf(parent) && self.get_handle(&id).is_some() {
-            return None;
-        }
-        let RevocationEntry { organization, grant, .. } = *entry;
-        let log = self.branches.append_entry(parent, organization);
-        self.recent.insert_entry(IndexedRevocation { id, organization, grant, log });
+    ) -> LogHandle {
+        ids.iter().zip(grants).fold(parent, |parent, (&id, &grant)| {
+            if !self.branches.is_leaf(parent)
+                && let Some(log) = self.get_handle(&id)
+            {
+                return log;
+            }
+            let log = self.branches.append_entry(parent, organization);
+            self.recent.insert_entry(IndexedRevocation { id, organization, grant, log });
+            log
+        })
+    }
+
+    /// Returns the archive if the caller must flush it after releasing the forest.
+    #[must_use]
+    pub fn archive_excess_entries(&mut self) -> Option<Arc<dyn RevocationArchive>> {
         if self.recent.entries.len() < MAX_RECENT_ENTRIES {
             return None;
         }
@@ -257,6 +266,7 @@ pub(super) fn read_through_cache<Key: Eq + std::hash::Hash, Value: Copy>(
 pub(super) mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
     use realmlog_crypto::sha256;
+    use realmlog_protocol::RevocationEntry;
 
     use super::*;
 
@@ -324,12 +334,12 @@ pub(super) mod tests {
             };
             let id = EvidenceId(sha256(&index.to_le_bytes()));
             let parent = forest.get_handle(previous).unwrap();
-            assert!(forest.insert_entry(id, &entry, parent).is_none());
+            forest.insert_entries(entry.organization, &[id], &[entry.grant], parent);
             let handle = forest.get_handle(&id);
             if rng.random_bool(archive_probability) {
                 forest.archive_recent_entries();
             }
-            assert!(forest.insert_entry(id, &entry, parent).is_none());
+            forest.insert_entries(entry.organization, &[id], &[entry.grant], parent);
             assert_eq!(forest.get_handle(&id), handle, "a repeated entry keeps its handle");
             logs.push((id, log));
         }
@@ -358,7 +368,7 @@ pub(super) mod tests {
                 let entry =
                     RevocationEntry { organization: OrganizationId::ZERO, count, previous, grant };
                 let id = EvidenceId(sha256(&realmlog_protocol::encode(&entry)));
-                assert!(forest.insert_entry(id, &entry, log).is_none());
+                forest.insert_entries(entry.organization, &[id], &[grant], log);
                 id
             });
             (previous, log) = (id, forest.get_handle(&id).unwrap());

@@ -6,22 +6,25 @@ use std::collections::VecDeque;
 use std::ops::{Deref, Range};
 use std::time::{Duration, Instant};
 
-use realmlog_protocol::{EvidenceId, EvidenceObject};
+use foldhash::HashMap;
+use realmlog_protocol::{EvidenceId, EvidenceObject, OrganizationId, RevocationEntry};
 
 use super::Audience;
 use crate::cache::GenerationalCache;
 use crate::index_set::IndexSet;
 
 const OFFER_CAPACITY: usize = 1 << 16;
-/// A peer that lacks more of a revocation log than this fetches the rest.
-const MAX_PUSHED_REVOCATIONS: usize = 64;
+/// The most revocation entries that continue what a peer has been offered, in 128 KiB.
+pub const MAX_PUSHED_REVOCATIONS: u64 = 4_096;
+/// Any other peer gets this many of the last entries, and fetches the log if it lacks more.
+const PUSHED_SUFFIX_LENGTH: u64 = 512;
 const MAX_OBJECTS_PER_MESSAGE: usize = 512;
 /// The offers of this long are logged, up to [`MAX_LOGGED_OFFERS`]. A peer fetches earlier lost ones.
 const LOG_DURATION: Duration = Duration::from_secs(120);
 const MAX_LOGGED_OFFERS: usize = 1 << 15;
 
 /// When the receiver verifies pushed evidence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Urgency {
     /// A station needs it for the events that follow.
     Immediate,
@@ -42,6 +45,8 @@ pub struct EvidenceOffers {
     peers: GenerationalCache<EvidenceId, IndexSet, OFFER_CAPACITY>,
     /// The recent offers, in order of time.
     log: VecDeque<(Instant, EvidenceId, IndexSet)>,
+    /// By peer index, the organization and the length of the last revocation log that was offered.
+    offered_logs: HashMap<usize, (OrganizationId, u64)>,
 }
 
 impl EvidenceOffers {
@@ -53,6 +58,7 @@ impl EvidenceOffers {
     /// object pushes it again. A fetch would delay every later commit of that use's realm.
     pub fn withdraw_offers(&mut self, peer_index: usize, start_time: Instant) {
         let peer = IndexSet::from_iter([peer_index]);
+        self.offered_logs.remove(&peer_index);
         for (_, id, peers) in self.log.iter().rev().take_while(|(time, ..)| *time >= start_time) {
             if peers.contains(peer_index) {
                 self.peers.get(id).into_iter().for_each(|peers| peers.remove_all(&peer));
@@ -132,7 +138,7 @@ impl EvidenceOffers {
             Visit(EvidenceId),
             Push(Object),
         }
-        let (mut steps, mut revocation_count) = (Vec::<(Step<Object>, _)>::new(), 0);
+        let mut steps = Vec::<(Step<Object>, _)>::new();
         let mut first_step = Some((Step::Visit(root), peers));
         while let Some((step, mut peers)) = first_step.take().or_else(|| steps.pop()) {
             let id = match step {
@@ -151,17 +157,40 @@ impl EvidenceOffers {
                 None => self.peers.insert(id, peers.clone()),
             }
             self.log_offer(id, peers.clone(), now);
-            if matches!(*object, EvidenceObject::Revocation(_)) {
-                revocation_count += 1;
-                if revocation_count > MAX_PUSHED_REVOCATIONS {
-                    continue;
-                }
+            if let EvidenceObject::Revocation(entry) = &*object {
+                pushes.revocations.extend(peers.iter().filter_map(|peer_index| {
+                    let entry_count = self.offer_revocations(entry, peer_index)?;
+                    Some(RevocationPush { peer_index, urgency, last_id: id, entry_count })
+                }));
+                continue;
             }
             let dependencies = object.list_dependencies();
             steps.push((Step::Push(object), peers.clone()));
             steps.extend(dependencies.map(|id| (Step::Visit(id), peers.clone())));
         }
     }
+
+    /// Returns how many entries, up to `last`, to push to a peer. Returns `None` if it has them.
+    fn offer_revocations(&mut self, last: &RevocationEntry, peer_index: usize) -> Option<u64> {
+        let offered = self.offered_logs.get(&peer_index);
+        let offered = offered.filter(|(organization, _)| *organization == last.organization);
+        let entry_count = match offered.map(|(_, count)| last.count.saturating_sub(*count)) {
+            Some(0) => return None,
+            Some(entry_count @ ..=MAX_PUSHED_REVOCATIONS) => entry_count,
+            _ => last.count.min(PUSHED_SUFFIX_LENGTH),
+        };
+        self.offered_logs.insert(peer_index, (last.organization, last.count));
+        Some(entry_count)
+    }
+}
+
+/// The end of a revocation log, to be sent to one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RevocationPush {
+    pub peer_index: usize,
+    pub urgency: Urgency,
+    pub last_id: EvidenceId,
+    pub entry_count: u64,
 }
 
 struct Push {
@@ -174,6 +203,8 @@ struct Push {
 #[derive(Default)]
 #[must_use]
 pub struct EvidencePushes {
+    /// To be sent in this order, before the objects.
+    pub revocations: Vec<RevocationPush>,
     encoded_objects: Vec<u8>,
     pushes: Vec<Push>,
 }
@@ -203,25 +234,37 @@ impl EvidencePushes {
 
 #[cfg(test)]
 mod tests {
-    use foldhash::HashMap;
-    use realmlog_protocol::{GrantId, OrganizationId, RevocationEntry};
+    use realmlog_protocol::{GrantId, Hash, PublicKey, RootRotation, Signature, Signed};
 
     use super::*;
 
-    /// A revocation log, in which each entry depends on the one before.
+    /// Objects that each depend on the one before.
     struct Log {
         ids: Vec<EvidenceId>,
         objects: HashMap<EvidenceId, EvidenceObject>,
     }
 
     impl Log {
+        /// Returns root rotations, each with its count in `next_root_key_hash`.
         fn new(length: u64) -> Self {
+            Self::build_chain(length, |count, predecessor| {
+                let (root_key, next_root_key_hash) = (PublicKey::ZERO, Hash([count as u8; 32]));
+                let content = RootRotation { predecessor, root_key, next_root_key_hash };
+                EvidenceObject::RootRotation(Signed { content, signature: Signature::ZERO })
+            })
+        }
+
+        fn build_revocations(length: u64) -> Self {
+            Self::build_chain(length, |count, previous| {
+                let (organization, grant) = (OrganizationId::ZERO, GrantId::ZERO);
+                EvidenceObject::Revocation(RevocationEntry { organization, count, previous, grant })
+            })
+        }
+
+        fn build_chain(length: u64, build: impl Fn(u64, EvidenceId) -> EvidenceObject) -> Self {
             let mut log = Self { ids: vec![EvidenceId::ZERO], objects: HashMap::default() };
             for count in 1..=length {
-                let (organization, grant) = (OrganizationId::ZERO, GrantId::ZERO);
-                let previous = log.ids[log.ids.len() - 1];
-                let entry = RevocationEntry { organization, count, previous, grant };
-                let object = EvidenceObject::Revocation(entry);
+                let object = build(count, log.ids[log.ids.len() - 1]);
                 log.ids.push(object.compute_id());
                 log.objects.insert(object.compute_id(), object);
             }
@@ -241,8 +284,8 @@ mod tests {
 
     fn list_counts(mut pushes: EvidencePushes) -> Vec<(usize, Urgency, Vec<u64>)> {
         let decode_count = |bytes: &[u8]| match borsh::from_slice(bytes).unwrap() {
-            EvidenceObject::Revocation(entry) => entry.count,
-            object => panic!("expected a revocation entry, got {object:?}"),
+            EvidenceObject::RootRotation(rotation) => rotation.next_root_key_hash.0[0].into(),
+            object => panic!("expected a root rotation, got {object:?}"),
         };
         let messages = pushes.list_messages();
         messages
@@ -292,15 +335,26 @@ mod tests {
     }
 
     #[test]
-    fn only_the_end_of_a_long_revocation_log_is_pushed() {
-        let log = Log::new(100);
-        let read_object = |id: &EvidenceId| log.objects.get(id);
-        let pushes = EvidenceOffers::default().offer_to_peer(
-            &log.ids[100..],
-            0,
-            read_object,
-            Instant::now(),
-        );
-        assert_eq!(list_counts(pushes), [(0, Urgency::Immediate, Vec::from_iter(37..=100))]);
+    fn a_revocation_log_is_pushed_from_its_last_offer_unless_that_is_unknown_or_far_behind() {
+        let (mut offers, log, now) =
+            (EvidenceOffers::default(), Log::build_revocations(9_400), Instant::now());
+        let offer_log = |offers: &mut EvidenceOffers, count: usize, peer_index| {
+            let ids = &log.ids[count..=count];
+            let mut pushes = offers.offer_to_peer(ids, peer_index, |id| log.objects.get(id), now);
+            assert_eq!(pushes.list_messages().count(), 0);
+            assert!(pushes.revocations.iter().all(|push| push.last_id == ids[0]));
+            Vec::from_iter(pushes.revocations.iter().map(|push| push.entry_count))
+        };
+        assert_eq!(offer_log(&mut offers, 100, 0), [100]);
+        assert_eq!(offer_log(&mut offers, 4_196, 0), [4_096]);
+        assert_eq!(offer_log(&mut offers, 4_196, 1), [512]);
+        assert!(offer_log(&mut offers, 4_000, 0).is_empty());
+        assert_eq!(offer_log(&mut offers, 9_399, 0), [512]);
+        assert_eq!(offer_log(&mut offers, 9_400, 0), [1]);
+        assert!(offer_log(&mut offers, 9_400, 0).is_empty());
+
+        offers.withdraw_offers(0, now);
+
+        assert_eq!(offer_log(&mut offers, 9_400, 0), [512]);
     }
 }

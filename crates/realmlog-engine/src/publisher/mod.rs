@@ -19,7 +19,9 @@ mod wide_realms;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use evidence_offers::{EvidenceOffers, EvidencePushes, EvidenceUse, Urgency};
+pub use evidence_offers::{
+    EvidenceOffers, EvidencePushes, EvidenceUse, MAX_PUSHED_REVOCATIONS, RevocationPush, Urgency,
+};
 pub use ledgers::{Audience, LedgerRole, Ledgers};
 use realmlog_core::{AppliedCommit, ChangeCursor, RealmHead};
 use realmlog_protocol::{Body, CommitCertificate, Cursor, OrganizationId, RealmId};

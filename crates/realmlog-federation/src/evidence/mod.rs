@@ -9,6 +9,7 @@ mod push_queue;
 mod quota;
 mod resolve;
 mod revocation_log;
+mod revocation_pushes;
 mod serve;
 mod storage;
 

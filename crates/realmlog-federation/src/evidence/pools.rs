@@ -8,19 +8,21 @@ use std::time::Instant;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_core::SignaturePolicy;
-use realmlog_protocol::{EvidenceId, OrganizationId};
+use realmlog_protocol::{EvidenceId, OrganizationId, RevocationSegment};
 
-use super::push_queue::{PushQueue, PushQuota};
+use super::push_queue::{PushQueue, PushQuota, SegmentQueue};
 use super::{MAX_SMALL_REQUEST_OBJECTS, SharedObject, Urgency, is_key};
 use crate::context::Context;
 use crate::workers::run_by_size;
 
 /// The most objects that one call verifies. A longer queue is drained by a thread of its own.
 const MAX_SLICE_OBJECTS: usize = 1_024;
+/// More entries in queued segments are stored off the runtime's threads.
+const MAX_INLINE_REVOCATIONS: usize = 8_192;
 
 #[derive(Default)]
-struct Pool {
-    queue: Mutex<PushQueue>,
+struct Pool<Queue = PushQueue> {
+    queue: Mutex<Queue>,
     /// Held while objects are on their way to the mirror.
     writer: Mutex<()>,
 }
@@ -31,6 +33,8 @@ pub(crate) struct EvidencePools {
     urgent: Pool,
     /// Verified on the next intake tick.
     member: Pool,
+    /// Stored before either of the others, whose station certificates may depend on them.
+    segments: Pool<SegmentQueue>,
     quotas: Mutex<HashMap<OrganizationId, PushQuota>>,
     is_draining: AtomicBool,
 }
@@ -38,6 +42,10 @@ pub(crate) struct EvidencePools {
 impl EvidencePools {
     fn count_objects(&self) -> usize {
         [&self.urgent, &self.member].iter().map(|pool| pool.queue.lock().count_objects()).sum()
+    }
+
+    fn count_revocations(&self) -> usize {
+        self.segments.queue.lock().count_entries()
     }
 }
 
@@ -65,7 +73,28 @@ impl Context {
         queue.add_objects(sender, objects, byte_count);
         let is_due = has_urgent_key || queue.count_objects() >= MAX_SLICE_OBJECTS;
         drop(queue);
-        if is_due && !pools.is_draining.swap(true, Ordering::AcqRel) {
+        if is_due {
+            self.start_draining();
+        }
+    }
+
+    /// Like [`Self::receive_pushed_evidence`] for a segment of a revocation log.
+    pub fn receive_pushed_revocations(
+        self: &Arc<Self>,
+        sender: OrganizationId,
+        segment: RevocationSegment,
+    ) {
+        let pools = &self.evidence_pools;
+        if pools.quotas.lock().entry(sender).or_default().admit_segment(&segment, Instant::now()) {
+            pools.segments.queue.lock().add_segment(sender, segment);
+        }
+        if pools.count_revocations() > MAX_INLINE_REVOCATIONS {
+            self.start_draining();
+        }
+    }
+
+    fn start_draining(self: &Arc<Self>) {
+        if !self.evidence_pools.is_draining.swap(true, Ordering::AcqRel) {
             let context = self.clone();
             self.runtime.spawn_blocking(move || context.drain_pools());
         }
@@ -102,9 +131,19 @@ impl Context {
             self.store_urgent_evidence();
             self.store_pooled_evidence();
             pools.is_draining.store(false, Ordering::Release);
-            if pools.count_objects() == 0 || pools.is_draining.swap(true, Ordering::AcqRel) {
+            let is_empty = pools.count_objects() + pools.count_revocations() == 0;
+            if is_empty || pools.is_draining.swap(true, Ordering::AcqRel) {
                 return;
             }
+        }
+    }
+
+    fn store_queued_segments(&self) {
+        let pool = &self.evidence_pools.segments;
+        let _writer = pool.writer.lock();
+        let segments = pool.queue.lock().take_segments();
+        for (sender, segment) in segments {
+            self.store_pushed_segment(segment, Some(sender));
         }
     }
 
@@ -113,6 +152,7 @@ impl Context {
         let store_from = |pool: &Pool| {
             let _writer = pool.writer.lock();
             let objects = pool.queue.lock().take_objects(MAX_SLICE_OBJECTS);
+            self.store_queued_segments();
             self.store_pushed_evidence(&objects, SignaturePolicy::Verify)
         };
         let mut rejected = store_from(pool);

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use realmlog_engine::publisher::{Audience, EvidencePushes, EvidenceUse, Urgency};
 use realmlog_protocol::{EvidenceId, OrganizationId, RealmId};
-use realmlog_transport::{Link, Priority, UNTIL_NEXT_TICK};
+use realmlog_transport::{Link, Priority, Session, UNTIL_NEXT_TICK};
 
 use crate::context::Context;
 use crate::wire::{STREAM_CHANNEL, write_evidence_message};
@@ -50,21 +50,36 @@ impl Context {
     }
 
     fn send_pushes(&self, mut pushes: EvidencePushes) {
-        let (channel, mut payload) = (STREAM_CHANNEL.with_priority(Priority::High), Vec::new());
+        for push in &pushes.revocations {
+            if let Some(session) = self.find_push_session(push.peer_index)
+                && let Some(message) = self.build_revocation_message(push, &session)
+            {
+                self.send_push(&session, push.urgency, &message.payload, message.entry_count);
+            }
+        }
+        let mut payload = Vec::new();
         for (peer_index, urgency, objects) in pushes.list_messages() {
-            let link = Link::Organization(self.topology.get_peer(peer_index));
-            let session = self.transport.get_session(link);
-            let Some(session) = session.filter(|_| self.config.push_evidence) else { continue };
-            let delay = match urgency {
-                Urgency::Immediate => Duration::ZERO,
-                Urgency::Pooled => UNTIL_NEXT_TICK,
-            };
+            let Some(session) = self.find_push_session(peer_index) else { continue };
             let object_count = objects.len();
             payload.clear();
             write_evidence_message(urgency, objects, &mut payload);
-            if session.send_lazily(channel, &payload, delay).is_ok() {
-                self.counters.evidence_objects_pushed.add(object_count);
-            }
+            self.send_push(&session, urgency, &payload, object_count);
+        }
+    }
+
+    fn find_push_session(&self, peer_index: usize) -> Option<Session> {
+        let link = Link::Organization(self.topology.get_peer(peer_index));
+        self.transport.get_session(link).filter(|_| self.config.push_evidence)
+    }
+
+    fn send_push(&self, session: &Session, urgency: Urgency, payload: &[u8], object_count: usize) {
+        let delay = match urgency {
+            Urgency::Immediate => Duration::ZERO,
+            Urgency::Pooled => UNTIL_NEXT_TICK,
+        };
+        let channel = STREAM_CHANNEL.with_priority(Priority::High);
+        if session.send_lazily(channel, payload, delay).is_ok() {
+            self.counters.evidence_objects_pushed.add(object_count);
         }
     }
 }

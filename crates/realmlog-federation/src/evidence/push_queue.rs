@@ -3,13 +3,20 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use realmlog_protocol::{EvidenceObject, OrganizationId};
+use foldhash::HashMap;
+use realmlog_engine::publisher::MAX_PUSHED_REVOCATIONS;
+use realmlog_protocol::{EvidenceObject, OrganizationId, RevocationSegment};
 use realmlog_transport::TokenBucket;
 
 use super::{SharedObject, is_key};
 
 /// A larger object counts as several.
 const BYTES_PER_TOKEN: usize = 2 << 10;
+/// Storing this many entries of a segment takes less time than verifying one bundle.
+const REVOCATIONS_PER_TOKEN: usize = 16;
+/// All queued segments are stored in one call.
+const MAX_QUEUED_REVOCATIONS: usize = 1 << 17;
+const MAX_QUEUED_REVOCATIONS_PER_SENDER: usize = 1 << 14;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_QUEUED_BYTES_PER_SENDER: usize = 16 << 20;
 /// The objects of one sender that are verified before those of the next.
@@ -51,6 +58,52 @@ impl PushQuota {
             self.max_revocation_count = max_count;
         }
         is_admitted
+    }
+
+    /// Like [`Self::admit_push`]. A segment forks a log at most once.
+    pub fn admit_segment(&mut self, segment: &RevocationSegment, now: Instant) -> bool {
+        let length = segment.grants.len();
+        let key_count = usize::from(segment.first_count <= self.max_revocation_count);
+        let is_admitted = (1..=MAX_PUSHED_REVOCATIONS).contains(&(length as u64))
+            && self.objects.try_take(length.div_ceil(REVOCATIONS_PER_TOKEN), now)
+            && self.keys.try_take(key_count, now);
+        if is_admitted {
+            let last_count = segment.first_count.saturating_add(length as u64 - 1);
+            self.max_revocation_count = self.max_revocation_count.max(last_count);
+        }
+        is_admitted
+    }
+}
+
+/// Unverified segments, in the order of their arrival.
+#[derive(Default)]
+pub(super) struct SegmentQueue {
+    segments: Vec<(OrganizationId, RevocationSegment)>,
+    sender_entry_counts: HashMap<OrganizationId, usize>,
+    entry_count: usize,
+}
+
+impl SegmentQueue {
+    /// A short segment counts as [`REVOCATIONS_PER_TOKEN`] entries.
+    pub fn count_entries(&self) -> usize {
+        self.entry_count
+    }
+
+    /// Drops `segment` if the queue or the sender's share of it is full.
+    pub fn add_segment(&mut self, sender: OrganizationId, segment: RevocationSegment) {
+        let sender_entry_count = self.sender_entry_counts.entry(sender).or_default();
+        if self.entry_count < MAX_QUEUED_REVOCATIONS
+            && *sender_entry_count < MAX_QUEUED_REVOCATIONS_PER_SENDER
+        {
+            let entry_count = segment.grants.len().max(REVOCATIONS_PER_TOKEN);
+            *sender_entry_count += entry_count;
+            self.entry_count += entry_count;
+            self.segments.push((sender, segment));
+        }
+    }
+
+    pub fn take_segments(&mut self) -> Vec<(OrganizationId, RevocationSegment)> {
+        std::mem::take(self).segments
     }
 }
 
@@ -140,6 +193,31 @@ mod tests {
         assert!(!quota.admit_push(&build_entries(0, 1..=1), 0, now));
         assert!(quota.admit_push(&build_entries(0, 10_001..=10_001), 0, now));
         assert!(!quota.admit_push(&build_entries(0, 10_002..=10_002), 100 << 20, now));
+    }
+
+    fn build_segment(first_count: u64, length: usize) -> RevocationSegment {
+        let (organization, previous) = (OrganizationId::ZERO, EvidenceId::ZERO);
+        RevocationSegment {
+            organization,
+            first_count,
+            previous,
+            grants: vec![GrantId::ZERO; length],
+        }
+    }
+
+    #[test]
+    fn segments_that_fork_use_the_key_quota_and_a_flood_leaves_room_for_other_senders() {
+        let (mut quota, now) = (PushQuota::default(), Instant::now());
+        let admit_fork = |_: &_| quota.admit_segment(&build_segment(1, 1), now);
+        assert_eq!((0..3_000).filter(admit_fork).count(), 1 + 2_048);
+        assert!(quota.admit_segment(&build_segment(2, 4_096), now));
+
+        let mut queue = SegmentQueue::default();
+        for sender in [0; 100].into_iter().chain([1]) {
+            queue.add_segment(OrganizationId(Hash([sender; 32])), build_segment(1, 4_096));
+        }
+        assert_eq!(queue.take_segments().len(), 4 + 1);
+        assert_eq!(queue.count_entries(), 0);
     }
 
     #[test]

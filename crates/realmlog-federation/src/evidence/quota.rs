@@ -22,6 +22,9 @@ const REFILL_SECONDS: u64 = 8_192;
 /// The id, the record's header and the index entry.
 const STORED_OVERHEAD_BYTES: usize = 64;
 
+/// What one revocation entry counts as: its bytes in the mirror and in the revocation index.
+pub(super) const REVOCATION_BYTES: usize = 105 + STORED_OVERHEAD_BYTES;
+
 pub(super) fn estimate_stored_bytes(encoded_length: usize) -> usize {
     encoded_length + STORED_OVERHEAD_BYTES
 }

@@ -10,13 +10,13 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use realmlog_protocol::{EvidenceId, OrganizationId};
+use realmlog_protocol::{EvidenceId, HashedSegment, OrganizationId};
 use realmlog_transport::Link;
 use tokio::sync::OwnedMutexGuard;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::fetch::LARGE_REQUEST_TIMEOUT;
-use super::quota::{Payer, estimate_stored_bytes};
+use super::quota::{Payer, REVOCATION_BYTES};
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
 use crate::hedging::run_hedged;
@@ -24,10 +24,11 @@ use crate::wire::{EvidenceRequest, MAX_SEGMENT_LENGTH, Request, Response, Revoca
 
 /// Bounds the length of a log that can be fetched at once to 268 million entries.
 const MAX_SEGMENT_COUNT: usize = 4_096;
-/// The earliest segments stay in memory, 8 MiB at most, and are not fetched twice.
+/// The earliest segments stay in memory, 16 MiB at most, and are not fetched twice.
 const MAX_RETAINED_SEGMENTS: usize = 4;
 const MAX_SEGMENTS_IN_FLIGHT: usize = 3;
-/// Entries per write, which other evidence waits for.
+/// Entries per write, which other evidence waits for. A segment of at most this many entries does not
+/// wait for a thread of low priority.
 const ENTRIES_PER_WRITE: usize = 1_024;
 /// After this long, a fetch no longer waits for another one of the same organization's log, whose
 /// source may be slow on purpose.
@@ -51,7 +52,7 @@ impl LogLocks {
 }
 
 /// A segment's request, and its content if that was retained.
-type PlannedSegment = (EvidenceRequest, Option<RevocationSegment>);
+type PlannedSegment = (EvidenceRequest, Option<HashedSegment>);
 
 impl Context {
     /// Returns once the mirror holds the log of `organization` that ends with the entry `request.id`.
@@ -79,7 +80,9 @@ impl Context {
         while let Some(segment) = segments.next().await {
             let segment = segment.map_err(|_| FederationError::ShuttingDown)??;
             let context = self.clone();
-            self.workers.run_job(true, move || context.store_segment(segment, payer)).await?;
+            let is_large = segment.grants.len() > ENTRIES_PER_WRITE
+                || !self.evidence_cache.contains(&segment.previous);
+            self.workers.run_job(is_large, move || context.store_segment(&segment, payer)).await?;
         }
         Ok(())
     }
@@ -111,7 +114,7 @@ impl Context {
         &self,
         request: EvidenceRequest,
         sources: &mut Vec<Link>,
-    ) -> Result<RevocationSegment> {
+    ) -> Result<HashedSegment> {
         while let Some(source) = self.evidence_fetcher.select_source(sources.iter(), true) {
             let backups = sources.iter().copied().filter(|other| *other != source).collect();
             let request_backup = |backup| async move {
@@ -133,45 +136,38 @@ impl Context {
         &self,
         source: Link,
         request: EvidenceRequest,
-    ) -> Result<RevocationSegment> {
+    ) -> Result<HashedSegment> {
         let call = Request::Revocations(request);
         let response = self.call_peer(source, &call, LARGE_REQUEST_TIMEOUT).await?;
         let Response::Revocations(segment) = response else { return Err(build_variant_error()) };
         self.counters.evidence_objects_received.add(segment.grants.len());
-        self.workers.run_job(true, move || check_segment(segment, &request)).await
+        let is_large = segment.grants.len() > ENTRIES_PER_WRITE;
+        self.workers.run_job(is_large, move || check_segment(segment, &request)).await
     }
 
-    fn store_segment(&self, mut segment: RevocationSegment, payer: Payer) -> Result<()> {
-        let is_stored = |id: &EvidenceId| self.ledgers.has_evidence(id).unwrap_or(false);
-        if segment.list_objects().next().is_some_and(|(id, _)| is_stored(&id)) {
-            segment.remove_prefix(is_stored);
-        }
-        self.load_local_evidence(&segment.previous)?;
-        let mut entries = segment.list_objects().peekable();
-        while entries.peek().is_some() {
-            let (ids, objects): (Vec<_>, Vec<_>) = entries.by_ref().take(ENTRIES_PER_WRITE).unzip();
-            let entry_bytes = estimate_stored_bytes(borsh::object_length(&objects[0]).unwrap_or(0));
-            self.charge_fetch(payer, ids[0], objects.len() * entry_bytes)?;
-            let mut verdicts = self.evidence_cache.verify_and_insert(&objects).into_iter();
-            if let Some((id, _)) = verdicts.find(|(_, verdict)| verdict.is_err()) {
-                return Err(FederationError::EvidenceUnavailable(id));
+    fn store_segment(&self, segment: &HashedSegment, payer: Payer) -> Result<()> {
+        let mut is_first = true;
+        for chunk in segment.list_chunks(self.count_stored_entries(segment), ENTRIES_PER_WRITE) {
+            if std::mem::take(&mut is_first) {
+                self.load_local_evidence(&chunk.previous)?;
             }
-            self.write_evidence(ids.into_iter().zip(&objects))?;
-            self.counters.evidence_objects_new.add(objects.len());
+            let first_id = chunk.get_ids()[0];
+            self.charge_fetch(payer, first_id, chunk.grants.len() * REVOCATION_BYTES)?;
+            if !self.store_revocations(&chunk)? {
+                return Err(FederationError::EvidenceUnavailable(first_id));
+            }
         }
         Ok(())
     }
 }
 
 /// Returns `segment` if it ends with the requested entry and is as long as the log allows.
-fn check_segment(
-    segment: RevocationSegment,
-    request: &EvidenceRequest,
-) -> Result<RevocationSegment> {
+fn check_segment(segment: RevocationSegment, request: &EvidenceRequest) -> Result<HashedSegment> {
     let (length, expected_length) = (segment.grants.len(), request.ancestor_count as usize + 1);
     let is_complete = length == expected_length
         || (length < expected_length && segment.previous == EvidenceId::ZERO);
-    if is_complete && segment.list_objects().last().is_some_and(|(id, _)| id == request.id) {
+    let segment = (is_complete && length > 0).then(|| HashedSegment::new(segment));
+    if let Some(segment) = segment.filter(|segment| segment.get_last_id() == request.id) {
         return Ok(segment);
     }
     Err(FederationError::InvalidResponse(format!(

@@ -41,6 +41,7 @@ pub(crate) struct EvidenceSource {
     objects: Mutex<GenerationalCache<EvidenceId, SharedObject, OBJECT_CACHE_CAPACITY>>,
     build_counts: UseCounts,
     pub(super) offers: Mutex<EvidenceOffers>,
+    pub(super) revocation_messages: super::revocation_pushes::MessageCache,
     /// The bundle parts that a commit is known to name, directly or as an ancestor.
     named_grants: Mutex<GenerationalCache<(CommitReference, EvidenceId), (), NAMED_GRANT_CAPACITY>>,
 }

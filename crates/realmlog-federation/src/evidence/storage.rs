@@ -2,8 +2,8 @@
 
 use foldhash::{HashSet, HashSetExt};
 use realmlog_core::{CheckError, HashedEvidence, SignaturePolicy};
-use realmlog_ledger::EvidenceClosure;
-use realmlog_protocol::{EvidenceId, EvidenceObject};
+use realmlog_ledger::{EvidenceClosure, LedgerBatch};
+use realmlog_protocol::{EvidenceId, EvidenceObject, HashedSegment};
 
 use super::SharedObject;
 use super::quota::{Payer, estimate_stored_bytes};
@@ -58,10 +58,15 @@ impl Context {
         policy: SignaturePolicy,
         payer: Option<Payer>,
     ) -> Result<Vec<HashedEvidence>> {
+        // Pushes are stored on threads that unrelated events wait for.
+        let load = |id: &EvidenceId| match payer {
+            Some(_) => self.load_local_evidence(id),
+            None => self.load_small_local_evidence(id),
+        };
         let mut dependencies = HashSet::default();
         for id in objects.iter().flat_map(|object| object.list_dependencies()) {
             if dependencies.insert(id) {
-                self.load_local_evidence(&id)?;
+                load(&id)?;
             }
         }
         let verdicts = self.evidence_cache.insert_hashed(objects, policy);
@@ -75,7 +80,7 @@ impl Context {
                 continue;
             }
             let is_valid = match verdict {
-                Err(CheckError::Pending(_)) => self.insert_after_reload(object, policy)?,
+                Err(CheckError::Pending(_)) => self.insert_after_reload(object, policy, load)?,
                 verdict => verdict.is_ok(),
             };
             let is_stored = |id| {
@@ -108,20 +113,47 @@ impl Context {
         &self,
         object: &HashedEvidence,
         policy: SignaturePolicy,
+        load: impl Fn(&EvidenceId) -> Result<bool>,
     ) -> Result<bool> {
         for id in object.list_dependencies() {
-            if !self.evidence_cache.contains(&id) && !self.load_local_evidence(&id)? {
+            if !self.evidence_cache.contains(&id) && !load(&id)? {
                 return Ok(false);
             }
         }
         Ok(self.evidence_cache.insert_hashed(std::slice::from_ref(object), policy)[0].1.is_ok())
     }
 
-    pub(super) fn write_evidence<'a>(
+    /// Counts the first entries of `segment` that a ledger holds.
+    pub(super) fn count_stored_entries(&self, segment: &HashedSegment) -> usize {
+        segment.count_known_entries(|id| self.ledgers.has_evidence(id).unwrap_or(false))
+    }
+
+    /// Stores `segment` if it continues a log that the cache and the mirror hold, and returns whether
+    /// it does.
+    pub(super) fn store_revocations(&self, segment: &HashedSegment) -> Result<bool> {
+        if self.evidence_cache.insert_revocations(segment).is_err() {
+            return Ok(false);
+        }
+        let mut batch = self.begin_evidence_batch();
+        batch.put_revocations(segment)?;
+        batch.finish()?;
+        self.counters.evidence_objects_new.add(segment.grants.len());
+        Ok(true)
+    }
+
+    /// The mirror stays readable by an earlier release for as long as the governed ledger does.
+    fn begin_evidence_batch(&self) -> LedgerBatch<'_> {
+        if self.ledgers.governed.has_revocation_segments() {
+            self.ledgers.mirror.enable_revocation_segments();
+        }
+        self.ledgers.mirror.begin_batch()
+    }
+
+    fn write_evidence<'a>(
         &self,
         objects: impl Iterator<Item = (EvidenceId, &'a EvidenceObject)>,
     ) -> Result<()> {
-        let mut batch = self.ledgers.mirror.begin_batch();
+        let mut batch = self.begin_evidence_batch();
         let mut objects = objects.peekable();
         while objects.peek().is_some() {
             batch.put_identified_evidence(objects.by_ref().take(OBJECTS_PER_WRITE))?;
@@ -140,9 +172,17 @@ impl Context {
             }
         }
         if policy == SignaturePolicy::Verify && self.is_gateway() {
-            self.copy_evidence_to_siblings(
-                objects.iter().map(|object| object.get_object().clone()),
-            );
+            let (mut segments, mut others) = (Vec::new(), Vec::with_capacity(objects.len()));
+            for object in objects {
+                match ***object {
+                    EvidenceObject::Revocation(entry) => {
+                        HashedSegment::append_entry(&mut segments, object.get_id(), entry)
+                    }
+                    _ => others.push(object.get_object().clone()),
+                }
+            }
+            segments.into_iter().for_each(|segment| self.copy_revocations_to_siblings(segment));
+            self.copy_evidence_to_siblings(others.into_iter());
         }
     }
 
@@ -165,6 +205,12 @@ impl Context {
             && (self.evidence_cache.contains(id) || self.ledgers.mirror.load_evidence(id)?))
     }
 
+    /// Like [`Self::load_local_evidence`], but also returns false if that would read a long revocation log.
+    pub(super) fn load_small_local_evidence(&self, id: &EvidenceId) -> Result<bool> {
+        Ok((self.evidence_cache.contains(id) || self.ledgers.load_small_evidence(id)?)
+            && self.copy_into_mirror(id)?)
+    }
+
     fn copy_into_mirror(&self, id: &EvidenceId) -> Result<bool> {
         let (mirror, governed) = (&self.ledgers.mirror, &self.ledgers.governed);
         if !mirror.has_evidence(id)? {
@@ -172,8 +218,10 @@ impl Context {
                 return Ok(false);
             }
             let is_stored = |id: &EvidenceId| mirror.has_evidence(id).unwrap_or(false);
-            for objects in EvidenceClosure::find(&**governed, &[*id], is_stored)? {
-                self.write_evidence(objects?.iter().map(|(id, object)| (*id, object)))?;
+            for evidence in EvidenceClosure::find_missing(&**governed, &[*id], is_stored)? {
+                let mut batch = self.begin_evidence_batch();
+                batch.put_evidence_batch(evidence?)?;
+                batch.finish()?;
             }
         }
         Ok(true)

@@ -122,7 +122,10 @@ impl BatchDecoder {
             PushedData::Heads(kind, heads) => {
                 self.context.receive_heads(session.link(), kind, heads)
             }
-            PushedData::CopiedRuns(_) | PushedData::Evidence(_) | PushedData::Bodies(..) => {}
+            PushedData::CopiedRuns(_)
+            | PushedData::Evidence(_)
+            | PushedData::Revocations(_)
+            | PushedData::Bodies(..) => {}
         }
         budget.get_used_count()
     }

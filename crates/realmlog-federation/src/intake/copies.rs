@@ -43,6 +43,7 @@ impl Context {
         for (session, data) in frames {
             match data {
                 PushedData::Evidence(objects) => evidence.extend(objects),
+                PushedData::Revocations(segment) => self.store_pushed_segment(segment, None),
                 PushedData::CopiedRuns(payload) => payloads.push((session, payload)),
                 PushedData::Bodies(realm, bodies) => {
                     late_bodies.push((session.link(), realm, bodies))

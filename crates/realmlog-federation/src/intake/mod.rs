@@ -33,6 +33,7 @@ pub(crate) enum PushedData {
     /// Heads whose commits are expected by push. Comparing them takes the realms' locks.
     Heads(HeadsKind, Vec<AnnouncedHead>),
     Evidence(Vec<SharedObject>),
+    Revocations(realmlog_protocol::RevocationSegment),
     Bodies(RealmId, Vec<(Cursor, Body)>),
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use realmlog_ledger::{AppliedBatch, LedgerBatch};
-use realmlog_protocol::encode;
+use realmlog_protocol::{HashedSegment, RevocationSegment, encode};
 use realmlog_transport::{Channel, Link, Priority, create_frame_handler};
 
 use crate::context::Context;
@@ -21,6 +21,7 @@ const MAX_OBJECTS_PER_MESSAGE: usize = 512;
 
 #[derive(Default)]
 struct PendingCopies {
+    revocations: Vec<RevocationSegment>,
     evidence: Vec<SharedObject>,
     runs: MessageBuffer,
     heads: Vec<AnnouncedHead>,
@@ -53,6 +54,15 @@ impl Context {
     pub fn copy_evidence_to_siblings(&self, objects: impl Iterator<Item = SharedObject>) {
         if !self.list_sibling_links().is_empty() {
             self.siblings.pending.lock().evidence.extend(objects);
+        }
+    }
+
+    /// Like [`Self::copy_evidence_to_siblings`] for revocation entries.
+    pub fn copy_revocations_to_siblings(&self, segment: HashedSegment) {
+        if !self.ledgers.governed.has_revocation_segments() {
+            self.copy_evidence_to_siblings(segment.list_objects().map(|(_, it)| Arc::new(it)));
+        } else if !self.list_sibling_links().is_empty() {
+            self.siblings.pending.lock().revocations.push(segment.into_segment());
         }
     }
 
@@ -95,6 +105,9 @@ impl Context {
     }
 
     fn send_copies(self: &Arc<Self>, pending: &mut PendingCopies) {
+        for segment in std::mem::take(&mut pending.revocations) {
+            self.send_to_siblings(&encode(&Message::Revocations(segment)));
+        }
         for chunk in std::mem::take(&mut pending.evidence).chunks(MAX_OBJECTS_PER_MESSAGE) {
             self.send_to_siblings(&encode(&Message::Evidence(chunk.to_vec())));
         }

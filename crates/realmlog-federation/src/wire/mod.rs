@@ -23,7 +23,8 @@ pub use erasure::{
 };
 pub use lookup::{LOOKUP_CHANNEL, LookupRequest, LookupResponse};
 pub use realmlog_engine::heads::{AnnouncedHead, HeadsKind};
-pub use realmlog_ledger::{ChangeCursor, RevocationSegment};
+pub use realmlog_ledger::ChangeCursor;
+pub use realmlog_protocol::RevocationSegment;
 use realmlog_protocol::{
     Body, CertifiedRun, CommitCertificate, CommitHeader, Cursor, EvidenceId, EvidenceObject, Hash,
     OrganizationId, RealmId, Resume, Signed,
@@ -95,6 +96,8 @@ pub enum Message {
     PooledEvidence(#[borsh(deserialize_with = "bounds::read_list")] Vec<Arc<EvidenceObject>>),
     /// Runs that a sibling has applied, as one [`realmlog_ledger::CopyFrame`].
     CopiedRuns(Vec<u8>),
+    /// Revocation entries ahead of their first use. It needs `ProtocolVersion::V4`.
+    Revocations(RevocationSegment),
 }
 
 /// Commits, and the bodies to which the receiver is entitled.

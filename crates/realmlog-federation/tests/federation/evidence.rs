@@ -1,7 +1,10 @@
 //! Evidence is transferred once per node, and only to entitled organizations.
 
-use realmlog_federation::wire::{CommitReference, EvidenceRequest, Request, Response};
-use realmlog_protocol::{Action, Domain, EvidenceId, EvidenceObject, GrantId, RevocationEntry};
+use realmlog_federation::wire::{CommitReference, EvidenceRequest, Message, Request, Response};
+use realmlog_protocol::{
+    Action, Domain, EvidenceId, EvidenceObject, GrantId, HashedSegment, OrganizationId,
+    RevocationEntry, RevocationSegment,
+};
 
 use crate::support::Consortium;
 
@@ -165,4 +168,78 @@ async fn evidence_of_an_event_that_waited_for_a_partition_is_pushed_afterwards()
 
     let has_bundle = |node: &crate::support::Node| node.ledgers.mirror.has_evidence(&id).unwrap();
     consortium.wait_for_nodes(&[2], "has the bundle", has_bundle).await;
+}
+
+fn build_log(organization: OrganizationId, length: u64) -> HashedSegment {
+    let grants = (0..length).map(|index| GrantId(Domain::Grant.hash(&index))).collect();
+    let previous = EvidenceId::ZERO;
+    HashedSegment::new(RevocationSegment { organization, first_count: 1, previous, grants })
+}
+
+#[tokio::test]
+async fn a_growing_revocation_log_reaches_every_node_once_and_without_a_fetch() {
+    for uses_segments in [false, true] {
+        let mut consortium = Consortium::start(&[1, 2]);
+        let realm = consortium.create_realm(0, &[1]);
+        consortium.wait_for_head(&realm, &[1]).await;
+        let (sender, receivers) = (consortium.get_gateway(0), &consortium.organizations[1].nodes);
+        if uses_segments {
+            receivers.iter().for_each(|node| node.ledgers.governed.enable_revocation_segments());
+        }
+        let log = build_log(consortium.get_keys(0).id, 4_000);
+        sender.store_evidence(&Vec::from_iter(log.list_objects().map(|(_, object)| object)));
+        let before = Vec::from_iter(receivers.iter().map(|node| node.get_counters()));
+
+        for id in [300, 301, 3_999].map(|index| log.get_ids()[index]) {
+            sender.federation.push_evidence(consortium.get_keys(1).id, &[id]);
+            let has_log = |node: &crate::support::Node| {
+                node.federation.store_pushed_evidence(&[id]);
+                node.ledgers.mirror.has_evidence(&id).unwrap()
+            };
+            consortium.wait_for_nodes(&[1], "has the log", has_log).await;
+        }
+
+        for (node, before) in receivers.iter().zip(before) {
+            let after = node.get_counters();
+            assert_eq!(after.evidence_objects_received - before.evidence_objects_received, 4_000);
+            assert_eq!(node.ledgers.mirror.has_revocation_segments(), uses_segments);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_pushed_segment_that_does_not_continue_its_log_is_dropped() {
+    let mut consortium = Consortium::start(&[1, 1]);
+    let realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&realm, &[1]).await;
+    let log = build_log(consortium.get_keys(0).id, 30);
+    let [first, second, third] =
+        [0..10, 10..20, 20..30].map(|it| log.copy_range(it).into_segment());
+    let invalid_segments = [
+        third,
+        RevocationSegment { first_count: 12, ..second.clone() },
+        RevocationSegment { first_count: u64::MAX, ..second.clone() },
+        RevocationSegment { first_count: 0, ..first.clone() },
+        RevocationSegment { first_count: 2, ..first.clone() },
+        RevocationSegment { organization: consortium.get_keys(1).id, ..second.clone() },
+        RevocationSegment { grants: vec![GrantId::ZERO; 4_097], ..second.clone() },
+    ];
+    let empty = RevocationSegment { grants: Vec::new(), ..second.clone() };
+
+    for segment in [&[first, empty], invalid_segments.as_slice(), &[second]].concat() {
+        consortium.send_message(0, 1, &Message::Revocations(segment)).await;
+    }
+
+    let receiver = consortium.get_gateway(1);
+    let is_stored = |id: &EvidenceId| receiver.ledgers.mirror.has_evidence(id).unwrap();
+    let has_second = |node: &crate::support::Node| {
+        node.federation.store_pushed_evidence(&[]);
+        is_stored(&log.get_ids()[19])
+    };
+    consortium.wait_for_nodes(&[1], "has the second segment", has_second).await;
+    for segment in invalid_segments {
+        assert!(
+            !segment.list_objects().any(|(id, _)| is_stored(&id) || receiver.cache.contains(&id))
+        );
+    }
 }

@@ -216,7 +216,8 @@ fn append_to_mirror(node: &Node, certified: CertifiedRun) {
     let ids = Vec::from_iter(ids.chain([certified.certificate.station_certificate]));
     let is_stored = |id: &EvidenceId| node.ledgers.mirror.has_evidence(id).unwrap();
     let closure = EvidenceClosure::find(&*node.ledgers.governed, &ids, is_stored).unwrap();
-    let objects = Vec::from_iter(closure.flat_map(Result::unwrap).map(|(_, object)| object));
+    let objects =
+        Vec::from_iter(closure.collect_objects().unwrap().into_iter().map(|(_, object)| object));
     let run = verifier.verify_runs(vec![certified]).remove(0).unwrap();
     let bodies = vec![Some(TestRealm::build_default_body()); run.commits.len()];
     let mut batch = node.ledgers.mirror.begin_batch();

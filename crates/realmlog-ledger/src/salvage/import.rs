@@ -170,6 +170,12 @@ impl<'a> Import<'a> {
                     result => result?,
                 }
             }
+            SideRecord::Revocations { last_id, segment } => {
+                match self.batch.put_identified_segments(vec![(last_id, segment.into_owned())]) {
+                    Err(LedgerError::MissingEvidence(_)) => {}
+                    result => result?,
+                }
+            }
             SideRecord::LateBody { realm, position, body } => {
                 if self.is_imported(&realm, position.commit_number, location) {
                     self.import_body(&realm, position, &body)?;

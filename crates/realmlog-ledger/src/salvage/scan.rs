@@ -66,8 +66,13 @@ impl<'a> LogScan<'a> {
             } else if let Some(Some(side_record)) =
                 filter_readable(SideRecord::decode(&mut self.reader, &record))?
             {
-                if let SideRecord::Evidence { id, object } = &side_record {
-                    self.search.keys.add_evidence(*id, object);
+                let keys = &mut self.search.keys;
+                match &side_record {
+                    SideRecord::Evidence { id, object } => keys.add_evidence(*id, object),
+                    SideRecord::Revocations { segment, .. } => {
+                        segment.list_objects().for_each(|(id, entry)| keys.add_evidence(id, &entry))
+                    }
+                    _ => {}
                 }
                 return Ok(Some(LogItem::Side(record.location, side_record)));
             }

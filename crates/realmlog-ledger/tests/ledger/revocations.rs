@@ -8,36 +8,119 @@ use realmlog_ledger::*;
 use realmlog_protocol::*;
 use realmlog_store::disk::Disk;
 
-use crate::fixture::TestLedger;
+use crate::fixture::{TestLedger, flip_bit};
 
 fn list_grants(indexes: std::ops::Range<u32>) -> Vec<GrantId> {
     indexes.map(|index| GrantId(Domain::Grant.hash(&index))).collect()
 }
 
-#[test]
-fn a_closure_yields_the_unknown_suffix_of_a_log_in_bounded_batches() {
-    let ledger = TestLedger::new(LedgerKind::Mirror, |options| options.segment_bytes = 1 << 18);
+fn build_log(indexes: std::ops::Range<u32>) -> HashedSegment {
     let (organization, previous) = (OrganizationId::ZERO, EvidenceId::ZERO);
-    let log = RevocationSegment {
-        organization,
-        first_count: 1,
-        previous,
-        grants: list_grants(0..25_000),
-    };
-    let fork = RevocationSegment { grants: list_grants(1..100), ..log.clone() };
-    let (ids, objects): (Vec<_>, Vec<_>) = log.list_objects().unzip();
+    let grants = list_grants(indexes);
+    HashedSegment::new(RevocationSegment { organization, first_count: 1, previous, grants })
+}
+
+/// Stores `log` beside a fork, in segments from `first_segment_index` on and before that in the
+/// records of earlier releases.
+fn store_log(log: &HashedSegment, first_segment_index: usize) -> TestLedger {
+    let ledger = TestLedger::new(LedgerKind::Mirror, |options| options.segment_bytes = 1 << 18);
+    let objects = Vec::from_iter(log.list_objects().map(|(_, object)| object));
     // Records of the same length separate the chunks.
-    for (chunk, (_, other)) in objects.chunks(701).zip(fork.list_objects()) {
+    for (index, (_, other)) in (0..objects.len()).step_by(701).zip(build_log(1..100).list_objects())
+    {
+        if index >= first_segment_index {
+            ledger.enable_revocation_segments();
+        }
+        let chunk = &objects[index.saturating_sub(50)..objects.len().min(index + 701)];
         ledger.write_batch(|batch| batch.put_evidence(&[chunk, &[other]].concat()));
     }
-    assert_eq!(ledger.read_revocation_segment(&ids[24_999], 30_000).unwrap(), Some(log));
-    for known_count in [0, 5, 24_000, 24_999] {
-        let known_ids = std::collections::HashSet::<_>::from_iter(&ids[..known_count]);
-        let closure = EvidenceClosure::find(&**ledger, &[ids[24_999]], |id| known_ids.contains(id));
-        let batches: Vec<_> = closure.unwrap().map(Result::unwrap).collect();
-        assert!(batches.iter().all(|batch| batch.len() <= 8_192));
-        assert!(batches.iter().flatten().map(|(_, object)| object).eq(&objects[known_count..]));
+    ledger
+}
+
+#[test]
+fn a_closure_yields_the_unknown_suffix_of_a_log_in_bounded_batches() {
+    let log = build_log(0..25_000);
+    let (ids, objects): (Vec<_>, Vec<_>) = log.list_objects().unzip();
+    for first_segment_index in [0, 12_000, usize::MAX] {
+        let ledger = store_log(&log, first_segment_index);
+        assert_eq!(ledger.read_revocation_segment(&ids[24_999], 30_000).unwrap().unwrap(), *log);
+        let middle = ledger.read_revocation_segment(&ids[20_000], 9_999).unwrap().unwrap();
+        assert_eq!(middle, *log.copy_range(10_002..20_001));
+        for known_count in [0, 5, 24_000, 24_999] {
+            let (roots, known_ids) = (&ids[24_999..], &ids[..known_count]);
+            let stored_ids = std::collections::HashSet::<_>::from_iter(known_ids);
+            let closures = [
+                EvidenceClosure::find(&**ledger, roots, |id| known_ids.last() == Some(id)),
+                EvidenceClosure::find_missing(&**ledger, roots, |id| stored_ids.contains(id)),
+            ];
+            for closure in closures {
+                let batches = Vec::from_iter(closure.unwrap().map(|it| it.unwrap().into_objects()));
+                assert!(batches.iter().all(|batch| batch.len() <= 8_192));
+                assert!(batches.iter().flatten().map(|(_, it)| it).eq(&objects[known_count..]));
+            }
+        }
     }
+}
+
+#[test]
+fn every_entry_of_a_segment_is_found_after_a_restart_and_after_a_rebuild() {
+    let log = build_log(0..2_000);
+    let mut ledger = store_log(&log, 700);
+    let assert_entries = |ledger: &TestLedger| {
+        for (id, object) in log.list_objects() {
+            assert!(ledger.has_evidence(&id).unwrap());
+            assert_eq!(ledger.get_evidence(&id).unwrap(), Some(object));
+        }
+        assert!(!ledger.has_evidence(&build_log(0..2_001).get_last_id()).unwrap());
+        assert!(ledger.load_evidence(&log.get_ids()[1_900]).unwrap());
+        let cache = ledger.get_evidence_cache();
+        assert!(log.get_ids()[..=1_900].iter().all(|id| cache.contains_valid(id)));
+    };
+    assert_entries(&ledger);
+    ledger.flush().unwrap();
+    ledger.reopen().unwrap();
+    assert_entries(&ledger);
+    ledger.write_checkpoint("");
+    ledger.reopen().unwrap();
+    assert_entries(&ledger);
+
+    ledger.close();
+    ledger.list_files(".index").iter().for_each(|path| flip_bit(path, 100));
+    ledger.reopen_or_substitute();
+    if ledger.scrub_files(drop).is_err() {
+        ledger.set_aside().unwrap();
+        ledger.reopen_or_substitute();
+    }
+    assert_entries(&ledger);
+}
+
+#[test]
+fn a_segment_is_stored_once_in_32_bytes_per_entry_and_only_after_its_predecessor() {
+    let log = build_log(0..10_000);
+    let ledger = TestLedger::new(LedgerKind::Mirror, |_| {});
+    ledger.enable_revocation_segments();
+    let result = ledger.begin_batch().put_revocations(&log.copy_range(1..10));
+    assert!(matches!(result, Err(LedgerError::MissingEvidence(id)) if id == log.get_ids()[0]));
+
+    for indexes in [0..3_000, 0..3_000, 100..2_000, 1_000..10_000] {
+        ledger.write_batch(|batch| batch.put_revocations(&log.copy_range(indexes)));
+    }
+
+    ledger.flush().unwrap();
+    let lengths = ledger.list_files(".records").into_iter().map(|it| it.metadata().unwrap().len());
+    assert!((32 * 10_000..34 * 10_000).contains(&lengths.sum::<u64>()));
+}
+
+#[test]
+fn a_bounded_load_reads_a_log_only_if_the_cache_lacks_few_of_its_entries() {
+    let log = build_log(0..20_000);
+    let (governed, mirror) = (TestLedger::new(LedgerKind::Governed, |_| {}), store_log(&log, 0));
+    let ledgers = Ledgers { governed: Arc::clone(&governed), mirror: Arc::clone(&mirror) };
+
+    assert!(!ledgers.load_small_evidence(&log.get_last_id()).unwrap());
+    assert!(!mirror.get_evidence_cache().contains(&log.get_ids()[0]));
+    assert!(ledgers.load_evidence(&log.get_ids()[15_000]).unwrap());
+    assert!(ledgers.load_small_evidence(&log.get_last_id()).unwrap());
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod credentials;
 mod events;
 mod grant_history;
 mod known_revocations;
+mod long_revocation_logs;
 mod notices;
 mod screening;
 mod successors;

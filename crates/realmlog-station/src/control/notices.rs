@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::long_revocation_logs::ReplicationLocks;
 use crate::budget::Budget;
 use crate::errors::convert_check_error;
 use crate::machine::{Proposal, Recovery, SignedCheckpoint, compute_rank};
@@ -34,7 +35,7 @@ const NOTICE_CHANNEL: Channel = Channel::new(19, Priority::High);
 const MAX_NOTICES_IN_PROGRESS: usize = 4096;
 /// A notice with more new revocations gets its own proposal, so that it delays no cycle.
 const MAX_DEFERRED_REVOCATIONS: u64 = 256;
-/// The bytes of a revocation entry in the Raft log and in the ledger, with its index entry.
+/// The most bytes of a revocation entry in the Raft log and in the ledger, with its index entry.
 const REVOCATION_BYTES: u64 = 280;
 const MAX_PENDING_DURATION: Duration = Duration::from_millis(100);
 const MAX_RETRY_COUNT: u32 = 8;
@@ -67,6 +68,7 @@ pub(crate) struct Notices {
     /// per notice would keep a leader that has thousands of notices from ever running Raft again.
     proposal_lock: tokio::sync::Mutex<()>,
     budget: Arc<Budget<OrganizationId>>,
+    pub(super) replication_locks: ReplicationLocks,
     session_opened: Notify,
     next_review_at: Mutex<Instant>,
 }
@@ -77,6 +79,7 @@ impl Default for Notices {
             pending_checkpoints: Mutex::default(),
             proposal_lock: tokio::sync::Mutex::default(),
             budget: Budget::new(MAX_NOTICES_IN_PROGRESS),
+            replication_locks: ReplicationLocks::default(),
             session_opened: Notify::new(),
             next_review_at: Mutex::new(Instant::now()),
         }
@@ -200,7 +203,7 @@ impl Node {
     /// Retries with backoff, because a sender repeats its notice only on a new session. An evidence
     /// request can time out, and a busy leader can lack a majority for a moment.
     async fn accept_notice(
-        &self,
+        self: &Arc<Self>,
         notice: SignedCheckpoint,
         responder: Option<Responder>,
     ) -> Result<(), Rejection> {
@@ -219,14 +222,14 @@ impl Node {
     }
 
     async fn store_notice(
-        &self,
+        self: &Arc<Self>,
         notice: SignedCheckpoint,
         is_awaited: bool,
     ) -> Result<(), Rejection> {
         let checkpoint = *notice.get_checkpoint();
         let (organization, evidence_ids) = (checkpoint.organization, notice.list_evidence_ids());
         require!(
-            evidence_ids.iter().all(|id| self.is_evidence_available(id))
+            evidence_ids.iter().all(|id| self.is_evidence_ready(id))
                 || self.fetch_evidence(organization, evidence_ids.clone()).await,
             StationUnavailable,
             "organization {organization} has not supplied the evidence of its notice"
@@ -252,6 +255,7 @@ impl Node {
         let new_count = self.read_state().count_new_revocations(&checkpoint);
         if is_awaited || new_count > MAX_DEFERRED_REVOCATIONS {
             let priority = self.select_notice_priority(new_count);
+            self.replicate_long_log(&checkpoint).await?;
             let mut evidence = EvidenceCollector::default();
             evidence.add_closures(&self.ledgers, evidence_ids)?;
             let proposal = Proposal { checkpoints: vec![notice], ..evidence.into_proposal() };
@@ -265,7 +269,10 @@ impl Node {
 
     /// Only a short log may use the disk space that is reserved for revocations. A long one passes a
     /// full disk while all of it fits below the room that only erasures may use.
-    fn select_notice_priority(&self, revocation_count: u64) -> realmlog_consensus::Priority {
+    pub(super) fn select_notice_priority(
+        &self,
+        revocation_count: u64,
+    ) -> realmlog_consensus::Priority {
         let budget = self.ledgers.governed.get_disk_budget();
         let byte_count = revocation_count.saturating_mul(REVOCATION_BYTES);
         if revocation_count <= MAX_DEFERRED_REVOCATIONS {

@@ -174,11 +174,20 @@ impl Machine {
             .map_err(convert_storage_error)?;
         let history = records::StoredRevocations(Arc::downgrade(&self.ledger));
         state.control.set_revocation_history(Arc::new(history));
+        self.update_storage_format(&state).map_err(convert_storage_error)?;
         self.log_all_heads();
         self.load_scheduled_realms(&mut state);
         *self.shared.state.write() = state;
         self.log_revocation_count();
         self.shared.publish_changes();
+        Ok(())
+    }
+
+    /// A sibling of an earlier release must be able to install this ledger's snapshot.
+    fn update_storage_format(&self, state: &StationState) -> Result<(), LedgerError> {
+        if state.has_machine_version(&self.ledger, StationState::RELEASE_0_4_VERSION)? {
+            self.ledger.enable_revocation_segments();
+        }
         Ok(())
     }
 
@@ -274,7 +283,8 @@ impl Machine {
     ) -> Result<Applied, Failure> {
         let (proposal, format, encoded_entries) =
             Proposal::decode(&committed.payload).map_err(|error| Failure::Fatal(error.into()))?;
-        match batch.put_evidence(&proposal.evidence) {
+        let result = batch.put_identified_segments(proposal.revocations);
+        match result.and_then(|()| batch.put_evidence(&proposal.evidence)) {
             Err(LedgerError::MissingEvidence(id)) => return Err(describe_missing_evidence(&id)),
             result => result?,
         }
@@ -321,7 +331,10 @@ impl Machine {
             Command::Control(events) => {
                 applied.control_verdicts = self.apply_control_events(batch, time, events)?
             }
-            Command::PutRecords(records) => self.put_records(batch, &records)?,
+            Command::PutRecords(records) => {
+                self.put_records(batch, &records)?;
+                self.update_storage_format(&self.shared.state.read())?
+            }
             Command::PutAnnotations(annotations) => self.put_annotations(batch, &annotations)?,
             Command::SetArchivedAnnotationBatchCount(count) => {
                 RecordKey::ArchivedAnnotationBatchCount.write_value(batch, &encode(&count))?

@@ -11,8 +11,8 @@ use realmlog_core::{AgentLineage, VerifiedEntry};
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
     Body, CertifiedRun, CommitRun, Cursor, Entry, EvidenceId, EvidenceObject, Generation, GrantId,
-    Hash, KeyEpoch, PublicKey, RealmId, Rejection, SignedControlEvent, StationIdentity, Timestamp,
-    encode, encode_with_capacity,
+    Hash, KeyEpoch, PublicKey, RealmId, Rejection, RevocationSegment, SignedControlEvent,
+    StationIdentity, Timestamp, encode, encode_with_capacity,
 };
 use tokio::sync::oneshot;
 
@@ -24,6 +24,8 @@ use super::{
 
 /// The encoded size of a typical entry, rounded up.
 const ENCODED_ENTRY_BYTES: usize = 640;
+/// The first byte of a payload that has [`Proposal::revocations`] before its [`ProposalFormat`].
+const REVOCATIONS_TAG: u8 = 3;
 
 pub(crate) type EntryWithBody = (VerifiedEntry, Option<Body>);
 
@@ -40,7 +42,11 @@ pub(crate) struct ProposalContext {
 /// still has them in verified form, does not decode them.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Proposal {
-    /// Valid objects to store first, dependencies first.
+    /// Valid segments to store first, each with the id of its last entry. They need
+    /// `RELEASE_0_4_VERSION`.
+    #[borsh(skip)]
+    pub revocations: Vec<(EvidenceId, RevocationSegment)>,
+    /// Valid objects to store next, dependencies first.
     pub evidence: Vec<EvidenceObject>,
     /// Objects that depend on long revocation logs. The proposer replicates their closures first.
     #[borsh(skip)]
@@ -149,12 +155,20 @@ impl Proposal {
         Self { evidence, ..Command::PutRecords(Vec::new()).into() }
     }
 
+    /// Returns about the length of the payload without entries.
+    pub fn count_bytes(&self) -> usize {
+        borsh::object_length(&(&self.revocations, self)).unwrap_or(0)
+    }
+
     pub fn encode_with_entries(&self, entries: &[EntryWithBody]) -> Bytes {
         let body_bytes: usize =
             entries.iter().flat_map(|(_, body)| body).map(|body| body.content.len()).sum();
-        let header_bytes = borsh::object_length(self).unwrap_or(0) + 8;
-        let capacity = header_bytes + entries.len() * ENCODED_ENTRY_BYTES + body_bytes;
-        let mut payload = encode_with_capacity(&(ProposalFormat::Compact, self), capacity);
+        let capacity = self.count_bytes() + 8 + entries.len() * ENCODED_ENTRY_BYTES + body_bytes;
+        let header = (ProposalFormat::Compact, self);
+        let mut payload = match self.revocations.as_slice() {
+            [] => encode_with_capacity(&header, capacity),
+            revocations => encode_with_capacity(&(REVOCATIONS_TAG, revocations, header), capacity),
+        };
         let entries = entries.iter().map(|(entry, body)| (entry.get_entry(), body));
         encode_entries(entries, &mut payload).expect("a Vec accepts every write");
         payload.into()
@@ -169,13 +183,16 @@ impl Proposal {
 
     /// Returns the proposal, its format and the encoded list of entries after it.
     pub fn decode(mut payload: &[u8]) -> io::Result<(Self, ProposalFormat, &[u8])> {
-        let version = u8::deserialize(&mut payload)?;
+        let (mut version, mut revocations) = (u8::deserialize(&mut payload)?, Vec::new());
+        if version == REVOCATIONS_TAG {
+            (revocations, version) = BorshDeserialize::deserialize(&mut payload)?;
+        }
         let format = borsh::from_slice(&[version]).map_err(|_| {
             io::Error::other(format!(
-                "a Raft entry has format version {version}, but this build reads versions 1 and 2"
+                "a Raft entry has format version {version}, but this build reads versions 1 to 3"
             ))
         })?;
-        Ok((Self::deserialize(&mut payload)?, format, payload))
+        Ok((Self { revocations, ..Self::deserialize(&mut payload)? }, format, payload))
     }
 }
 

@@ -16,21 +16,22 @@ const NOTICE_CHANNEL: Channel = Channel::new(19, Priority::High);
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A station, and a person of another organization who is a writer of one of its realms.
-struct Fixture {
-    cluster: Cluster,
+pub struct Fixture {
+    pub cluster: Cluster,
     /// A node of a member organization, which carries every event and notice.
     partner: Transport,
     /// The writer's organization before any rotation.
-    first: TestOrganization,
-    owner: TestSigner,
+    pub first: TestOrganization,
+    pub owner: TestSigner,
     writer: TestSigner,
-    head: CommitHeader,
+    pub head: CommitHeader,
 }
 
 impl Fixture {
     /// The writer's organization is the partner if `is_listed`, and otherwise in no directory.
-    async fn start(node_count: u16, config: StationConfig, is_listed: bool) -> Self {
-        let is_upgraded = config.max_machine_version > 1;
+    pub async fn start(node_count: u16, config: StationConfig, is_listed: bool) -> Self {
+        let is_upgraded =
+            config.max_machine_version == StationConfig::default().max_machine_version;
         let cluster = Cluster::start_with_config(node_count, config).await;
         let node = cluster.wait_for_leader().await;
         let (owner, genesis) = cluster.create_realm().await;
@@ -79,12 +80,12 @@ impl Fixture {
         decode::<Vec<Outcome>>(&response.unwrap()).unwrap().remove(0)
     }
 
-    async fn submit_post(&self, keys: &TestOrganization) -> Outcome {
+    pub async fn submit_post(&self, keys: &TestOrganization) -> Outcome {
         self.submit_event(keys, build_post(&self.writer, &self.head)).await
     }
 
     /// Returns whether the station confirms that it has stored the checkpoint of `keys`.
-    async fn store_notice(&self, keys: &TestOrganization) -> bool {
+    pub async fn store_notice(&self, keys: &TestOrganization) -> bool {
         let (checkpoint, event_id) = (keys.control.get_checkpoint(), EventId::ZERO);
         let admissions = Admission::sign_batch(&keys.station_key, checkpoint, 0, &[event_id]);
         self.call_leader(keys, NOTICE_CHANNEL, &encode(&(event_id, &admissions[0]))).await.is_some()

@@ -6,6 +6,7 @@ mod failures;
 mod generations;
 mod harness;
 mod lineages;
+mod long_revocation_logs;
 mod notices;
 mod recovered_content;
 mod recovery;
