@@ -239,6 +239,12 @@ impl Federation {
         self.0.topology.list_organizations()
     }
 
+    /// Returns the number of other organizations in `realm`, if this one is its station.
+    pub fn count_receivers(&self, realm: &RealmId) -> Option<usize> {
+        let audience = self.0.topology.get_audience(realm)?;
+        (audience.station == self.0.organization).then_some(audience.organizations.len())
+    }
+
     /// Returns whether the mirror policy refuses the realms of `station`.
     pub fn is_station_denied(&self, station: &OrganizationId) -> bool {
         self.0.config.mirror_policy.find_station_exclusion(station).is_some()

@@ -119,6 +119,10 @@ impl PeerServices for FederationAdapter {
         self.0.push_evidence_for_realms(uses);
     }
 
+    fn count_receivers(&self, realm: &RealmId) -> Option<usize> {
+        self.0.count_receivers(realm)
+    }
+
     fn store_pushed_evidence(&self, ids: &[EvidenceId]) {
         self.0.store_pushed_evidence(ids);
     }

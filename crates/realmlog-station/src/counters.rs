@@ -60,6 +60,8 @@ define_counters! {
     events_isolated,
     /// Events that yielded to others because their person exceeded `person_events_per_second`.
     events_throttled,
+    /// Events that waited for the link to other organizations, because their person caused much of its load.
+    events_paced,
     /// Admissions made.
     events_admitted,
     /// Events sent to another organization.
@@ -99,6 +101,7 @@ impl Counters {
         self.signed_events_queued.add(increase.signed_events_queued);
         self.events_isolated.add(increase.events_isolated);
         self.events_throttled.add(increase.events_throttled);
+        self.events_paced.add(increase.events_paced);
         self.events_retried.add(increase.events_retried);
         self.cycles.add(increase.cycles);
         self.overlapped_cycles.add(increase.overlapped_cycles);

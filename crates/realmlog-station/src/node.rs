@@ -19,7 +19,7 @@ use crate::generations::Generations;
 use crate::keys::KeyRing;
 use crate::machine::{Machine, SharedState, StationState};
 use crate::maintenance::Maintenance;
-use crate::pipeline::{Inbox, RemovalPacer};
+use crate::pipeline::{Inbox, RemovalPacer, RevokedSigners};
 use crate::read_gate::ReadGate;
 use crate::workers::Workers;
 use crate::{PeerServices, StationConfig};
@@ -45,6 +45,7 @@ pub(crate) struct Node {
     /// Runs what must neither wait for `workers` nor occupy them: control events and suspects.
     pub auxiliary_workers: Workers,
     pub removal_pacer: RemovalPacer,
+    pub revoked_signers: RevokedSigners,
     /// What the events of each other organization have added to a nearly full disk.
     pub disk_shares: DiskShares<OrganizationId>,
     /// Bounds the requests that this follower has handed to its leader.

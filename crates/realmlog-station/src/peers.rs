@@ -34,6 +34,9 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Lists the other organizations that share a realm with this one.
     fn list_partner_organizations(&self) -> Vec<OrganizationId>;
 
+    /// Returns the number of other organizations in `realm`, if this one is its station.
+    fn count_receivers(&self, realm: &RealmId) -> Option<usize>;
+
     /// Returns whether the mirror policy refuses the realms of `station`.
     fn is_station_denied(&self, station: &OrganizationId) -> bool;
 

@@ -108,6 +108,7 @@ impl Station {
                 .with_priority(realmlog_ledger::ThreadPriority::Background),
             auxiliary_workers: Workers::new("station-aux", 2),
             removal_pacer: Default::default(),
+            revoked_signers: Default::default(),
             follower_budget: Budget::new(config.max_queued_bytes),
             control_limits: Default::default(),
             notices: Default::default(),

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use self::parts::{BlockedRealms, count_part_events, refuse_oversized_event};
 use crate::node::Node;
-use crate::pipeline::{OutcomeHandler, Reply, check_receiver};
+use crate::pipeline::{OutcomeHandler, Reply, add_delivery_costs, check_receiver};
 
 /// Carries `(ClientId, Vec<Submission>)` from a follower to the leader, and `Vec<Outcome>` back.
 const SUBMISSION_CHANNEL: Channel = Channel::new(17, Priority::Normal);
@@ -160,7 +160,7 @@ impl Node {
         let deadline = Instant::now() + self.config.request_timeout;
         let has_content = submissions.iter().any(|submission| submission.event.action.is_content());
         let byte_count =
-            submissions.iter().map(|submission| estimate_event_bytes(&submission.body)).sum();
+            submissions.iter().map(|it| estimate_event_bytes(&it.event.action, &it.body)).sum();
         let reservation =
             self.follower_budget.try_reserve(identify_sender(client, &submissions), byte_count);
         require!(
@@ -211,7 +211,9 @@ impl Node {
         let person = submissions
             .first()
             .and_then(|first| self.evidence.find_person(&first.event.evidence_id));
-        self.inbox.push_request(NewRequest::from_submissions(sender, person, submissions), reply);
+        let mut request = NewRequest::from_submissions(sender, person, submissions);
+        add_delivery_costs(self, &mut request);
+        self.inbox.push_request(request, reply);
     }
 }
 

@@ -37,6 +37,7 @@ mod tls_stream;
 mod token_bucket;
 mod transfer;
 mod transport;
+mod uplink_monitor;
 
 pub use counters::TransportCounters;
 pub use descriptors::DescriptorBudget;
@@ -59,3 +60,4 @@ pub use tick::{DEFAULT_MAX_TICK_INTERVAL, TickHold, TickSocket, Ticker, UNTIL_NE
 pub use tls::ProtocolVersion;
 pub use token_bucket::TokenBucket;
 pub use transport::{Transport, TransportConfig, WITHDRAWAL_REASON};
+pub use uplink_monitor::UplinkMonitor;

@@ -6,9 +6,7 @@ use foldhash::HashMap;
 use realmlog_core::VerifiedEntry;
 
 use super::repeats::Serial;
-use super::{
-    CycleId, Job, Lookup, MAX_REQUEST_BYTES, OrderedBatch, estimate_event_bytes, estimate_job_bytes,
-};
+use super::{CycleId, Job, Lookup, MAX_REQUEST_BYTES, OrderedBatch, estimate_job_bytes};
 
 /// What is ready for a proposal.
 #[derive(Default)]
@@ -48,7 +46,7 @@ impl ReadyJobs {
         let mut request_bytes = HashMap::<u32, usize>::default();
         for job in &self.entries {
             *request_bytes.entry(job.slot.batch_id.request_key).or_default() +=
-                estimate_event_bytes(&job.body);
+                job.slot.get_byte_count();
         }
         let Self { entries, lookups, .. } = std::mem::take(self);
         let (mut parts, mut part_bytes) = (vec![Self::default()], 0);

@@ -1,156 +1,231 @@
 //! Fair queuing: every backlogged group gets the same share of bytes, and so does every backlogged
 //! sender within a group.
 
-use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
 
 use super::Party;
 
-/// Items by group and sender. The caller bounds the size.
-pub(super) struct FairQueue<Sender, Item> {
-    /// One turn for each item. An outer group spends a turn on whichever of its groups is first.
-    turns: Schedule<Sender, ()>,
-    /// By outer group. A group spends a turn on whichever of its items is first.
-    group_turns: HashMap<Sender, Schedule<Sender, ()>>,
-    groups: HashMap<Sender, Schedule<Sender, Item>>,
-    total_bytes: usize,
-}
+/// A larger item gets its turn like one of this size, and its sender waits for the rest afterwards.
+/// It would otherwise time out behind the many smaller ones of its share, in every attempt.
+const MAX_TURN_BYTES: usize = 64 << 10;
+
+type Senders<Sender, Item> = Schedule<Sender, SenderQueue<Item>>;
+
+/// Items by outer group, group and sender. The caller bounds the size.
+pub(super) struct FairQueue<Sender, Item>(
+    Schedule<Sender, Schedule<Sender, Senders<Sender, Item>>>,
+);
 
 impl<Sender, Item> Default for FairQueue<Sender, Item> {
     fn default() -> Self {
-        let (turns, group_turns, groups) = Default::default();
-        Self { turns, group_turns, groups, total_bytes: 0 }
+        Self(Schedule::default())
     }
+}
+
+/// Returns the outer group and the group of `sender`.
+fn find_groups<Sender: Party>(sender: Sender) -> (Sender, Sender) {
+    let group = sender.get_group().unwrap_or(sender);
+    (group.get_group().unwrap_or(group), group)
 }
 
 impl<Sender: Party, Item> FairQueue<Sender, Item> {
     pub fn push(&mut self, sender: Sender, byte_count: usize, item: Item) {
-        let group = sender.get_group().unwrap_or(sender);
-        let outer_group = group.get_group().unwrap_or(group);
-        self.turns.push(outer_group, byte_count, ());
-        self.group_turns.entry(outer_group).or_default().push(group, byte_count, ());
-        self.groups.entry(group).or_default().push(sender, byte_count, item);
-        self.total_bytes += byte_count;
+        let (outer_group, group) = find_groups(sender);
+        self.0.push(outer_group, byte_count, |groups| {
+            groups.push(group, byte_count, |senders| {
+                senders.push(sender, byte_count, |queue| queue.0.push_back((item, byte_count)))
+            })
+        });
     }
 
     /// Moves items to `batch` while `batch_bytes` stays within `max_bytes`. A batch of zero bytes
     /// takes any item.
     pub fn pop_batch(&mut self, max_bytes: usize, batch_bytes: &mut usize, batch: &mut Vec<Item>) {
-        self.filter_batch(max_bytes, batch_bytes, batch, Some);
+        batch.extend(std::iter::from_fn(|| self.pop_for_batch(max_bytes, batch_bytes)));
     }
 
-    /// Like [`Self::pop_batch`], but an item that `filter` consumes takes no space in the batch.
-    pub fn filter_batch(
-        &mut self,
-        max_bytes: usize,
-        batch_bytes: &mut usize,
-        batch: &mut Vec<Item>,
-        mut filter: impl FnMut(Item) -> Option<Item>,
-    ) {
-        while let Some((item, byte_count)) = self.pop_within(match *batch_bytes {
+    /// Returns the next item of [`Self::pop_batch`].
+    pub fn pop_for_batch(&mut self, max_bytes: usize, batch_bytes: &mut usize) -> Option<Item> {
+        let (item, byte_count) = self.pop_within(match *batch_bytes {
             0 => usize::MAX,
             _ => max_bytes.saturating_sub(*batch_bytes),
-        }) {
-            if let Some(item) = filter(item) {
-                *batch_bytes += byte_count;
-                batch.push(item);
-            }
-        }
+        })?;
+        *batch_bytes += byte_count;
+        Some(item)
+    }
+
+    pub fn pop_within(&mut self, max_bytes: usize) -> Option<(Item, usize)> {
+        self.0.peek().filter(|(_, byte_count)| *byte_count <= max_bytes)?;
+        self.0.pop(true)
+    }
+
+    /// Removes the next item if `predicate` accepts it. Its sender keeps the turn.
+    pub fn discard_if(&mut self, predicate: impl FnOnce(&Item) -> bool) -> Option<Item> {
+        self.0.peek().filter(|(item, _)| predicate(item))?;
+        self.0.pop(false).map(|(item, _)| item)
     }
 
     /// Returns whether, with `byte_count` more bytes, `sender` and each of its groups would have at
     /// least half the average backlog of their kind.
     pub fn is_heavy_sender(&self, sender: Sender, byte_count: usize) -> bool {
-        let group = sender.get_group().unwrap_or(sender);
-        let outer_group = group.get_group().unwrap_or(group);
-        self.turns.is_heavy_sender(outer_group, byte_count)
-            && self
-                .group_turns
-                .get(&outer_group)
-                .is_some_and(|it| it.is_heavy_sender(group, byte_count))
-            && self.groups.get(&group).is_some_and(|it| it.is_heavy_sender(sender, byte_count))
-    }
-
-    pub fn pop_within(&mut self, max_bytes: usize) -> Option<(Item, usize)> {
-        let outer_group = self.turns.peek()?.0;
-        let group_turns = self.group_turns.get_mut(&outer_group)?;
-        let group = group_turns.peek()?.0;
-        let schedule = self.groups.get_mut(&group)?;
-        schedule.peek().filter(|(_, byte_count, _)| *byte_count <= max_bytes)?;
-        let (item, byte_count) = schedule.pop()?;
-        if schedule.items.is_empty() {
-            self.groups.remove(&group);
-        }
-        group_turns.pop();
-        if group_turns.items.is_empty() {
-            self.group_turns.remove(&outer_group);
-        }
-        self.turns.pop();
-        self.total_bytes -= byte_count;
-        Some((item, byte_count))
+        let (outer_group, group) = find_groups(sender);
+        let groups = self.0.find_heavy_member(outer_group, byte_count);
+        let senders = groups.and_then(|groups| groups.find_heavy_member(group, byte_count));
+        senders.is_some_and(|senders| senders.is_heavy_member(sender, byte_count))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.groups.is_empty()
+        self.0.turns.is_empty()
     }
 
     pub fn get_total_bytes(&self) -> usize {
-        self.total_bytes
+        self.0.total_bytes
     }
 }
 
-/// Orders items by virtual end time (self-clocked fair queuing), so that a small item of an idle
-/// sender passes the large items of busy ones. An item starts where its sender's previous one
-/// ends, or now.
-struct Schedule<Sender, Item> {
-    /// Keyed by virtual end time, then by arrival.
-    items: BTreeMap<(u64, u64), (Sender, usize, Item)>,
-    /// The virtual end time of each sender's last queued item, and the size of all its items.
-    end_times: HashMap<Sender, (u64, usize)>,
+/// Items, each with its size.
+trait Queue: Default {
+    type Item;
+
+    fn peek(&self) -> Option<&(Self::Item, usize)>;
+
+    /// The item counts against its sender's share only if it `is_served`.
+    fn pop(&mut self, is_served: bool) -> Option<(Self::Item, usize)>;
+}
+
+struct SenderQueue<Item>(VecDeque<(Item, usize)>);
+
+impl<Item> Default for SenderQueue<Item> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<Item> Queue for SenderQueue<Item> {
+    type Item = Item;
+
+    fn peek(&self) -> Option<&(Item, usize)> {
+        self.0.front()
+    }
+
+    fn pop(&mut self, _: bool) -> Option<(Item, usize)> {
+        self.0.pop_front()
+    }
+}
+
+/// A virtual time, and a serial number that keeps equal ones in their order of arrival.
+type Turn = (u64, u64);
+
+/// Orders its members by the virtual end time of their first items (self-clocked fair queuing), so
+/// that a small item of an idle member passes the large items of busy ones. An item starts where
+/// its member's previous one ends, or now.
+struct Schedule<Sender, Inner> {
+    members: HashMap<Sender, Member<Inner>>,
+    /// The members that have items.
+    turns: BTreeMap<Turn, Sender>,
+    /// The others, by their `start_time`, until the virtual time reaches it.
+    idle_members: BTreeMap<Turn, Sender>,
     total_bytes: usize,
     virtual_time: u64,
-    arrival_count: u64,
+    turn_count: u64,
 }
 
-impl<Sender, Item> Default for Schedule<Sender, Item> {
+struct Member<Inner> {
+    queue: Inner,
+    byte_count: usize,
+    /// The virtual start time of the first item.
+    start_time: u64,
+    /// The key in `turns` or `idle_members`.
+    turn: Turn,
+}
+
+impl<Inner: Queue> Member<Inner> {
+    fn compute_turn_time(&self) -> Option<u64> {
+        let (_, byte_count) = self.queue.peek()?;
+        Some(self.start_time + MAX_TURN_BYTES.min(*byte_count) as u64)
+    }
+}
+
+impl<Sender, Inner> Default for Schedule<Sender, Inner> {
     fn default() -> Self {
-        let (items, end_times) = Default::default();
-        Self { items, end_times, total_bytes: 0, virtual_time: 0, arrival_count: 0 }
+        let (members, turns, idle_members) = Default::default();
+        Self { members, turns, idle_members, total_bytes: 0, virtual_time: 0, turn_count: 0 }
     }
 }
 
-impl<Sender: Party, Item> Schedule<Sender, Item> {
-    fn push(&mut self, sender: Sender, byte_count: usize, item: Item) {
-        let (end_time, sender_bytes) =
-            self.end_times.entry(sender).or_insert((self.virtual_time, 0));
-        *end_time += byte_count as u64;
-        *sender_bytes += byte_count;
-        self.items.insert((*end_time, self.arrival_count), (sender, byte_count, item));
+impl<Sender: Party, Inner: Queue> Schedule<Sender, Inner> {
+    /// `push_item` adds an item of `byte_count` bytes to the queue of `sender`.
+    fn push(&mut self, sender: Sender, byte_count: usize, push_item: impl FnOnce(&mut Inner)) {
+        let member = self.members.entry(sender).or_insert_with(|| Member {
+            queue: Inner::default(),
+            byte_count: 0,
+            start_time: self.virtual_time,
+            turn: Turn::default(),
+        });
+        let previous_time = member.compute_turn_time();
+        push_item(&mut member.queue);
+        member.byte_count += byte_count;
         self.total_bytes += byte_count;
-        self.arrival_count += 1;
-    }
-
-    fn is_heavy_sender(&self, sender: Sender, byte_count: usize) -> bool {
-        let sender_bytes = self.end_times.get(&sender).map_or(0, |(_, bytes)| *bytes);
-        2 * (sender_bytes + byte_count) * self.end_times.len() >= self.total_bytes
-    }
-
-    fn peek(&self) -> Option<&(Sender, usize, Item)> {
-        self.items.values().next()
-    }
-
-    fn pop(&mut self) -> Option<(Item, usize)> {
-        let ((end_time, _), (sender, byte_count, item)) = self.items.pop_first()?;
-        self.virtual_time = end_time;
-        self.total_bytes -= byte_count;
-        if let Entry::Occupied(mut entry) = self.end_times.entry(sender) {
-            entry.get_mut().1 -= byte_count;
-            if entry.get().0 == end_time {
-                entry.remove();
-            }
+        if let Some(time) = member.compute_turn_time().filter(|time| Some(*time) != previous_time) {
+            match previous_time {
+                Some(_) => self.turns.remove(&member.turn),
+                None => self.idle_members.remove(&member.turn),
+            };
+            self.turn_count += 1;
+            member.turn = (time, self.turn_count);
+            self.turns.insert(member.turn, sender);
         }
+    }
+
+    fn is_heavy_member(&self, sender: Sender, byte_count: usize) -> bool {
+        let sender_bytes = self.members.get(&sender).map_or(0, |member| member.byte_count);
+        !self.turns.is_empty()
+            && 2 * (sender_bytes + byte_count) * self.turns.len() >= self.total_bytes
+    }
+
+    fn find_heavy_member(&self, sender: Sender, byte_count: usize) -> Option<&Inner> {
+        let member = self.members.get(&sender)?;
+        self.is_heavy_member(sender, byte_count).then_some(&member.queue)
+    }
+
+    /// Nobody owes anything once all have been served.
+    fn remove_idle_members(&mut self) {
+        while let Some(entry) = self.idle_members.first_entry()
+            && (entry.key().0 <= self.virtual_time || self.turns.is_empty())
+        {
+            self.members.remove(&entry.remove());
+        }
+    }
+}
+
+impl<Sender: Party, Inner: Queue> Queue for Schedule<Sender, Inner> {
+    type Item = Inner::Item;
+
+    fn peek(&self) -> Option<&(Inner::Item, usize)> {
+        self.members.get(self.turns.values().next()?)?.queue.peek()
+    }
+
+    fn pop(&mut self, is_served: bool) -> Option<(Inner::Item, usize)> {
+        let ((time, _), sender) = self.turns.pop_first()?;
+        let member = self.members.get_mut(&sender)?;
+        let (item, byte_count) = member.queue.pop(is_served)?;
+        member.byte_count -= byte_count;
+        self.total_bytes -= byte_count;
+        if is_served {
+            self.virtual_time = self.virtual_time.max(time);
+            self.turn_count += 1;
+            member.start_time += byte_count as u64;
+            member.turn.1 = self.turn_count;
+        }
+        let next_time = member.compute_turn_time();
+        member.turn.0 = next_time.unwrap_or(member.start_time);
+        match next_time {
+            Some(_) => self.turns.insert(member.turn, sender),
+            None => self.idle_members.insert(member.turn, sender),
+        };
+        self.remove_idle_members();
         Some((item, byte_count))
     }
 }
@@ -172,7 +247,7 @@ mod tests {
             ["b1", "b2"].into_iter().for_each(|item| queue.push(light_sender, 10, item));
             assert!(queue.pop_within(9).is_none());
             assert_eq!(drain_items(&mut queue), ["b1", "b2", "a1", "a2", "a3"]);
-            assert!(queue.is_empty() && queue.turns.end_times.is_empty());
+            assert!(queue.is_empty() && queue.0.members.is_empty());
         }
     }
 
@@ -190,7 +265,7 @@ mod tests {
         (0..50).for_each(|_| queue.push(create_test_sender("192.0.2.1"), 100, 'a'));
         (0..3).for_each(|_| queue.push(other_sender, 100, 'b'));
         assert!(String::from_iter(drain_items(&mut queue)).starts_with("ababab"));
-        assert!(queue.group_turns.is_empty());
+        assert!(queue.0.members.is_empty());
     }
 
     #[test]
@@ -203,5 +278,30 @@ mod tests {
             backlog_served_count += usize::from(queue.pop_within(100).unwrap().0);
         }
         assert_eq!(backlog_served_count, 10);
+    }
+
+    #[test]
+    fn a_large_item_waits_no_longer_than_others_and_its_sender_repays_it() {
+        let mut queue = FairQueue::default();
+        (0..100).for_each(|_| queue.push((1, 1), 100 << 10, 'a'));
+        queue.push((1, 2), 1000 << 10, 'b');
+        let mut pop_item = || queue.pop_within(usize::MAX).unwrap().0;
+        assert_eq!([pop_item(), pop_item(), pop_item()], ['a', 'b', 'a']);
+        queue.push((1, 2), 1000 << 10, 'b');
+        assert_eq!(drain_items(&mut queue).iter().position(|item| *item == 'b'), Some(8));
+    }
+
+    #[test]
+    fn a_discarded_item_costs_its_sender_no_turn() {
+        let mut queue = FairQueue::default();
+        "xxxxaa".chars().for_each(|item| queue.push((1, 1), 100, item));
+        "bbbb".chars().for_each(|item| queue.push((2, 1), 100, item));
+        let mut items = String::new();
+        while !queue.is_empty() {
+            if queue.discard_if(|item| *item == 'x').is_none() {
+                items.push(queue.pop_within(100).unwrap().0);
+            }
+        }
+        assert_eq!(items, "ababbb");
     }
 }

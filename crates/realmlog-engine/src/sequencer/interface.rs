@@ -82,6 +82,8 @@ pub enum Input<Reply, Command> {
     ReceiptsOutdated,
     /// The latency of recent fsyncs. Send it after each proposal.
     SyncLatency(Duration),
+    /// How long frames wait for the link to other organizations, or `None` if that is unknown.
+    UplinkDelay(Option<Duration>),
     Response(Response),
     ConnectEnded {
         organization: OrganizationId,
@@ -112,6 +114,8 @@ pub enum Action {
     VerifyResponses(Vec<Response>),
     /// Ends with [`Input::ConnectEnded`], also when the node stops leading.
     Connect(OrganizationId),
+    /// Ends with [`Input::UplinkDelay`].
+    MeasureUplink,
 }
 
 /// The increase of the station's counters of the same names.
@@ -122,6 +126,7 @@ pub struct SequencerCounters {
     pub signed_events_queued: usize,
     pub events_isolated: usize,
     pub events_throttled: usize,
+    pub events_paced: usize,
     pub events_retried: usize,
     pub cycles: usize,
     pub overlapped_cycles: usize,

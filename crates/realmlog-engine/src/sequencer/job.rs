@@ -4,25 +4,36 @@ use std::time::{Duration, Instant};
 
 use realmlog_core::{BoxedEntry, VerifiedEvent};
 use realmlog_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS};
-use realmlog_protocol::{Body, OrganizationId, SignedEvent};
+use realmlog_protocol::{Action, Body, OrganizationId, SignedEvent};
 
 use super::send_windows::WindowShare;
 use super::{Lookup, Sender};
 
 /// What one event counts for, beside its body, in memory bounds and in fair shares.
 pub(super) const EVENT_OVERHEAD_BYTES: usize = 1024;
+/// The part of [`EVENT_OVERHEAD_BYTES`] that stands for the action. A policy or a transfer can be larger.
+const TYPICAL_ACTION_BYTES: usize = 128;
+/// Exceeds the encoded size of every valid operation's action. A policy of 16 persons makes 1,081 bytes.
+const MAX_OPERATION_ACTION_BYTES: usize = 1152;
 /// The largest request. With its admissions and evidence it fits in one Raft proposal.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// A request that is one transaction cannot be divided, so it may be this large. It fits in a proposal too.
-pub const MAX_TRANSACTION_REQUEST_BYTES: usize =
-    MAX_TRANSACTION_BYTES + MAX_TRANSACTION_OPERATIONS * EVENT_OVERHEAD_BYTES;
+pub const MAX_TRANSACTION_REQUEST_BYTES: usize = MAX_TRANSACTION_BYTES
+    + MAX_TRANSACTION_OPERATIONS
+        * (EVENT_OVERHEAD_BYTES + MAX_OPERATION_ACTION_BYTES - TYPICAL_ACTION_BYTES);
 
-pub fn estimate_event_bytes(body: &Option<Body>) -> usize {
+pub fn estimate_event_bytes(action: &Action, body: &Option<Body>) -> usize {
+    let action_bytes = borsh::object_length(action).unwrap_or(0);
+    estimate_body_bytes(body) + action_bytes.saturating_sub(TYPICAL_ACTION_BYTES)
+}
+
+/// Like [`estimate_event_bytes`], for a typical action.
+fn estimate_body_bytes(body: &Option<Body>) -> usize {
     EVENT_OVERHEAD_BYTES + body.as_ref().map_or(0, |body| body.content.len())
 }
 
 pub fn estimate_job_bytes<'a, Stage: 'a>(jobs: impl IntoIterator<Item = &'a Job<Stage>>) -> usize {
-    jobs.into_iter().map(|job| estimate_event_bytes(&job.body)).sum()
+    jobs.into_iter().map(|job| job.slot.get_byte_count()).sum()
 }
 
 /// One event, at the stage in which it enters a cycle.
@@ -35,6 +46,25 @@ pub enum Work {
     Admitted(BoxedEntry),
     /// Refused by its own organization, which asks whether an earlier copy has committed.
     Lookup(Box<Lookup>),
+}
+
+impl Work {
+    /// Returns the event, unless it is only looked up.
+    pub(super) fn get_event(&self) -> Option<&SignedEvent> {
+        match self {
+            Self::Bare(event) => Some(event),
+            Self::Verified(event) => Some(event.get_event()),
+            Self::Admitted(entry) => Some(&entry[0].event),
+            Self::Lookup(_) => None,
+        }
+    }
+
+    pub(super) fn estimate_bytes(&self, body: &Option<Body>) -> usize {
+        match self.get_event() {
+            Some(event) => estimate_event_bytes(&event.action, body),
+            None => estimate_body_bytes(body),
+        }
+    }
 }
 
 /// An event at any stage, with what travels beside it.
@@ -69,6 +99,8 @@ pub struct Slot {
     pub(super) sender: Sender,
     pub(super) batch_id: BatchId,
     pub(super) index: u32,
+    /// The event's [`estimate_event_bytes`].
+    pub(super) byte_count: u32,
     pub(super) arrival_time: Instant,
     /// Whether the request holds no content, only changes of membership or settings.
     pub(super) is_urgent: bool,
@@ -93,6 +125,10 @@ impl Slot {
     /// of a request, so that a timeout never separates them.
     pub fn get_age(&self, now: Instant) -> Duration {
         now - self.arrival_time
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count as usize
     }
 
     pub fn get_batch_id(&self) -> BatchId {

@@ -165,16 +165,16 @@ impl Lanes {
     }
 
     fn take_client_requests(&mut self, max_bytes: usize, batch: &mut Batch, now: Instant) {
-        let keep_if_fresh = |request: Request| {
-            if !is_stale_event(&request.jobs[0].slot, now) {
-                return Some(request);
-            }
-            self.client_limit.record_overload(now);
-            self.stale_jobs.extend(request.jobs);
-            None
-        };
+        let is_stale = |request: &Request| is_stale_event(&request.jobs[0].slot, now);
         let (lane, initial_bytes) = (&mut self.content[CLIENT_LANE], batch.byte_count);
-        lane.filter_batch(max_bytes, &mut batch.byte_count, &mut batch.requests, keep_if_fresh);
+        loop {
+            while let Some(request) = lane.discard_if(is_stale) {
+                self.client_limit.record_overload(now);
+                self.stale_jobs.extend(request.jobs);
+            }
+            let Some(request) = lane.pop_for_batch(max_bytes, &mut batch.byte_count) else { break };
+            batch.requests.push(request);
+        }
         self.client_limit.record_service(batch.byte_count - initial_bytes, now);
     }
 }

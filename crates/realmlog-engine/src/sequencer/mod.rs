@@ -28,6 +28,7 @@ mod shedding;
 mod suspects;
 #[cfg(test)]
 mod tests;
+mod uplink_limit;
 
 use std::collections::VecDeque;
 use std::mem::take;
@@ -49,11 +50,12 @@ pub use lanes::Batch;
 pub use lookup::{EventKey, Lookup, has_precondition};
 pub use message::{Class, Message, Outbound, Response, Route};
 use realmlog_core::VerifiedEvent;
-use realmlog_protocol::{OrganizationId, Outcome};
+use realmlog_protocol::{OrganizationId, Outcome, PersonId};
 pub use repeats::ProposalReceipts;
 pub use requests::{NewRequest, Outcomes};
 pub use retries::Retry;
 pub use sender::{ClientId, Party, Sender};
+pub use uplink_limit::DeliveryCost;
 
 use self::cycle_pacer::{CyclePacer, Decision, Wait};
 use self::cycles::Cycles;
@@ -64,6 +66,7 @@ use self::retries::RetryQueue;
 use self::send_windows::SendWindows;
 use self::shedding::Saturation;
 use self::suspects::Suspects;
+use self::uplink_limit::{Departure, HeldRequest, UplinkLimit};
 
 /// How long a command waits for a cycle's proposal in a tick that may have a round.
 const COMMAND_TIMEOUT: Duration = Duration::from_millis(8);
@@ -82,6 +85,7 @@ struct Effects {
 
 pub struct Sequencer<Reply, Command> {
     requests: RequestTable<Reply>,
+    uplink_limit: UplinkLimit,
     person_limits: PersonLimits,
     lanes: Lanes,
     saturation: Saturation,
@@ -103,6 +107,7 @@ impl<Reply, Command> Sequencer<Reply, Command> {
     pub fn new(config: &SequencerConfig, now: Instant) -> Self {
         Self {
             requests: RequestTable::new(config.max_queued_bytes),
+            uplink_limit: UplinkLimit::new(now),
             person_limits: PersonLimits::new(config.person_events_per_second, now),
             lanes: Lanes::default(),
             saturation: Saturation::default(),
@@ -169,6 +174,7 @@ impl<Reply, Command> Sequencer<Reply, Command> {
             Input::SyncLatency(latency) => {
                 self.cycles.round_pacer.record_sync_latency(latency, now)
             }
+            Input::UplinkDelay(delay) => self.uplink_limit.record_delay(delay, now),
             Input::Response(response) => {
                 let Message { route, jobs } = &response.message;
                 if response.result.is_ok() && route.class == Class::Content {
@@ -197,6 +203,7 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         [
             start_time,
             self.cycles.get_deadline(),
+            self.uplink_limit.get_deadline(),
             self.person_limits.get_deadline(),
             self.cycles.repeats.get_deadline(),
             self.retries.get_deadline(),
@@ -264,13 +271,25 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         self.effects.counters.events_queued += request.get_event_count();
         let is_isolated = self.suspects.is_isolated(&sender, now);
         let is_limited = !request.is_urgent() && !is_isolated;
+        let held_cost = is_limited
+            .then(|| self.uplink_limit.charge_request(&request.delivery_costs, now))
+            .flatten();
         let jobs = request.into_jobs(key, now);
+        if let Some(cost) = held_cost {
+            let request = Request { sender, jobs: jobs.collect() };
+            self.effects.counters.events_paced += request.jobs.len();
+            return self
+                .uplink_limit
+                .hold_request(cost, HeldRequest { request, person, byte_count });
+        }
         if is_limited
             && let Some(person) = self.person_limits.charge_request(person, byte_count, now)
         {
-            let request = Request { sender, jobs: jobs.collect() };
-            self.effects.counters.events_throttled += request.jobs.len();
-            return self.person_limits.hold_request(person, byte_count, request);
+            return self.throttle_request(
+                person,
+                byte_count,
+                Request { sender, jobs: jobs.collect() },
+            );
         }
         if is_plain_content
             && !is_isolated
@@ -283,6 +302,11 @@ impl<Reply, Command> Sequencer<Reply, Command> {
             return self.lanes.push_direct(jobs.map(|job| job.map_item(unwrap_event)), byte_count);
         }
         self.queue_request(Request { sender, jobs: jobs.collect() }, now);
+    }
+
+    fn throttle_request(&mut self, person: PersonId, byte_count: usize, request: Request) {
+        self.effects.counters.events_throttled += request.jobs.len();
+        self.person_limits.hold_request(person, byte_count, request);
     }
 
     fn queue_request(&mut self, request: Request, now: Instant) {
@@ -309,6 +333,26 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         }
     }
 
+    /// Passes on the heavy persons' requests that the link can deliver.
+    fn release_paced_requests(&mut self, now: Instant) {
+        if self.uplink_limit.claim_measurement(now) {
+            self.effects.actions.push_back(Action::MeasureUplink);
+        }
+        while let Some(departure) = self.uplink_limit.pop_request(now) {
+            match departure {
+                Departure::Released(HeldRequest { request, person, byte_count }) => {
+                    match self.person_limits.charge_request(person, byte_count, now) {
+                        Some(person) => self.throttle_request(person, byte_count, request),
+                        None => self.queue_request(request, now),
+                    }
+                }
+                Departure::TimedOut(request) => {
+                    shedding::shed_jobs(request.jobs, now, &mut self.effects)
+                }
+            }
+        }
+    }
+
     /// Queues the requests beyond their persons' limits for which the window has space.
     fn start_excess_requests(&mut self, now: Instant) {
         while let Some((request, share)) = self.person_limits.start_request(now) {
@@ -327,6 +371,7 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         self.cycles.repeats.evict_proposals(is_leader, now);
         self.retries.resume_jobs(is_leader, &mut self.windows, now, &mut self.effects);
         self.cycles.advance_cycles(&self.windows, now, &mut self.effects);
+        self.release_paced_requests(now);
         // Shedding frees send windows, whose waiting events can start another cycle.
         loop {
             self.start_excess_requests(now);

@@ -36,7 +36,7 @@ const STALL_DURATION: Duration = Duration::from_millis(250);
 
 /// A sender of a person. The person is only claimed, so each source address has its own share.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct PersonSender(PersonId, Sender);
+pub(super) struct PersonSender(pub PersonId, pub Sender);
 
 impl Party for PersonSender {
     fn get_group(self) -> Option<Self> {

@@ -4,14 +4,14 @@ use std::iter::repeat_n;
 use std::time::Instant;
 
 use realmlog_protocol::limits::MAX_TRANSACTION_OPERATIONS;
-use realmlog_protocol::{Action, Body, Outcome, PersonId, Submission, reject};
+use realmlog_protocol::{Action, Body, Outcome, PersonId, SignedEvent, Submission, reject};
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 
 use super::person_limits::ExcessShare;
 use super::{
-    BatchId, Budget, Job, MAX_REQUEST_BYTES, MAX_TRANSACTION_REQUEST_BYTES, Reservation, Sender,
-    Slot, Work, estimate_event_bytes, weaken_refusal,
+    BatchId, Budget, DeliveryCost, Job, MAX_REQUEST_BYTES, MAX_TRANSACTION_REQUEST_BYTES,
+    Reservation, Sender, Slot, Work, weaken_refusal,
 };
 
 /// Memory that only urgent requests can use.
@@ -30,6 +30,7 @@ pub struct NewRequest {
     items: SmallVec<[(Work, Option<Body>); 1]>,
     batch_lengths: Vec<usize>,
     pub(super) byte_count: usize,
+    pub(super) delivery_costs: SmallVec<[DeliveryCost; 1]>,
     is_urgent: bool,
     /// Whether it is a client's content without a redaction, which may have to wait for the archive.
     pub(super) is_plain_content: bool,
@@ -61,15 +62,32 @@ impl NewRequest {
             Work::Admitted(entry) => !entry[0].event.action.is_content(),
             Work::Verified(_) | Work::Lookup(_) => false,
         });
-        let byte_count = items.iter().map(|(_, body)| estimate_event_bytes(body)).sum();
+        let byte_count = items.iter().map(|(work, body)| work.estimate_bytes(body)).sum();
         Self {
             sender,
             person: None,
             items,
             batch_lengths,
             byte_count,
+            delivery_costs: SmallVec::new(),
             is_urgent,
             is_plain_content: false,
+        }
+    }
+
+    /// Calls `estimate_cost` with each event that may commit, and the length of its body.
+    pub fn set_delivery_costs(
+        &mut self,
+        mut estimate_cost: impl FnMut(&SignedEvent, usize) -> Option<DeliveryCost>,
+    ) {
+        for (work, body) in &self.items {
+            let Some(event) = work.get_event() else { continue };
+            let body_bytes = body.as_ref().map_or(0, |body| body.content.len());
+            let Some(cost) = estimate_cost(event, body_bytes) else { continue };
+            match self.delivery_costs.last_mut().filter(|last| last.person == cost.person) {
+                Some(last) => last.byte_count += cost.byte_count,
+                None => self.delivery_costs.push(cost),
+            }
         }
     }
 
@@ -122,6 +140,7 @@ impl NewRequest {
                 sender,
                 batch_id: BatchId { request_key, batch_index },
                 index,
+                byte_count: item.estimate_bytes(&body) as u32,
                 arrival_time,
                 is_urgent,
                 is_in_doubt: false,

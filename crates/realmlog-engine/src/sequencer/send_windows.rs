@@ -13,9 +13,7 @@ use realmlog_protocol::{OrganizationId, reject};
 
 use super::cycle_pacer::MIN_CYCLE_BYTES;
 use super::fair_queue::FairQueue;
-use super::{
-    Budget, Effects, Job, Reservation, Sender, Slot, estimate_event_bytes, estimate_job_bytes,
-};
+use super::{Budget, Effects, Job, Reservation, Sender, Slot, estimate_job_bytes};
 use crate::backlog::SendBacklog;
 
 /// About 3,300 events of 256 bytes: 50,000 events/s over a round trip of 60 ms.
@@ -58,7 +56,7 @@ impl Window {
 
     fn assign_shares<Stage>(&mut self, window_index: usize, jobs: &mut [Job<Stage>]) {
         for job in jobs.iter_mut().filter(|job| !job.slot.has_window_share()) {
-            let byte_count = estimate_event_bytes(&job.body);
+            let byte_count = job.slot.get_byte_count();
             self.in_flight_bytes += byte_count;
             job.slot.window_share = Some(WindowShare {
                 window_index: window_index as u32,

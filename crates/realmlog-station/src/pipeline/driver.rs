@@ -15,7 +15,7 @@ use realmlog_engine::sequencer::{
     Action, CycleInfo, Outcomes, Sequencer, SequencerConfig, TickState,
 };
 use realmlog_protocol::Outcome;
-use realmlog_transport::TickHold;
+use realmlog_transport::{TickHold, UplinkMonitor};
 use tokio::time::{Sleep, sleep_until};
 
 use super::event_loop_load::{EventLoopLoad, read_thread_cpu_time};
@@ -60,6 +60,7 @@ struct Driver {
     has_unpolled_future: bool,
     has_forwarded: bool,
     event_loop_load: EventLoopLoad,
+    uplink_monitor: UplinkMonitor,
 }
 
 /// Runs until the task is aborted, which answers every request `unknown`.
@@ -77,6 +78,7 @@ pub(crate) fn run_sequencer(node: Arc<Node>) -> impl Future<Output = ()> {
         has_unpolled_future: false,
         has_forwarded: false,
         event_loop_load: EventLoopLoad::new(read_clock(), read_thread_cpu_time()),
+        uplink_monitor: UplinkMonitor::default(),
     };
     async move {
         let mut timer = pin!(None);
@@ -261,6 +263,10 @@ impl Driver {
                 self.run_stage(executor, |node, output| {
                     responses::answer_responses(node, responses, output)
                 });
+            }
+            Action::MeasureUplink => {
+                let delay = self.uplink_monitor.measure_delay(self.node.transport.list_sessions());
+                self.output.push_input(Input::UplinkDelay(delay));
             }
             Action::Connect(organization) => {
                 self.output.push_wait(forwarding::connect(self.node.clone(), organization))

@@ -2,6 +2,7 @@
 
 mod admission;
 mod archived_targets;
+mod delivery_costs;
 mod driver;
 mod event_loop_load;
 mod foreign_receipts;
@@ -19,6 +20,7 @@ mod redaction_rules;
 mod removals;
 mod reply;
 mod responses;
+mod revoked_signers;
 mod rules_versions;
 mod sequencing;
 mod stage_output;
@@ -26,6 +28,7 @@ mod transfers;
 mod verification;
 pub(crate) mod wire;
 
+pub(crate) use delivery_costs::add_delivery_costs;
 pub(crate) use driver::run_sequencer;
 pub(crate) use event_loop_load::read_thread_cpu_time;
 pub(crate) use inbox::Inbox;
@@ -33,6 +36,7 @@ pub(crate) use intake::register_intake;
 pub(crate) use removals::RemovalPacer;
 pub use reply::encode_outcomes;
 pub(crate) use reply::{OutcomeHandler, Reply};
+pub(crate) use revoked_signers::RevokedSigners;
 pub(crate) use rules_versions::check_receiver;
 
 use crate::replication::DeferredCommand;

@@ -171,7 +171,7 @@ pub(super) fn record_committed_growth(node: &Node, applied: &Applied) {
         for (entry, body) in applied_commit.commit.get_entries().iter().zip(&applied_commit.bodies)
         {
             *growths.entry(entry.get_bundle().get_organization()).or_default() +=
-                estimate_event_bytes(body) as u64;
+                estimate_event_bytes(&entry.get_event().action, body) as u64;
         }
     }
     for (organization, byte_count) in growths {

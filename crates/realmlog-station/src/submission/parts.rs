@@ -11,22 +11,37 @@ use realmlog_engine::sequencer::{
 use realmlog_protocol::limits::MAX_TRANSACTION_OPERATIONS;
 use realmlog_protocol::{
     Action, ErrorCode, Event, EvidenceId, EvidenceObject, OrganizationId, Outcome, RealmId,
-    Rejection, Submission, reject,
+    Rejection, Submission, reject, require,
 };
 
 use crate::node::Node;
 
-/// Returns the refusal of an event that is invalid and larger than [`estimate_event_bytes`] allows for.
+/// Far above every valid action. With any body, an event with this much fits in a request.
+const MAX_ACTION_BYTES: usize = 64 << 10;
+
+/// Returns the refusal of an event whose size alone makes it invalid.
 pub(super) fn refuse_oversized_event(event: &Event) -> Option<Outcome> {
-    let Action::RealmTransfer(transfer) = &event.action else { return None };
-    let (length, max_length) =
-        (transfer.acceptance.batch.path.siblings.len(), MerklePath::MAX_LENGTH);
-    (length > max_length).then(|| {
-        Outcome::Refused(reject!(
+    check_action_size(&event.action).err().map(Outcome::Refused)
+}
+
+fn check_action_size(action: &Action) -> Result<(), Rejection> {
+    // An older station drops the whole message that holds a long path.
+    if let Action::RealmTransfer(transfer) = action {
+        let (length, max_length) =
+            (transfer.acceptance.batch.path.siblings.len(), MerklePath::MAX_LENGTH);
+        require!(
+            length <= max_length,
             InvalidTransfer,
             "the acceptance's path has {length} hashes; the limit is {max_length}"
-        ))
-    })
+        );
+    }
+    let byte_count = borsh::object_length(action).unwrap_or(0);
+    require!(
+        byte_count <= MAX_ACTION_BYTES,
+        Malformed,
+        "the action has {byte_count} bytes; the limit is {MAX_ACTION_BYTES}"
+    );
+    Ok(())
 }
 
 /// Returns the length of the first part of `submissions`. It divides no valid transaction.
@@ -37,8 +52,10 @@ pub(super) fn count_part_events(node: &Node, submissions: &[Submission]) -> usiz
     };
     let find_transaction_end = || {
         let end = (count..=MAX_TRANSACTION_OPERATIONS).find(is_boundary)?;
-        let byte_count: usize =
-            submissions[..end].iter().map(|it| estimate_event_bytes(&it.body)).sum();
+        let byte_count: usize = submissions[..end]
+            .iter()
+            .map(|it| estimate_event_bytes(&it.event.action, &it.body))
+            .sum();
         (byte_count <= MAX_TRANSACTION_REQUEST_BYTES).then_some(end)
     };
     (1..=count).rfind(is_boundary).or_else(find_transaction_end).unwrap_or(count)
@@ -58,7 +75,7 @@ fn count_ordered_events(node: &Node, submissions: &[Submission]) -> usize {
 fn count_fitting_events(submissions: &[Submission]) -> usize {
     let mut byte_count = 0;
     let fits_request = |submission: &&Submission| {
-        byte_count += estimate_event_bytes(&submission.body);
+        byte_count += estimate_event_bytes(&submission.event.action, &submission.body);
         byte_count <= MAX_REQUEST_BYTES
     };
     submissions.iter().take_while(fits_request).count()

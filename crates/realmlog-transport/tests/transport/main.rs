@@ -9,3 +9,4 @@ mod releases;
 mod sessions;
 mod support;
 mod transfers;
+mod uplink;

@@ -7,6 +7,7 @@ mod overload;
 mod own_entries;
 mod repeats;
 mod requests;
+mod uplink;
 
 use std::sync::Arc;
 
@@ -43,6 +44,9 @@ struct Harness {
     messages: Vec<Message>,
     response_batches: Vec<Vec<Response>>,
     connect_count: usize,
+    uplink_delay: Option<Duration>,
+    /// The receivers of each client's event.
+    copy_count: usize,
 }
 
 impl Harness {
@@ -76,6 +80,8 @@ impl Harness {
             messages: Vec::new(),
             response_batches: Vec::new(),
             connect_count: 0,
+            uplink_delay: Some(Duration::ZERO),
+            copy_count: 0,
         }
     }
 
@@ -90,10 +96,12 @@ impl Harness {
         body.content = vec![0; body_bytes].into();
         let submission =
             Submission { event: self.sign_event(EventAction::MessagePost), body: Some(body) };
-        self.send_input(Input::Request(
-            NewRequest::from_submissions(self.client, self.person, vec![submission]),
-            reply,
-        ));
+        let mut request = NewRequest::from_submissions(self.client, self.person, vec![submission]);
+        request.set_delivery_costs(|_, body_bytes| {
+            let person = self.person.filter(|_| self.copy_count > 0)?;
+            Some(DeliveryCost { person, byte_count: self.copy_count * body_bytes })
+        });
+        self.send_input(Input::Request(request, reply));
     }
 
     /// Submits `events` as one batch of another organization.
@@ -153,6 +161,9 @@ impl Harness {
             Action::Send(message, _) => self.messages.push(message),
             Action::VerifyResponses(responses) => self.response_batches.push(responses),
             Action::Connect(_) => self.connect_count += 1,
+            Action::MeasureUplink => {
+                self.sequencer.handle_input(Input::UplinkDelay(self.uplink_delay), self.now)
+            }
         }
     }
 
