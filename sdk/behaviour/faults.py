@@ -3,6 +3,7 @@
 import json
 import struct
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
@@ -32,6 +33,8 @@ OVERTAKEN_MESSAGE = (
 )
 # The code of an overtaken event, and the one that a node of 0.3.0 sends.
 OVERTAKEN_CODES = {"overtake": 207, "overtake_as_conflict": 98}
+
+INDEXING_SECONDS = 0.1
 
 # Per path, the faults of the next requests. A function runs before its request is forwarded.
 FaultQueues = dict[str, deque[str | Callable[[], None]]]
@@ -104,6 +107,13 @@ def run_fault_proxy(
                         with stall_lock:
                             hold_response()
                         self.send_body(response.status, response_body)
+                    elif fault == "keep_indexing":
+                        page = json.loads(response.read()) | {
+                            "records": [],
+                            "next": self.path.split("/")[3],
+                        }
+                        time.sleep(INDEXING_SECONDS)
+                        self.send_body(200, json.dumps(page).encode())
                     elif fault != "drop_response":
                         self.forward_response(response)
 

@@ -19,9 +19,13 @@ export class Backoff {
     this.deadline = performance.now() + this.timeoutMs;
   }
 
+  hasTimedOut(): boolean {
+    return performance.now() >= this.deadline;
+  }
+
   /** Sleeps before the next attempt. Returns false at once if the timeout has passed. */
   async wait(): Promise<boolean> {
-    if (performance.now() >= this.deadline) return false;
+    if (this.hasTimedOut()) return false;
     await sleep((this.#delayMs * (1 + Math.random())) / 2);
     this.#delayMs = Math.min(this.#delayMs * 2, MAX_DELAY_MS);
     return true;

@@ -1,7 +1,8 @@
 /** Record reads: proven lookups, listings and list-then-watch. */
 
+import type { Backoff } from "./backoff.js";
 import { decode, encode } from "./borsh.js";
-import { convertParseErrors, InvalidResponseError } from "./errors.js";
+import { convertParseErrors, InvalidResponseError, RealmlogError } from "./errors.js";
 import { computeCursor, decodeVersion, encodeCommit } from "./generation.js";
 import { MAX_PAGE_ITEMS } from "./pages.js";
 import { verifyStateValue } from "./proofs.js";
@@ -138,9 +139,16 @@ export async function fetchRecords(
   let next = after ?? null;
   let [cursor, lastCursor] = ["", ""];
   let [isAtStart, hasTransactions] = [true, false];
+  let indexingTimer: Backoff | undefined;
   do {
     const query = { prefix, after: next, limit: Math.min(limit - records.size, MAX_PAGE_ITEMS) };
     const page = await session.fetchJson<RecordPageView>(path, query);
+    const isIndexing = page.records.length === 0 && page.next !== null;
+    indexingTimer = isIndexing ? (indexingTimer ?? session.connection.startBackoff()) : undefined;
+    if (indexingTimer?.hasTimedOut()) {
+      const message = `the node is still indexing circle ${circle}, and another listing continues`;
+      throw new RealmlogError("timeout", message);
+    }
     session.seenVersions.observeListing(circle + prefix);
     const pageCursor = computeCursor(page.head);
     hasTransactions ||= page.has_transactions === true;

@@ -1,6 +1,6 @@
 /** Queues: the records of a prefix, which workers claim oldest first. */
 
-import type { Backoff } from "./backoff.js";
+import { Backoff } from "./backoff.js";
 import type { TaskAction } from "./bodiless-operations.js";
 import type { Query } from "./connection.js";
 import { checkFields, hasCode, nameOperation, RealmlogError } from "./errors.js";
@@ -11,8 +11,11 @@ import type { Committer, Operation } from "./transactions.js";
 import type { CommittedTransaction, RealmRecord, Task } from "./types.js";
 
 const DEFAULT_MAX_ATTEMPTS = 10;
-/** A worker that has lost this many proposals in a row pauses, and waits for the station's head. */
-const MAX_IMMEDIATE_LOSSES = 3;
+/**
+ * After this many lost proposals or unfinished searches in a row, the retry timeout applies. A loser
+ * then pauses, and waits for the station's head.
+ */
+const MAX_IMMEDIATE_RETRIES = 3;
 
 export interface ClaimOptions {
   /** How long no other worker can claim the task. */
@@ -88,28 +91,34 @@ export async function claimFreeTasks(
   const deadline = performance.now() + (options.timeoutMs ?? 0);
   const query: Query = { prefix, limit };
   const { session } = committer.writer;
-  let lossCount = 0;
-  let backoff: Backoff | undefined;
-  for (let hasStationHead = false; ;) {
+  const backoff = session.connection.startBackoff();
+  let [retryCount, pauses] = [0, new Backoff(Infinity)];
+  for (let [hasStationHead, wasEmpty] = [false, false]; ;) {
     options.signal?.throwIfAborted();
     const { records, next } = await fetchTaskPage(committer, "free-tasks", query);
-    query.lost_count = records.length;
-    if (records.length > 0) {
-      const tasks = await claimCandidates(committer, records, options);
-      if (tasks.length > 0) return tasks;
-      if (++lossCount < MAX_IMMEDIATE_LOSSES) continue;
-      backoff ??= session.connection.startBackoff();
-      if (!(await backoff.wait()) && performance.now() >= deadline) {
-        const message = `${lossCount} claims in a row were lost to other writes`;
-        throw new RealmlogError("timeout", message);
-      }
-      await session.getStationHead();
-    } else if (next === null) {
-      [lossCount, backoff] = [0, undefined];
+    const tasks = await claimCandidates(committer, records, options);
+    if (tasks.length > 0) return tasks;
+    if (records.length > 0 || next !== null) retryCount++;
+    else {
       if (!hasStationHead) await session.getStationHead();
-      else if (performance.now() >= deadline) return [];
-      hasStationHead = true;
-      query.wait = performance.now() < deadline ? "true" : undefined;
+      [wasEmpty, hasStationHead] = [hasStationHead, true];
+      [retryCount, pauses] = [0, new Backoff(Infinity)];
+    }
+    const hasTimedOut = performance.now() >= deadline;
+    query.lost_count = records.length;
+    query.wait = hasStationHead && !hasTimedOut ? "true" : undefined;
+    if (hasTimedOut && wasEmpty) return [];
+    if (retryCount < MAX_IMMEDIATE_RETRIES) continue;
+    if (hasTimedOut && backoff.hasTimedOut()) {
+      const cause =
+        records.length > 0
+          ? "the last claim was lost to another write"
+          : "the node is still searching the circle, and another call continues";
+      throw new RealmlogError("timeout", `no task after ${retryCount} requests: ${cause}`);
+    }
+    if (records.length > 0) {
+      await pauses.wait();
+      await session.getStationHead();
     }
   }
 }

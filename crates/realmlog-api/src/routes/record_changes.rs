@@ -23,7 +23,7 @@ use crate::extract::{MAX_PAGE_BYTES, Path, Query, State};
 use crate::read_pool::INDEXING_TIMEOUT;
 use crate::reader::{Reader, RealmSource};
 use crate::scan::find_start;
-use crate::views::{RecordState, build_head};
+use crate::views::{RecordState, TableSnapshot, build_head};
 
 /// The writes that one search has found.
 struct ChangeSearch {
@@ -63,7 +63,8 @@ async fn list_record_changes(
 impl RealmSource<'_> {
     /// Returns `None` if a body is in transit. No state can be rebuilt from an erased value that has
     /// been replaced, so such a value extends the range to the head, which covers its replacement.
-    /// So does a record for which [`has_replaced_state`] holds.
+    /// So does a record for which [`has_replaced_state`] may hold, unless the node has kept the
+    /// policies and claims of the range's last commit. It keeps those of an extension's.
     fn read_record_changes(
         &self,
         bundle: &VerifiedBundle,
@@ -72,31 +73,41 @@ impl RealmSource<'_> {
         after: Option<Cursor>,
         through: Option<Cursor>,
     ) -> Result<Option<RecordChangePage>> {
-        let read_head = || {
-            self.read_state(|state| {
-                Ok((
-                    access::select_readable_circles(state, bundle, Some(circle))?,
-                    build_head(state)?,
-                ))
-            })
+        let log_id = self.ledger.get_log_id(&self.realm);
+        let log_id = log_id.ok_or_else(|| ApiError::from_lost_realm(&self.realm))?;
+        let kept_tables = through.and_then(|through| {
+            let tables = self.find_table_snapshot(through.commit_number);
+            tables.filter(|tables| tables.head.get_cursor() <= through)
+        });
+        let mut tables = kept_tables.map_or_else(|| self.create_table_snapshot(), Ok)?;
+        let (circles, head) = self.read_state(|state| {
+            Ok((access::select_readable_circles(state, bundle, Some(circle))?, build_head(state)?))
+        })?;
+        let search = |tables: &TableSnapshot, after, through| {
+            self.search_changes(&circles, circle, prefix, tables, after, through)
         };
-        let (circles, head) = read_head()?;
-        let search = |after, through| self.search_changes(&circles, circle, prefix, after, through);
-        let Some(first) = search(after, through)? else { return Ok(None) };
-        // The views in `first` have read no state newer than this head.
-        let newest_head = read_head()?.1;
-        let later = self.search_entries(&circles, through, Some(newest_head.get_cursor()))?;
-        // An extension by more than a page might never catch up with the writers.
+        let Some(first) = search(&tables, after, through)? else { return Ok(None) };
+        let has_records = first.changes.iter().any(|change| change.record.is_some());
         let is_extended = first.needs_extension
-            || (later.is_complete && has_replaced_state(&first.changes, &later.entries));
+            || (has_records && {
+                let later =
+                    self.search_entries(&circles, through, Some(tables.head.get_cursor()))?;
+                !later.is_complete || has_replaced_state(&first.changes, &later.entries)
+            });
+        if first.needs_extension {
+            // The replacement of the erased value can be newer than `tables`.
+            tables = self.create_table_snapshot()?;
+        }
         let mut page = RecordChangePage {
-            head: if is_extended { newest_head } else { head },
+            head: if is_extended { tables.head } else { head },
             changes: first.changes,
             is_extended,
             next: first.last_position.filter(|_| is_extended || !first.is_complete),
         };
         if is_extended && first.is_complete {
-            let Some(extension) = search(first.last_position, Some(page.head.get_cursor()))? else {
+            let Some(extension) =
+                search(&tables, first.last_position, Some(page.head.get_cursor()))?
+            else {
                 return Ok(None);
             };
             // A client that ignores `is_extended` reads no further page beyond its `through`, so a
@@ -105,6 +116,9 @@ impl RealmSource<'_> {
                 page.changes.extend(extension.changes);
                 page.next = None;
             }
+        }
+        if page.next.is_some() && (is_extended || through >= Some(tables.head.get_cursor())) {
+            self.keep_table_snapshot(log_id, tables);
         }
         self.verify_origins(bundle, circle, page.changes.iter_mut().flat_map(|it| &mut it.record));
         Ok(Some(page))
@@ -116,6 +130,7 @@ impl RealmSource<'_> {
         circles: &HashSet<CircleId>,
         circle: CircleId,
         prefix: &str,
+        tables: &TableSnapshot,
         after: Option<Cursor>,
         through: Option<Cursor>,
     ) -> Result<Option<ChangeSearch>> {
@@ -142,7 +157,7 @@ impl RealmSource<'_> {
             {
                 continue;
             }
-            let record = self.build_changed_record(hashed_key, entry, &last_attempts)?;
+            let record = self.build_changed_record(hashed_key, entry, tables, &last_attempts)?;
             if let Some(record) = &record {
                 if record.body_status == BodyStatus::Unavailable {
                     return Ok(None);
@@ -194,11 +209,13 @@ impl RealmSource<'_> {
     }
 
     /// Returns the record that `entry` has left, or `None` for a deletion. `last_attempts` has the
-    /// versions whose last attempt the search has read. The policies are the current ones.
+    /// versions whose last attempt the search has read. The policies and any other last attempt are
+    /// those of `tables`, which is exact unless a later entry up to its head changes the record.
     fn build_changed_record(
         &self,
         hashed_key: RecordKey,
         entry: &StoredEntry,
+        tables: &TableSnapshot,
         last_attempts: &HashSet<u64>,
     ) -> Result<Option<RecordView>> {
         let Event { circle, action, evidence_id, .. } = &*entry.entry.event;
@@ -220,22 +237,20 @@ impl RealmSource<'_> {
         let holder = self.api.resolve_signer(evidence_id)?.get_actor();
         let hold = hold_until.map(|until| Box::new(Hold { holder, until }));
         let version = put.position.to_record_version();
-        let record_state = self.read_state(|state| {
-            let task = action.get_task().map(|&TaskAttempt { attempt, .. }| {
-                let current = state.get_record(*circle, hashed_key).map(|record| record.version);
-                let task = state.get_task(*circle, hashed_key).filter(|_| current == Some(version));
-                let is_last_attempt = last_attempts.contains(&version)
-                    || task.is_some_and(|it| it.attempt_count == attempt && it.is_last_attempt);
-                TaskState { attempt_count: attempt, is_last_attempt, available_at }
-            });
-            Ok(RecordState {
-                hashed_key,
-                record: Record { version, body, hold },
-                protection: state.get_protection(*circle, hashed_key).cloned(),
-                reservation: state.get_reservation(*circle, hashed_key).cloned(),
-                task,
-            })
-        })?;
+        let key = (*circle, hashed_key);
+        let task = action.get_task().map(|&TaskAttempt { attempt, .. }| {
+            let is_last = |task: &TaskState| task.attempt_count == attempt && task.is_last_attempt;
+            let is_last_attempt =
+                last_attempts.contains(&version) || tables.tasks.get(&key).is_some_and(is_last);
+            TaskState { attempt_count: attempt, is_last_attempt, available_at }
+        });
+        let record_state = RecordState {
+            hashed_key,
+            record: Record { version, body, hold },
+            protection: tables.protections.get(&key).cloned(),
+            reservation: tables.reservations.get(&key).cloned(),
+            task,
+        };
         self.build_record_view(record_state, put).map(Some)
     }
 }

@@ -3,6 +3,7 @@
 
 mod authors;
 mod bodies;
+mod index_cache;
 mod labels;
 mod lineage;
 mod names;
@@ -10,6 +11,7 @@ mod origins;
 mod realm_names;
 mod record_pages;
 mod records;
+mod table_snapshots;
 mod tasks;
 mod tokens;
 
@@ -30,6 +32,8 @@ use self::realm_names::RealmNameIndex;
 use self::record_pages::RecordIndexes;
 pub(crate) use self::record_pages::RecordPageRequest;
 pub(crate) use self::records::RecordState;
+pub(crate) use self::table_snapshots::TableSnapshot;
+use self::table_snapshots::TableSnapshots;
 pub(crate) use self::tasks::FreeTaskRequest;
 use self::tasks::QueueIndexes;
 use crate::error::{ApiError, Result};
@@ -46,6 +50,7 @@ pub(crate) struct ViewCache {
     realm_names: tokio::sync::Mutex<RealmNameIndex>,
     record_indexes: RecordIndexes,
     queue_indexes: QueueIndexes,
+    table_snapshots: TableSnapshots,
 }
 
 pub(crate) fn build_head(state: &RealmState) -> Result<Head> {

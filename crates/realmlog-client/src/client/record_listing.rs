@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
 use realmlog_protocol::limits::MAX_ENTRIES_PER_COMMIT;
-use realmlog_protocol::{CircleId, Cursor, RealmId, RecordKey};
+use realmlog_protocol::{CircleId, Cursor, RealmId, RecordKey, reject};
 
+use crate::transport::Backoff;
 use crate::{
-    Client, Head, MAX_PAGE_ITEMS, RecordChangePage, RecordChangeQuery, RecordListQuery, RecordPage,
-    RecordView, Result,
+    Client, ClientError, Head, MAX_PAGE_ITEMS, RecordChangePage, RecordChangeQuery,
+    RecordListQuery, RecordPage, RecordView, Result,
 };
 
 /// The pages that [`Client::collect_records`] joins, for a caller who cannot hold all in memory.
@@ -24,6 +25,8 @@ pub struct RecordListing<'a> {
     last_record: Option<RecordView>,
     /// Whether the listing has ended before a page of another state.
     is_truncated: bool,
+    /// Runs from the first of consecutive pages that the node's index could not fill.
+    indexing_timer: Option<Backoff>,
 }
 
 /// The writes between the first and the last page of a [`RecordListing`].
@@ -53,6 +56,7 @@ impl Client {
             summary: None,
             last_record: None,
             is_truncated: false,
+            indexing_timer: None,
         }
     }
 
@@ -114,7 +118,8 @@ impl Client {
 }
 
 impl RecordListing<'_> {
-    /// Returns the records of the next page, which can be empty, or `None` after the last page.
+    /// Returns the records of the next page, which can be empty, or `None` after the last page. Fails
+    /// with `timeout` once the pages have been empty for `retry_timeout`.
     pub async fn read_page(&mut self) -> Result<Option<Vec<RecordView>>> {
         let Self { client, realm, circle, query, limit, record_count, .. } = *self;
         let after = match &self.summary {
@@ -132,6 +137,15 @@ impl RecordListing<'_> {
         let path = format!("/v1/realms/{realm}/circles/{circle}/records");
         let mut page: RecordPage = client.get_json(&path, &page_query).await?;
         client.observe_head(realm, &page.head);
+        let start_timer = || client.connection.transport().start_backoff();
+        if !page.records.is_empty() || page.next.is_none() {
+            self.indexing_timer = None;
+        } else if self.indexing_timer.get_or_insert_with(start_timer).has_timed_out() {
+            return Err(ClientError::Refused(reject!(
+                Timeout,
+                "the node is still indexing circle {circle}, and another listing continues"
+            )));
+        }
         let (records, last_head) = (std::mem::take(&mut page.records), page.head);
         if let Some((summary, previous_head)) = &self.summary {
             page.has_transactions |= summary.has_transactions;

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::idempotency::build_upgrade_error;
 use super::transactions::remove_operation_index;
+use crate::transport::Backoff;
 use crate::{
     Client, ClientError, CommittedTransaction, FreeTaskQuery, Operation, RecordListQuery,
     RecordPage, RecordView, Result, TaskChange,
@@ -19,8 +20,9 @@ use crate::{
 /// The claims of a task after which it is dead, unless the worker chooses another number.
 pub const DEFAULT_MAX_ATTEMPTS: u32 = 10;
 
-/// A worker that has lost this many proposals in a row pauses, and waits for the station's head.
-const MAX_IMMEDIATE_LOSSES: u32 = 3;
+/// After this many lost proposals or unfinished searches in a row, the retry timeout applies. A loser
+/// then pauses, and waits for the station's head.
+const MAX_IMMEDIATE_RETRIES: u32 = 3;
 
 /// How to claim tasks. A hold's [`Duration`] converts to it.
 #[derive(Clone, Copy, Debug)]
@@ -87,8 +89,8 @@ impl Client {
 
     /// Claims up to `limit` of the oldest free records whose key starts with `prefix`, without
     /// listing the rest. The result is empty if, until the timeout, each task at the station's head is
-    /// held, delayed, dead, or has just been proposed to another worker. It fails with `timeout` if it
-    /// loses every claim for `retry_timeout` as well.
+    /// held, delayed, dead, or has just been proposed to another worker. It fails with `timeout` if
+    /// neither a claim nor an empty queue is confirmed within that timeout and `retry_timeout`.
     pub async fn claim_tasks(
         &self,
         realm: RealmId,
@@ -112,7 +114,9 @@ impl Client {
         is_cancelled: impl Fn() -> bool,
     ) -> Result<Vec<Task>> {
         let (start_time, mut has_station_head) = (Instant::now(), false);
-        let (mut loss_count, mut backoff) = (0, None);
+        let (backoff, mut pauses) =
+            (self.connection.transport().start_backoff(), Backoff::without_timeout());
+        let (mut retry_count, mut was_empty) = (0, false);
         if options.max_attempts == 0 {
             return Err(ClientError::InvalidInput("max_attempts is 0, expected at least 1".into()));
         }
@@ -131,33 +135,42 @@ impl Client {
             )
             .await?;
             query.lost_count = Some(page.records.len());
+            let has_proposal = !page.records.is_empty();
             if is_cancelled() {
                 return Ok(Vec::new());
-            } else if !page.records.is_empty() {
+            } else if has_proposal {
                 let tasks = self.claim_candidates(realm, circle, page.records, options).await?;
                 if !tasks.is_empty() {
                     return Ok(tasks);
                 }
-                loss_count += 1;
-                if loss_count >= MAX_IMMEDIATE_LOSSES {
-                    let start_backoff = || self.connection.transport().start_backoff();
-                    let may_retry = backoff.get_or_insert_with(start_backoff).wait().await;
-                    if !may_retry && start_time.elapsed() >= options.timeout {
-                        return Err(ClientError::Refused(reject!(
-                            Timeout,
-                            "{loss_count} claims in a row were lost to other writes"
-                        )));
-                    }
-                    self.get_station_head(realm).await?;
-                }
-            } else if page.next.is_none() {
-                (loss_count, backoff) = (0, None);
+            }
+            if has_proposal || page.next.is_some() {
+                retry_count += 1;
+            } else {
                 if !has_station_head {
                     self.get_station_head(realm).await?;
-                } else if start_time.elapsed() >= options.timeout {
-                    return Ok(Vec::new());
                 }
-                (has_station_head, query.wait) = (true, start_time.elapsed() < options.timeout);
+                (was_empty, has_station_head) = (has_station_head, true);
+                (retry_count, pauses) = (0, Backoff::without_timeout());
+            }
+            let has_timed_out = start_time.elapsed() >= options.timeout;
+            query.wait = has_station_head && !has_timed_out;
+            if has_timed_out && was_empty {
+                return Ok(Vec::new());
+            } else if retry_count < MAX_IMMEDIATE_RETRIES {
+                continue;
+            } else if has_timed_out && backoff.has_timed_out() {
+                let cause = match has_proposal {
+                    true => "the last claim was lost to another write",
+                    false => "the node is still searching the circle, and another call continues",
+                };
+                return Err(ClientError::Refused(reject!(
+                    Timeout,
+                    "no task after {retry_count} requests: {cause}"
+                )));
+            } else if has_proposal {
+                pauses.wait().await;
+                self.get_station_head(realm).await?;
             }
         }
     }

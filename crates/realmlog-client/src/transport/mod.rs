@@ -363,9 +363,13 @@ impl Backoff {
         Self { start: Instant::now(), timeout: Duration::MAX, delay: MIN_RETRY_DELAY }
     }
 
+    pub fn has_timed_out(&self) -> bool {
+        self.start.elapsed() >= self.timeout
+    }
+
     /// Sleeps before the next attempt. Returns `false` at once if the timeout has passed.
     pub async fn wait(&mut self) -> bool {
-        if self.start.elapsed() >= self.timeout {
+        if self.has_timed_out() {
             return false;
         }
         sleep(self.delay.mul_f64(rand::random_range(0.5..1.0))).await;

@@ -25,7 +25,7 @@ const MAX_BLOCK_BYTES: usize = 128 << 20;
 const MAX_STOPPED_SEARCH_BYTES: usize = 1 << 20;
 
 /// Identifies one stored copy of a realm. Its log only grows, so an index of it stays valid.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LogId {
     ledger_epoch: u64,
     start_location: u64,

@@ -20,9 +20,12 @@ class Backoff:
     def restart_timeout(self) -> None:
         self.deadline = time.monotonic() + self._timeout
 
+    def has_timed_out(self) -> bool:
+        return time.monotonic() >= self.deadline
+
     async def wait(self) -> bool:
         """Sleep before the next attempt. Return `False` at once if the timeout has passed."""
-        if time.monotonic() >= self.deadline:
+        if self.has_timed_out():
             return False
         await asyncio.sleep(self._delay * random.uniform(0.5, 1))
         self._delay = min(self._delay * 2, MAX_DELAY_SECONDS)

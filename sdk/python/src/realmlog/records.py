@@ -5,6 +5,7 @@ import sys
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
+from .backoff import Backoff
 from .errors import InvalidResponseError, RealmlogError, convert_parse_errors
 from .generation import Generation, compute_cursor
 from .pages import MAX_PAGE_ITEMS
@@ -85,10 +86,18 @@ async def fetch_records(
     """
     records: dict[str, Record] = {}
     is_at_start, has_start, cursor, previous_cursor = True, after is None, "", ""
+    indexing_timer: Backoff | None = None
     while True:
         page_limit = min(limit - len(records), MAX_PAGE_ITEMS)
         path = f"/circles/{circle}/records"
         page = await session.fetch_json(path, prefix=prefix, after=after, limit=page_limit)
+        if page["records"] or page["next"] is None:
+            indexing_timer = None
+        elif (
+            indexing_timer := indexing_timer or session.connection.start_backoff()
+        ).has_timed_out():
+            message = f"the node is still indexing circle {circle}, and another listing continues"
+            raise RealmlogError("timeout", message)
         session.seen_versions.observe_listing(circle, prefix)
         page_cursor, has_transactions = compute_cursor(page["head"]), page.get("has_transactions")
         # An empty page repeats its position. A page of records without keys has passed all keys.

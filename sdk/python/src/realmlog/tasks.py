@@ -6,6 +6,7 @@ import time
 from collections.abc import Sequence
 from dataclasses import replace
 
+from .backoff import Backoff
 from .errors import RealmlogError, name_operation
 from .idempotency import build_upgrade_error
 from .operations import BodilessAction, Delete, Operation
@@ -17,8 +18,9 @@ from .types import CommittedTransaction, Record, Task
 
 DEFAULT_MAX_ATTEMPTS = 10
 LOST_CLAIM_CODES = ("version_conflict", "record_held")
-# A worker that has lost this many proposals in a row pauses, and waits for the station's head.
-MAX_IMMEDIATE_LOSSES = 3
+# After this many lost proposals or unfinished searches in a row, the retry timeout applies. A loser
+# then pauses, and waits for the station's head.
+MAX_IMMEDIATE_RETRIES = 3
 
 
 def check_duration(duration: float) -> None:
@@ -80,29 +82,37 @@ async def claim_free_tasks(
         )
     deadline, has_station_head = time.monotonic() + timeout, False
     query: Fields = {"prefix": prefix, "limit": limit}
-    loss_count = 0
+    backoff, pauses = committer.session.connection.start_backoff(), Backoff(math.inf)
+    retry_count, was_empty = 0, False
     while True:
         page = await fetch_task_page(committer, "free-tasks", **query)
-        query["lost_count"] = len(page["records"])
-        if page["records"]:
-            if tasks := await claim_candidates(committer, page["records"], hold, max_attempts):
-                return tasks
-            loss_count += 1
-            if loss_count == MAX_IMMEDIATE_LOSSES:
-                backoff = committer.session.connection.start_backoff()
-            if loss_count >= MAX_IMMEDIATE_LOSSES:
-                if not await backoff.wait() and time.monotonic() >= deadline:
-                    message = f"{loss_count} claims in a row were lost to other writes"
-                    raise RealmlogError("timeout", message)
-                await committer.session.get_station_head()
-        elif page["next"] is None:
-            loss_count = 0
+        views = page["records"]
+        if views and (tasks := await claim_candidates(committer, views, hold, max_attempts)):
+            return tasks
+        if views or page["next"] is not None:
+            retry_count += 1
+        else:
             if not has_station_head:
                 await committer.session.get_station_head()
-            elif time.monotonic() >= deadline:
-                return []
-            has_station_head = True
-            query["wait"] = "true" if time.monotonic() < deadline else None
+            was_empty, has_station_head = has_station_head, True
+            retry_count, pauses = 0, Backoff(math.inf)
+        has_timed_out = time.monotonic() >= deadline
+        query["lost_count"] = len(views)
+        query["wait"] = "true" if has_station_head and not has_timed_out else None
+        if has_timed_out and was_empty:
+            return []
+        if retry_count < MAX_IMMEDIATE_RETRIES:
+            continue
+        if has_timed_out and backoff.has_timed_out():
+            cause = (
+                "the last claim was lost to another write"
+                if views
+                else "the node is still searching the circle, and another call continues"
+            )
+            raise RealmlogError("timeout", f"no task after {retry_count} requests: {cause}")
+        if views:
+            await pauses.wait()
+            await committer.session.get_station_head()
 
 
 async def claim_candidates(

@@ -1,35 +1,39 @@
-//! Fills a [`KeyIndex`] from a circle's current records, and then follows the log.
+//! Fills [`KeyRanges`] from a circle's current records, and then follows the log.
 //!
 //! The work is done in steps by the requests that need it, so an index that nobody reads costs nothing.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
-use std::time::Instant;
+use std::ops::Range;
 
 use realmlog_client::BodyStatus;
 use realmlog_ledger::{EntryAccess, EntryRequest, LedgerKind, StoredEntry, map_in_parallel};
 use realmlog_protocol::{Action, CircleId, Cursor, Event, EventId, RecordKey};
 
 use super::key_index::{KeyIndex, SortKey};
+use super::key_ranges::{KeyRanges, ScanPosition};
 use crate::error::{ApiError, Result};
 use crate::extract::MAX_PAGE_BYTES;
 use crate::reader::RealmSource;
+use crate::views::index_cache::ShrinkableIndex;
 
-/// The keys of one circle, about 2 million. A larger circle is indexed one range at a time.
-pub(super) const MAX_KEY_BYTES: usize = 128 << 20;
-/// Records that one step lists under the realm's lock, or entries that it reads.
+/// Entries that one thread reads in a step.
 const STEP_ITEMS: usize = 4_096;
 const PARALLEL_STEPS: usize = 4;
+/// A large circle's versions are listed in this many batches, each of which scans its records.
+const BATCH_COUNT: usize = 8;
+const MIN_BATCH_VERSIONS: usize = 65_536;
 
 pub(super) struct Indexer {
     circle: CircleId,
-    pub keys: KeyIndex,
-    /// The current versions that have been erased. `keys` may still have their plaintext keys.
-    pub erased_versions: BTreeMap<RecordKey, u64>,
+    pub ranges: KeyRanges,
+    /// The current versions that have been erased. `ranges` may still have their plaintext keys.
+    erased_versions: BTreeMap<RecordKey, u64>,
     /// The realm's, before any key was read.
     redaction_version: Option<u64>,
-    /// Where the listing of the state continues, until it has ended.
-    next_record: Option<Bound<RecordKey>>,
+    /// The version from which the scan lists its next batch. It has passed all earlier batches.
+    next_batch: ScanPosition,
+    /// Where the batch of `unread_versions` began, or else `next_batch`.
+    read_position: ScanPosition,
     /// The listed records whose keys are not read yet. They are read in log order, from the end.
     unread_versions: Vec<u64>,
     /// The first entry that the index may not reflect.
@@ -45,27 +49,34 @@ pub(super) enum IndexStatus {
     WaitingForBody,
 }
 
-impl Indexer {
-    /// Creates an index of the keys from `start`.
-    pub fn new(source: &RealmSource<'_>, circle: CircleId, start: &str) -> Result<Self> {
-        let head = source.ledger.get_head(&source.realm);
-        let head = head.ok_or_else(|| ApiError::from_lost_realm(&source.realm))?;
-        Ok(Self {
-            circle,
-            keys: KeyIndex::new(start, MAX_KEY_BYTES),
-            erased_versions: BTreeMap::new(),
-            redaction_version: source.ledger.get_redaction_version(&source.realm),
-            next_record: Some(Bound::Unbounded),
-            unread_versions: Vec::new(),
-            next_entry: Cursor { commit_number: head.number + 1, entry_index: 0 },
-            current_event_count: None,
-        })
-    }
-
-    pub fn count_bytes(&self) -> usize {
-        self.keys.count_bytes()
+impl ShrinkableIndex for Indexer {
+    fn count_bytes(&self) -> usize {
+        self.ranges.count_bytes()
             + self.erased_versions.len() * 2 * size_of::<(RecordKey, u64)>()
             + self.unread_versions.capacity() * size_of::<u64>()
+    }
+
+    fn shrink_to(&mut self, max_bytes: usize) {
+        self.ranges.shrink_to(max_bytes);
+    }
+}
+
+impl Indexer {
+    pub fn new(source: &RealmSource<'_>, circle: CircleId) -> Result<Self> {
+        let head = source.ledger.get_head(&source.realm);
+        let head = head.ok_or_else(|| ApiError::from_lost_realm(&source.realm))?;
+        let next_entry = Cursor { commit_number: head.number + 1, entry_index: 0 };
+        Ok(Self {
+            circle,
+            ranges: KeyRanges::default(),
+            erased_versions: BTreeMap::new(),
+            redaction_version: source.ledger.get_redaction_version(&source.realm),
+            next_batch: (0, 0),
+            read_position: (0, 0),
+            unread_versions: Vec::new(),
+            next_entry,
+            current_event_count: None,
+        })
     }
 
     /// Starts again if that is cheaper than following the log, or if most keys are of deleted records.
@@ -74,7 +85,7 @@ impl Indexer {
         if source.ledger.get_kind() == LedgerKind::Mirror
             && self.next_entry.commit_number < source.ledger.count_remote_commits(&source.realm)
         {
-            *self = Self::new(source, self.circle, self.keys.get_start())?;
+            *self = Self::new(source, self.circle)?;
         }
         let Some(indexed_count) = self.current_event_count else { return Ok(()) };
         let (event_count, record_count, is_closed) = source.read_state(|state| {
@@ -90,48 +101,65 @@ impl Indexer {
         if (is_closed
             && source.ledger.get_redaction_version(&source.realm) != self.redaction_version)
             || event_count.saturating_sub(indexed_count) > record_count as u64
-            || self.keys.count_keys() > 2 * record_count + STEP_ITEMS
+            || self.ranges.count_max_keys() > 2 * record_count + STEP_ITEMS
         {
-            *self = Self::new(source, self.circle, self.keys.get_start())?;
+            *self = Self::new(source, self.circle)?;
         }
         Ok(())
     }
 
-    /// Makes at least one step, and stops at the head or after `deadline`.
+    /// Makes one step toward a listing of `prefix` after `after`.
     pub fn advance_index(
         &mut self,
         source: &RealmSource<'_>,
-        deadline: Instant,
+        prefix: &str,
+        after: Option<&SortKey>,
     ) -> Result<IndexStatus> {
-        loop {
-            let status = match self.next_record {
-                Some(start) => self.list_versions(source, start)?,
-                None if !self.unread_versions.is_empty() => self.read_listed_keys(source)?,
-                None => self.follow_log(source)?,
-            };
-            if !matches!(status, IndexStatus::Incomplete) || Instant::now() >= deadline {
-                return Ok(status);
-            }
+        let range = self.ranges.select_range(prefix, after, self.get_scan_end());
+        let scan_end = range.map(|range| range.scan_end);
+        if scan_end.is_some_and(|end| end <= self.read_position) {
+            return self.follow_log(source);
+        } else if self.unread_versions.is_empty() {
+            self.list_versions(source)?;
         }
+        // An old batch can have replaced versions, whose history has been released since.
+        let status = self.read_listed_keys(source).inspect_err(|_| {
+            (self.unread_versions, self.next_batch) = (Vec::new(), self.read_position);
+        })?;
+        if self.unread_versions.is_empty() {
+            (self.unread_versions, self.read_position) = (Vec::new(), self.next_batch);
+        }
+        Ok(status)
     }
 
-    fn list_versions(
-        &mut self,
-        source: &RealmSource<'_>,
-        start: Bound<RecordKey>,
-    ) -> Result<IndexStatus> {
-        self.next_record = source.read_state(|state| {
-            let circle = state.get_circle(&self.circle).into_iter();
-            let mut records =
-                circle.flat_map(|circle| circle.records.range((start, Bound::Unbounded)));
-            self.unread_versions
-                .extend(records.by_ref().take(STEP_ITEMS).map(|(_, record)| record.version));
-            Ok(records.next().map(|(key, _)| Bound::Included(*key)))
+    /// Returns where the scan has passed every record once more.
+    fn get_scan_end(&self) -> ScanPosition {
+        (self.next_batch.0 + 1, self.next_batch.1)
+    }
+
+    /// Returns the complete range in which a listing of `prefix` continues after `after`.
+    pub fn find_keys<'a>(
+        &'a mut self,
+        prefix: &str,
+        after: Option<&SortKey>,
+    ) -> Option<(&'a mut KeyIndex, &'a BTreeMap<RecordKey, u64>)> {
+        let range = self.ranges.select_range(prefix, after, self.get_scan_end())?;
+        range.has_served = range.scan_end <= self.read_position;
+        range.has_served.then_some((&mut range.keys, &self.erased_versions))
+    }
+
+    /// Lists the next batch. A round ends where the index follows the log.
+    fn list_versions(&mut self, source: &RealmSource<'_>) -> Result<()> {
+        let records = source.read_state(|state| {
+            Ok(state.get_circle(&self.circle).map(|it| it.records.clone()).unwrap_or_default())
         })?;
-        if self.next_record.is_none() {
-            self.unread_versions.sort_unstable_by(|left, right| right.cmp(left));
-        }
-        Ok(IndexStatus::Incomplete)
+        let count = (records.len() / BATCH_COUNT).max(MIN_BATCH_VERSIONS);
+        let versions = records.iter().map(|(_, record)| record.version);
+        let ((round, start), end) = (self.next_batch, self.next_entry.to_record_version());
+        let batch_end;
+        (self.unread_versions, batch_end) = select_lowest(versions, start..end, count);
+        self.next_batch = if batch_end < end { (round, batch_end) } else { (round + 1, 0) };
+        Ok(())
     }
 
     fn read_listed_keys(&mut self, source: &RealmSource<'_>) -> Result<IndexStatus> {
@@ -147,15 +175,14 @@ impl Indexer {
             let unread_positions = positions.iter().skip(keys.iter().flatten().count());
             unread_versions.extend(unread_positions.map(|cursor| cursor.to_record_version()));
             is_waiting_for_body |= keys.last() == Some(&None);
-            keys.into_iter().flatten().for_each(|key| self.keys.insert_key(key));
+            keys.into_iter()
+                .flatten()
+                .for_each(|key| self.ranges.insert_scanned_key(&key, self.read_position));
         }
         self.unread_versions.truncate(self.unread_versions.len() - positions.len());
         self.unread_versions.extend(unread_versions.into_iter().rev());
         if is_waiting_for_body {
             return Ok(IndexStatus::WaitingForBody);
-        }
-        if self.unread_versions.is_empty() {
-            self.unread_versions = Vec::new();
         }
         Ok(IndexStatus::Incomplete)
     }
@@ -182,7 +209,7 @@ impl Indexer {
             if let Action::MessageRedact(message) = &entry.entry.event.action {
                 // A new index needs no released history.
                 if has_policies && self.apply_redaction(source, &message.post).is_err() {
-                    *self = Self::new(source, self.circle, self.keys.get_start())?;
+                    *self = Self::new(source, self.circle)?;
                     return Ok(IndexStatus::Incomplete);
                 }
                 continue;
@@ -190,7 +217,7 @@ impl Indexer {
             let Some(key) = source.decode_sort_key(entry)? else {
                 return Ok(IndexStatus::WaitingForBody);
             };
-            self.keys.insert_key(key);
+            self.ranges.insert_key(&key);
         }
         self.next_entry = page.next;
         if page.next.commit_number <= page.head.number {
@@ -209,10 +236,32 @@ impl Indexer {
             && version == put.position.to_record_version()
         {
             self.erased_versions.insert(key, version);
-            self.keys.insert_key(SortKey::Unknown(key));
+            self.ranges.insert_key(&SortKey::Unknown(key));
         }
         Ok(())
     }
+}
+
+/// Returns in descending order the lowest of the distinct `values` within `range`, `count` of them or
+/// up to twice as many, and the end of the part of `range` that they cover.
+fn select_lowest(
+    values: impl Iterator<Item = u64>,
+    mut range: Range<u64>,
+    count: usize,
+) -> (Vec<u64>, u64) {
+    let mut lowest = Vec::new();
+    for value in values {
+        if range.contains(&value) {
+            lowest.push(value);
+        }
+        if lowest.len() == 2 * count {
+            range.end = *lowest.select_nth_unstable(count).1;
+            lowest.truncate(count);
+        }
+    }
+    lowest.sort_unstable_by(|left, right| right.cmp(left));
+    lowest.shrink_to_fit();
+    (lowest, range.end)
 }
 
 impl RealmSource<'_> {
@@ -233,5 +282,23 @@ impl RealmSource<'_> {
         let Action::RecordPut { key, .. } = entry.entry.event.action else { return Ok(None) };
         let body = self.decode_body(entry)?;
         Ok((body.status != BodyStatus::Unavailable).then(|| SortKey::new(body.key.as_deref(), key)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_list_each_value_of_the_range_once_in_order() {
+        let (mut range, mut listed) = (10..900, Vec::new());
+        while !range.is_empty() {
+            let batch;
+            (batch, range.start) =
+                select_lowest((0..1_000).map(|it| it * 77 % 1_000), range.clone(), 50);
+            assert!(batch.len() < 100);
+            listed.extend(batch.into_iter().rev());
+        }
+        assert_eq!(listed, Vec::from_iter(10..900));
     }
 }

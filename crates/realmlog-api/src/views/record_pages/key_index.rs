@@ -48,33 +48,36 @@ impl KeyIndex {
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.text_bytes + self.unknown_keys.len() * 2 * size_of::<RecordKey>()
+        2 * self.start.len()
+            + self.text_bytes
+            + self.unknown_keys.len() * 2 * size_of::<RecordKey>()
     }
 
     pub fn count_keys(&self) -> usize {
         self.texts.len() + self.unknown_keys.len()
     }
 
-    pub fn get_start(&self) -> &str {
-        &self.start
-    }
-
-    pub fn insert_key(&mut self, key: SortKey) {
+    pub fn insert_key(&mut self, key: &SortKey) {
         match key {
-            SortKey::Unknown(key) => _ = self.unknown_keys.insert(key),
+            SortKey::Unknown(key) => _ = self.unknown_keys.insert(*key),
             SortKey::Text(key)
-                if key >= self.start && self.end.as_ref().is_none_or(|end| key < *end) =>
+                if *key >= self.start && self.end.as_ref().is_none_or(|end| key < end) =>
             {
                 let byte_count = key.len() + KEY_OVERHEAD_BYTES;
-                self.text_bytes += if self.texts.insert(key) { byte_count } else { 0 };
-                // A listing that starts at `start` passes one key and needs another to advance.
-                while self.text_bytes > self.max_bytes && self.texts.len() > 2 {
-                    self.end = self.texts.pop_last();
-                    self.text_bytes -=
-                        self.end.as_ref().map_or(0, |key| key.len() + KEY_OVERHEAD_BYTES);
-                }
+                self.text_bytes += if self.texts.insert(key.clone()) { byte_count } else { 0 };
+                self.shrink_to(self.max_bytes);
             }
             SortKey::Text(_) => {}
+        }
+    }
+
+    /// Drops the last keys, now and from now on, while the keys exceed `max_bytes`.
+    pub fn shrink_to(&mut self, max_bytes: usize) {
+        self.max_bytes = self.max_bytes.min(max_bytes);
+        // A listing that starts at `start` passes one key and needs another to advance.
+        while self.text_bytes > self.max_bytes && self.texts.len() > 2 {
+            self.end = self.texts.pop_last();
+            self.text_bytes -= self.end.as_ref().map_or(0, |key| key.len() + KEY_OVERHEAD_BYTES);
         }
     }
 
@@ -162,7 +165,7 @@ mod tests {
     fn list_keys(keys: &[SortKey], prefix: &str, max_bytes: usize) -> Vec<SortKey> {
         let build_index = |start: &str| {
             let mut index = KeyIndex::new(start, max_bytes);
-            keys.iter().for_each(|key| index.insert_key(key.clone()));
+            keys.iter().for_each(|key| index.insert_key(key));
             assert!(index.text_bytes <= max_bytes || index.texts.len() <= 2);
             index
         };
@@ -181,7 +184,7 @@ mod tests {
         let create_key = |text: &str| SortKey::Text(text.into());
         let keyless = SortKey::Unknown(RecordKey(Hash::ZERO));
         let mut index = KeyIndex::new("a", 3 * (KEY_OVERHEAD_BYTES + 2));
-        ["b1", "b2", "c1", "d1"].into_iter().for_each(|text| index.insert_key(create_key(text)));
+        ["b1", "b2", "c1", "d1"].into_iter().for_each(|text| index.insert_key(&create_key(text)));
         for (prefix, before, expected) in [
             ("", create_key("c1"), NextKey::Key(create_key("b2"))),
             ("b", keyless.clone(), NextKey::Key(create_key("b2"))),

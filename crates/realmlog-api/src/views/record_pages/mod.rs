@@ -2,35 +2,38 @@
 
 mod indexer;
 mod key_index;
+mod key_ranges;
 mod token;
 
 use std::sync::Arc;
 use std::time::Instant;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use realmlog_client::{BodyStatus, Head, RecordPage, RecordView};
 use realmlog_core::VerifiedBundle;
-use realmlog_ledger::{LogId, SizedCache};
+use realmlog_ledger::LogId;
 use realmlog_protocol::{CircleId, CircleSecret, EventId, RecordKey, require};
 
-use self::indexer::{IndexStatus, Indexer, MAX_KEY_BYTES};
-use self::key_index::{KeyIndex, NextKey, SortKey, select_first_text};
+use self::indexer::{IndexStatus, Indexer};
+use self::key_index::{KeyIndex, NextKey, SortKey};
 use self::token::{PageStart, reject_erased_token};
 use crate::error::{ApiError, Result};
 use crate::extract::MAX_PAGE_BYTES;
 use crate::read_pool::INDEXING_TIMEOUT;
 use crate::reader::RealmSource;
+use crate::views::index_cache::IndexCache;
 use crate::views::{RecordState, build_head};
 
+const MAX_INDEX_BYTES: usize = 256 << 20;
 /// Keys that one attempt looks up under the realm's lock, which delays the realm's commits.
 const MAX_LOOKUPS: usize = 1_024;
 
 /// The key indexes of the recently listed circles.
-pub(super) struct RecordIndexes(SizedCache<(LogId, CircleId), Mutex<Indexer>>);
+pub(super) struct RecordIndexes(IndexCache<(LogId, CircleId), Indexer>);
 
 impl Default for RecordIndexes {
     fn default() -> Self {
-        Self(SizedCache::new(2 * MAX_KEY_BYTES))
+        Self(IndexCache::new(MAX_INDEX_BYTES))
     }
 }
 
@@ -74,15 +77,13 @@ impl RealmSource<'_> {
         let log_id = self.ledger.get_log_id(&self.realm);
         let cache_key = (log_id.ok_or_else(|| ApiError::from_lost_realm(&self.realm))?, circle);
         let cache = &self.api.views.record_indexes.0;
-        let initial = Indexer::new(self, circle, "")?;
-        let indexer = cache.get_or_insert(cache_key, Mutex::new(initial));
+        let indexer = cache.get_or_insert(cache_key, Indexer::new(self, circle)?);
         while Instant::now() < deadline
             && let Some(mut guard) = indexer.try_lock_until(deadline)
         {
-            let attempt =
-                self.attempt_selection(&mut guard, request, secret, start.as_ref(), deadline);
-            cache.insert(cache_key, indexer.clone(), guard.count_bytes());
-            drop(guard);
+            let attempt = self.attempt_selection(&mut guard, request, secret, start.as_ref());
+            cache.update_size(&cache_key, &mut guard);
+            MutexGuard::unlock_fair(guard);
             match attempt? {
                 Attempt::Selected(selection) => {
                     match self.build_record_page(circle, selection, &indexer)? {
@@ -131,20 +132,17 @@ impl RealmSource<'_> {
         request: &RecordPageRequest,
         secret: Option<CircleSecret>,
         start: Option<&PageStart>,
-        deadline: Instant,
     ) -> Result<Attempt> {
         indexer.restart_if_outdated(self)?;
-        let commit_number = match indexer.advance_index(self, deadline)? {
+        let after = start.map(|start| &start.key);
+        let commit_number = match indexer.advance_index(self, &request.prefix, after)? {
             IndexStatus::Current(commit_number) => commit_number,
             IndexStatus::Incomplete => return Ok(Attempt::Incomplete),
             IndexStatus::WaitingForBody => return Ok(Attempt::WaitingForBody),
         };
-        let after = start.map(|start| &start.key);
-        if indexer.keys.find_next_key(&request.prefix, after) == NextKey::Uncovered {
-            *indexer =
-                Indexer::new(self, request.circle, select_first_text(&request.prefix, after))?;
+        let Some((keys, erased_versions)) = indexer.find_keys(&request.prefix, after) else {
             return Ok(Attempt::Incomplete);
-        }
+        };
         self.read_state(|state| {
             state.check_read(&request.bundle, &request.circle)?;
             let head = build_head(state)?;
@@ -156,17 +154,17 @@ impl RealmSource<'_> {
                     SortKey::Text(text) => secret?.hash_record_key(text),
                     SortKey::Unknown(hashed_key) => *hashed_key,
                 };
-                let erased_version = indexer.erased_versions.get(&hashed_key);
+                let erased_version = erased_versions.get(&hashed_key);
                 RecordState::read(state, request.circle, hashed_key).filter(|it| {
                     matches!(key, SortKey::Unknown(_)) || erased_version != Some(&it.record.version)
                 })
             };
             if let Some(start) = start
-                && !check_erased_start(&mut indexer.keys, &request.prefix, start, find_record)?
+                && !check_erased_start(keys, &request.prefix, start, find_record)?
             {
                 return Ok(Attempt::Incomplete);
             }
-            Ok(select_records(&mut indexer.keys, request, start, head, find_record))
+            Ok(select_records(keys, request, start, head, find_record))
         })
     }
 
@@ -193,10 +191,10 @@ impl RealmSource<'_> {
             let key = SortKey::new(view.key.as_deref(), hashed_key);
             if key != indexed_key || self.is_erased_version(circle, &view)? {
                 // The lock precedes the read, so that no later put is indexed in between.
-                let keys = &mut indexer.lock().keys;
+                let keys = &mut indexer.lock().ranges;
                 let current_key = self.read_current_key(circle, hashed_key)?;
                 keys.remove_key(&indexed_key);
-                current_key.into_iter().for_each(|key| keys.insert_key(key));
+                current_key.iter().for_each(|key| keys.insert_key(key));
                 is_valid = false;
             }
             last_put = Some((entry, view.key.is_some()));

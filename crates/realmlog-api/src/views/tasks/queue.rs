@@ -16,6 +16,8 @@ const MAX_WINDOW: usize = 16_384;
 const WINDOW_DURATION: Duration = Duration::from_secs(1);
 /// What a task costs in its maps.
 const TASK_BYTES: usize = 176;
+/// A queue shrinks to no fewer tasks.
+const MIN_TASKS: usize = 4_096;
 
 /// What the state says about a task that the queue considers free.
 pub(super) enum Availability {
@@ -24,7 +26,8 @@ pub(super) enum Availability {
     At(Timestamp),
     /// Its policy admits only other workers.
     Denied,
-    /// The version is replaced, deleted, immutable or in its last attempt.
+    /// The version is replaced, deleted, immutable or in its last attempt, or its policy excludes
+    /// every worker of the queue.
     Never,
 }
 
@@ -48,11 +51,59 @@ pub(super) struct Queue {
     /// How many of the oldest free tasks a proposal may pass over.
     window: usize,
     window_end: Option<Instant>,
+    /// The puts from this version are still to be scanned.
+    pub next_version: u64,
+    /// The lowest version and the earliest free time of the waiting tasks that did not fit.
+    dropped: Option<(u64, Timestamp)>,
 }
 
 impl Queue {
     pub fn count_bytes(&self) -> usize {
         self.tasks.len() * TASK_BYTES
+    }
+
+    /// Drops the tasks that are needed last. A scan finds them again.
+    pub fn shrink_to(&mut self, max_bytes: usize) {
+        let max_count = (max_bytes / TASK_BYTES).max(MIN_TASKS);
+        while self.tasks.len() > max_count {
+            if self.waiting.len() > max_count / 2
+                && let Some((&(time, version), &key)) = self.waiting.last_key_value()
+            {
+                let (first_version, first_time) = self.dropped.unwrap_or((version, time));
+                self.dropped = Some((first_version.min(version), first_time.min(time)));
+                self.remove_task(&key);
+            } else if self.free.len() > max_count / 2
+                && let Some((&version, &key)) = self.free.last_key_value()
+            {
+                self.next_version = self.next_version.min(version);
+                self.remove_task(&key);
+            } else {
+                break;
+            }
+        }
+        self.tasks.shrink_to_fit();
+    }
+
+    /// Returns whether a waiting task with `version` can be missing from the scanned puts.
+    pub fn may_have_dropped(&self, version: u64) -> bool {
+        self.dropped.is_some_and(|(first, _)| (first..self.next_version).contains(&version))
+    }
+
+    /// Makes the next request scan for the dropped tasks.
+    pub fn request_rescan(&mut self) {
+        self.dropped = self.dropped.map(|(version, _)| (version, 0));
+    }
+
+    /// Makes the next requests check each waiting task against the state, after missed changes.
+    pub fn discard_free_times(&mut self) {
+        for ((_, version), key) in std::mem::take(&mut self.waiting) {
+            self.insert_task(key, version);
+        }
+        self.request_rescan();
+    }
+
+    pub fn get_version(&self, key: &RecordKey) -> Option<u64> {
+        self.tasks.get(key).map(|(version, _)| *version)
     }
 
     pub fn count_free_tasks(&self) -> usize {
@@ -111,6 +162,13 @@ impl Queue {
         {
             self.insert_task(key, version);
         }
+        if let Some((version, _)) = self.dropped.take_if(|(_, time)| *time <= station_time) {
+            self.next_version = self.next_version.min(version);
+            // The scan finds them again, in their order among the dropped ones.
+            for key in self.free.split_off(&self.next_version).into_values() {
+                self.tasks.remove(&key);
+            }
+        }
         if Some(now) >= self.window_end {
             self.window = 0;
         }
@@ -154,7 +212,7 @@ impl Queue {
 mod tests {
     use std::sync::LazyLock;
 
-    use realmlog_protocol::Hash;
+    use realmlog_protocol::{Domain, Hash};
 
     use super::*;
 
@@ -198,6 +256,27 @@ mod tests {
         assert_eq!(propose_version(&mut queue, 1, 2), Some(16));
         assert_eq!(propose_version(&mut queue, 1_000, 0), Some(15));
         assert_eq!(propose_version(&mut queue, 1_001, 0), Some(1));
+    }
+
+    #[test]
+    fn dropped_tasks_are_scanned_again_once_the_first_is_free() {
+        let mut queue = Queue { next_version: 10_000, ..Queue::default() };
+        for version in 0..10_000_u64 {
+            let key = RecordKey(Domain::RecordKey.hash(&version));
+            queue.insert_task(key, version);
+            queue.delay_task(key, 100 + version);
+        }
+        queue.shrink_to(0);
+        let first_dropped = MIN_TASKS as u64;
+        assert_eq!(queue.count_bytes(), MIN_TASKS * TASK_BYTES);
+        assert!(
+            queue.may_have_dropped(first_dropped) && !queue.may_have_dropped(first_dropped - 1)
+        );
+        for (time, expected) in [(99 + first_dropped, 10_000), (100 + first_dropped, first_dropped)]
+        {
+            queue.advance_time(time, convert_time(time), 0);
+            assert_eq!((queue.next_version, queue.count_free_tasks()), (expected, MIN_TASKS));
+        }
     }
 
     #[test]
