@@ -7,23 +7,68 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use futures::StreamExt;
 use realmlog_client::{
-    Client, ClientError, EventOrder, EventQuery, EventView, MAX_PAGE_ITEMS, RecordListQuery,
-    RecordView, RecordWrite, Result, TaskClaim,
+    Client, ClientError, EventOrder, EventQuery, MAX_PAGE_ITEMS, RecordListQuery, RecordView,
+    RecordWrite, Result, TaskClaim,
 };
 use realmlog_protocol::{
     Action, AgentId, CircleId, ErrorCode, EventId, ExpectedVersion, Grant, GrantKind, Permission,
-    RealmId, Rejection, SigningKey,
+    RealmId, RecordKey, Rejection, SigningKey, TaskAttempt,
 };
 use serde::Serialize;
 use tokio::sync::Mutex;
 
 use crate::tasks::reject_lost_claim;
 
+const MAX_CONCURRENT_RELEASES: usize = 64;
+
 /// Releases holds with the temporary key of `person`, whose revocation also ends its agents.
 pub struct HoldReleaser<'a> {
     person: &'a Client,
     agents: Mutex<HashMap<AgentId, Client>>,
+}
+
+/// The person's claims in one circle. They are read once, newest first and only as far as needed.
+struct ClaimSearch {
+    /// The last `task.claim` of each record, whose signer is the holder.
+    claims: HashMap<RecordKey, (TaskAttempt, EventId)>,
+    next_query: Option<EventQuery>,
+}
+
+impl ClaimSearch {
+    fn start(person: &Client, circle: CircleId) -> Mutex<Self> {
+        let query = EventQuery {
+            circle: Some(circle),
+            author: Some(person.credential().identity()),
+            action: Some(Permission::Read),
+            order: EventOrder::Newest,
+            ..EventQuery::default()
+        };
+        Mutex::new(Self { claims: HashMap::new(), next_query: Some(query) })
+    }
+
+    /// Returns `None` if the claim of `task` is newer than the search, or not in the node's log.
+    async fn find_claim(
+        &mut self,
+        person: &Client,
+        realm: RealmId,
+        task: TaskAttempt,
+    ) -> Result<Option<EventId>> {
+        loop {
+            if let Some((claimed_task, event_id)) = self.claims.get(&task.key) {
+                return Ok(Some(*event_id).filter(|_| *claimed_task == task));
+            }
+            let Some(query) = self.next_query else { return Ok(None) };
+            let page = person.list_events(realm, &query).await?;
+            for event in &page.events {
+                if let Action::TaskClaim { task, .. } = event.action {
+                    self.claims.entry(task.key).or_insert((task, event.event_id));
+                }
+            }
+            self.next_query = query.continue_after(&page);
+        }
+    }
 }
 
 /// The holds of the person in one realm.
@@ -103,13 +148,19 @@ impl<'a> HoldReleaser<'a> {
         circle: CircleId,
         report: &mut HoldReport,
     ) -> Result<()> {
-        let mut query = RecordListQuery::default();
+        let (mut query, claims) =
+            (RecordListQuery::default(), ClaimSearch::start(self.person, circle));
         loop {
             let page = self.person.collect_records(realm, circle, &query, MAX_PAGE_ITEMS).await?;
-            for view in page.records.into_iter().filter(|view| self.is_own_hold(realm, view)) {
-                let key = view.key.clone();
-                let result = self.release_current_hold(realm, circle, view).await;
-                report.released_hold_count += usize::from(matches!(result, Ok(true)));
+            let release = |view: RecordView| async {
+                (view.key.clone(), self.release_current_hold(realm, circle, view, &claims).await)
+            };
+            let holds = page.records.into_iter().filter(|view| self.is_own_hold(realm, view));
+            let releases = futures::stream::iter(Vec::from_iter(holds.map(release)));
+            let results: Vec<_> = releases.buffered(MAX_CONCURRENT_RELEASES).collect().await;
+            report.released_hold_count +=
+                results.iter().filter(|(_, it)| matches!(it, Ok(true))).count();
+            for (key, result) in results {
                 report.add_failure(circle, key, result.map(drop))?;
             }
             query.after = page.next;
@@ -126,13 +177,16 @@ impl<'a> HoldReleaser<'a> {
         realm: RealmId,
         circle: CircleId,
         view: RecordView,
+        claims: &Mutex<ClaimSearch>,
     ) -> Result<bool> {
-        match (self.release_hold(realm, circle, &view).await, &view.key) {
+        match (self.release_hold(realm, circle, &view, claims).await, &view.key) {
             (Err(error), Some(key)) if error.code() == ErrorCode::VersionConflict => {
                 self.person.get_station_head(realm).await?;
                 let current = self.person.get_record(realm, circle, key).await?;
                 match current.filter(|view| self.is_own_hold(realm, view)) {
-                    Some(view) => self.release_hold(realm, circle, &view).await.map(|()| true),
+                    Some(view) => {
+                        self.release_hold(realm, circle, &view, claims).await.map(|()| true)
+                    }
                     None => Ok(false),
                 }
             }
@@ -152,6 +206,7 @@ impl<'a> HoldReleaser<'a> {
         realm: RealmId,
         circle: CircleId,
         view: &RecordView,
+        claims: &Mutex<ClaimSearch>,
     ) -> Result<()> {
         let (Some(key), Some(value), Some(event_id)) = (&view.key, &view.value, view.event_id)
         else {
@@ -159,11 +214,22 @@ impl<'a> HoldReleaser<'a> {
         };
         let mut holder = self.person.clone();
         let mut write = RecordWrite::from(ExpectedVersion::Exact(view.version));
-        let event_id = match view.task {
-            Some(_) => self.find_claim(realm, circle, view).await?,
-            None => event_id,
-        };
-        let chain = self.person.get_event(realm, event_id).await?.chain;
+        let agent = view.hold.map_or(AgentId::ZERO, |hold| hold.holder.agent);
+        let renewed_agent = self.agents.lock().await.get(&agent).cloned();
+        let mut chain = Vec::new();
+        if let Some(renewed_agent) = renewed_agent {
+            holder = renewed_agent;
+        } else if agent != AgentId::ZERO {
+            let event_id = match view.task {
+                Some(task) => {
+                    let (key, expected) = (view.hashed_key, ExpectedVersion::Exact(view.version));
+                    let task = TaskAttempt { key, expected, attempt: task.attempt_count };
+                    self.find_claim(realm, circle, task, claims).await?
+                }
+                None => event_id,
+            };
+            chain = self.person.get_event(realm, event_id).await?.chain;
+        }
         for link in chain.iter().filter(|link| link.grant.kind == GrantKind::Agent) {
             match self.renew_agent(&holder, &link.grant).await {
                 Ok(agent) => holder = agent,
@@ -185,29 +251,23 @@ impl<'a> HoldReleaser<'a> {
         holder.put_record(realm, circle, key, value.0.clone(), write).await.map(drop)
     }
 
-    /// Returns the person's last `task.claim` of the record, whose signer is the holder.
     async fn find_claim(
         &self,
         realm: RealmId,
         circle: CircleId,
-        view: &RecordView,
+        task: TaskAttempt,
+        claims: &Mutex<ClaimSearch>,
     ) -> Result<EventId> {
-        let mut next = Some(EventQuery {
-            circle: Some(circle),
-            author: Some(self.person.credential().identity()),
-            action: Some(Permission::Read),
-            order: EventOrder::Newest,
-            ..EventQuery::default()
-        });
-        let is_claim = |event: &&EventView| matches!(event.action, Action::TaskClaim { task, .. } if task.key == view.hashed_key);
-        while let Some(query) = next {
-            let page = self.person.list_events(realm, &query).await?;
-            if let Some(event) = page.events.iter().find(is_claim) {
-                return Ok(event.event_id);
-            }
-            next = query.continue_after(&page);
+        let mut claims = claims.lock().await;
+        let mut event_id = claims.find_claim(self.person, realm, task).await?;
+        // A claim that was sent before the revocation can have committed since the search began.
+        if event_id.is_none() {
+            *claims = ClaimSearch::start(self.person, circle).into_inner();
+            event_id = claims.find_claim(self.person, realm, task).await?;
         }
-        Err(ClientError::NotFound("the task's claim is not in this node's log".into()))
+        event_id.ok_or_else(|| {
+            ClientError::NotFound("the task's claim is not in this node's log".into())
+        })
     }
 
     async fn renew_agent(&self, issuer: &Client, grant: &Grant) -> Result<Client> {
