@@ -125,6 +125,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [The consortium on many machines](consortium-scale.md)
 - [A burst, a leader's death and slow receivers together](incident.md)
 - [The backlog of an outage](backlog.md)
+- [Catching up at the capacity of three links](catch-up.md)
 - [A revocation that took 64 s under overload](overload-collapse.md)
 - [Overload: refusals on arrival, a low priority for the backlog, and a limit per person](overload-control.md)
 - [Other signers' latency beside a backlog](revocation-backlog.md)

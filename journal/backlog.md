@@ -1,5 +1,7 @@
 # The backlog of an outage
 
+[catch-up.md](catch-up.md) has since replaced the fixed spread of this entry.
+
 ## Problem
 
 `workloads/outage.toml` at the full size (`6391ee76`, 72 machines, 52 cores of steal time) took 23.8 s to catch up. Paths without a fault had a delivery p99 of 5.6 s, and two nodes exceeded 1 GiB.

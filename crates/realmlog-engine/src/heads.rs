@@ -18,6 +18,8 @@ pub enum HeadsKind {
     Relayed,
     /// A member's heads of mirrored realms, which expose forks and withheld commits.
     Comparison,
+    /// Like `Changed`, and the sender's followers should serve the commits. It needs `realmlog/4`.
+    Offloaded,
 }
 
 /// An unsigned claim about the last commit of a realm that the receiver may see.

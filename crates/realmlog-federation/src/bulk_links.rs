@@ -1,9 +1,10 @@
 //! Selects the node of another organization from which to fetch.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use realmlog_protocol::OrganizationId;
+use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_transport::Link;
 use tokio::time::timeout;
 
@@ -17,13 +18,43 @@ impl Context {
     /// Returns bulk links to the other nodes of `organization`, its gateway last. Organizations
     /// start at different nodes, which spreads their load.
     pub fn list_bulk_links(&self, organization: OrganizationId) -> Vec<Link> {
+        let (followers, gateway) =
+            self.split_bulk_links(organization, self.organization.as_bytes()[0]);
+        followers.into_iter().chain(gateway).collect()
+    }
+
+    /// Like [`Self::list_bulk_links`], but realms start at different nodes too. A connected follower
+    /// comes first, so that a dead one does not delay the pull of every realm.
+    pub fn list_history_links(&self, organization: OrganizationId, realm: &RealmId) -> Vec<Link> {
+        let offset = self.organization.as_bytes()[0] ^ realm.as_bytes()[0];
+        let (mut followers, gateway) = self.split_bulk_links(organization, offset);
+        followers.sort_by_cached_key(|link| self.transport.get_session(*link).is_none());
+        followers.into_iter().chain(gateway).collect()
+    }
+
+    /// Dials every follower of `organization`, so that [`Self::list_history_links`] uses them all.
+    pub fn connect_to_followers(self: &Arc<Self>, organization: OrganizationId) {
+        for link in self.split_bulk_links(organization, 0).0 {
+            let context = self.clone();
+            self.spawn_task(
+                async move { _ = context.transport.connect(link, CONNECT_TIMEOUT).await },
+            );
+        }
+    }
+
+    /// Returns the links to the followers of `organization`, rotated by `offset`, and to its gateway.
+    fn split_bulk_links(
+        &self,
+        organization: OrganizationId,
+        offset: u8,
+    ) -> (Vec<Link>, Option<Link>) {
         let gateway = self.transport.get_session(Link::Organization(organization));
         let gateway = gateway.map(|session| session.peer());
         let mut nodes = self.transport.directory().list_nodes(&organization);
         nodes.retain(|node| *node != self.transport.local_node() && Some(*node) != gateway);
-        let start = usize::from(self.organization.as_bytes()[0]) % nodes.len().max(1);
+        let start = usize::from(offset) % nodes.len().max(1);
         nodes.rotate_left(start);
-        nodes.into_iter().chain(gateway).map(Link::Bulk).collect()
+        (nodes.into_iter().map(Link::Bulk).collect(), gateway.map(Link::Bulk))
     }
 
     /// Returns the first of `links` to have a session, or `None` if every dial fails. A later one is

@@ -46,6 +46,7 @@ define_counters! {
     relayed_events_sent: "Events forwarded as a relay.",
     relay_bypasses: "Requests for direct delivery that this node sent because a relay stalled.",
     stream_overflows: "Times that a live stream fell back to heads because its queue was full.",
+    stream_offloads: "Times that a live stream fell back to heads whose commits the followers serve.",
     heads_sent: "Realm heads announced to other organizations.",
     events_verified: "Events whose signatures this node verified.",
     events_applied: "Events applied to the mirror ledger.",

@@ -20,6 +20,7 @@ impl Context {
             self.report_commits_ahead(station, &heads);
             self.compare_governed_heads(link, &heads);
         }
+        let is_bulk = self.plan_listed_pulls(link, kind, &heads);
         heads.retain(|head| match self.ledgers.mirror.get_head(&head.realm) {
             Some(own) if own.number >= head.number => head
                 .state_digest
@@ -30,11 +31,11 @@ impl Context {
                     HeadsKind::Relayed | HeadsKind::Comparison => true,
                     // The station has a new gateway. Its relays pull, and forward what they apply.
                     HeadsKind::Complete => is_station && self.intake.is_relayed(&head.realm),
-                    HeadsKind::Changed => false,
+                    HeadsKind::Changed | HeadsKind::Offloaded => false,
                 };
                 if is_pushed {
                     self.await_pushed_head(link, *head, kind == HeadsKind::Relayed);
-                } else if self.record_announced_head(link, head) {
+                } else if self.record_announced_head(link, head, is_bulk) {
                     self.initial_heads.record_head(head.realm, link, head.number);
                 }
                 false

@@ -362,6 +362,7 @@ impl Context {
             self.counters.history_requests_refused.add(1);
             return responder.respond(&encode(&Response::Unavailable));
         };
+        self.wait_for_replication(&page, &caller).await;
         // Even short pages leave this thread: a restarted node asks for hundreds at once.
         responder
             .respond(&self.build_response(session.clone(), Request::History(page), true).await);

@@ -22,7 +22,7 @@ const SMALL_PAYLOAD_BYTES: usize = 4 << 10;
 enum WorkLimit {
     /// The handler answers at once, with no signature check and no task.
     Immediate,
-    /// The handler verifies signatures on the connection's task or dials, so frames beyond a rate are dropped.
+    /// The handler verifies signatures on the connection's task, dials or takes a contended lock, so frames beyond a rate are dropped.
     FrameRate,
     /// The handler reserves a quota of the sender before it starts a task or stores anything.
     HandlerQuota,
@@ -40,8 +40,8 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         // Directory entries, and root statements.
         0 => (2 << 20, FrameRate),
         1 => (2 << 20, Immediate),
-        // Reachability probes and callbacks.
-        4 => (SMALL_PAYLOAD_BYTES, FrameRate),
+        // Reachability probes and callbacks, and requests for an offload.
+        4 | 35 => (SMALL_PAYLOAD_BYTES, FrameRate),
         // Requests to copy a realm for a transfer, and for its bodies.
         11 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         12 => (16 << 10, HandlerQuota),

@@ -1,15 +1,20 @@
-//! When a member starts to pull each realm of the stations that have returned after an outage.
+//! The latest time at which a member starts to pull each realm of the stations that have returned after an outage.
 
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use realmlog_protocol::OrganizationId;
 
-use super::SpreadLimits;
+use super::{MIN_LONG_OUTAGE, MIN_SPEEDUP};
 
-/// It ends before the spread of the signers, whose events follow the pulled commits.
-const LIMITS: SpreadLimits =
-    SpreadLimits { max_duration: Duration::from_secs(8), min_events_per_second: 2_000 };
+/// The deadlines of a backlog lie within this time, or less at [`MIN_EVENTS_PER_SECOND`].
+const MAX_SPREAD_DURATION: Duration = Duration::from_secs(8);
+/// One second's worth of events is never deferred.
+const MIN_EVENTS_PER_SECOND: f64 = 2_000.0;
+/// A station needs about this long for the events that clients have held, if the outage has lasted
+/// [`OFFLOAD_DIVISOR`] times as long.
+const MAX_OFFLOAD_DURATION: Duration = Duration::from_secs(15);
+const OFFLOAD_DIVISOR: u32 = 4;
 /// A change of leader interrupts a link for less than this.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 /// A station lists its heads within this time of connecting.
@@ -19,8 +24,7 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(4);
 struct Outage {
     start_time: Instant,
     end_time: Instant,
-    /// In the realms of this station.
-    missing_event_count: u64,
+    is_offloaded: bool,
 }
 
 #[derive(Default)]
@@ -43,34 +47,39 @@ impl PullSchedule {
         if now < start_time + MIN_OUTAGE_DURATION {
             return None;
         }
-        if self.last_end_time.replace(now).is_some_and(|time| now > time + LIMITS.max_duration) {
+        if self.last_end_time.replace(now).is_some_and(|time| now > time + MAX_SPREAD_DURATION) {
             (self.outages, self.missing_event_count) = Default::default();
         }
-        self.outages.insert(peer, Outage { start_time, end_time: now, missing_event_count: 0 });
+        self.outages.insert(peer, Outage { start_time, end_time: now, is_offloaded: false });
         Some(start_time)
     }
 
-    /// Returns the events that `station` has listed after its last outage, and that were missing.
-    pub fn get_missing_event_count(&self, station: &OrganizationId) -> u64 {
-        self.outages.get(station).map_or(0, |outage| outage.missing_event_count)
+    /// Returns, once after a long outage, for how long the followers of `station` should serve its
+    /// new commits too.
+    pub fn claim_offload(&mut self, station: &OrganizationId, now: Instant) -> Option<Duration> {
+        let outage = self.outages.get_mut(station)?;
+        let duration = outage.end_time - outage.start_time;
+        (duration >= MIN_LONG_OUTAGE
+            && now <= outage.end_time + LISTING_TIMEOUT
+            && !std::mem::replace(&mut outage.is_offloaded, true))
+        .then(|| MAX_OFFLOAD_DURATION.min(duration / OFFLOAD_DIVISOR))
     }
 
-    /// Returns when to start pulling a realm of `station` that lacks `event_count`, unless that is now.
+    /// Returns the deadline to start pulling a realm of `station` that lacks `event_count`, unless that is now.
     pub fn schedule_pull(
         &mut self,
         station: &OrganizationId,
         event_count: u64,
         now: Instant,
     ) -> Option<Instant> {
-        let outage = self.outages.get_mut(station)?;
-        let Outage { start_time, end_time, .. } = *outage;
+        let Outage { start_time, end_time, .. } = *self.outages.get(station)?;
         if event_count == 0 || now > end_time + LISTING_TIMEOUT {
             return None;
         }
-        for count in [&mut self.missing_event_count, &mut outage.missing_event_count] {
-            *count = count.saturating_add(event_count);
-        }
-        let duration = LIMITS.compute_duration(end_time - start_time, self.missing_event_count);
+        self.missing_event_count = self.missing_event_count.saturating_add(event_count);
+        let seconds = self.missing_event_count as f64 / MIN_EVENTS_PER_SECOND - 1.0;
+        let seconds = seconds.clamp(0.0, MAX_SPREAD_DURATION.as_secs_f64());
+        let duration = Duration::from_secs_f64(seconds).min((end_time - start_time) / MIN_SPEEDUP);
         // A realm with a large part of the backlog needs a large part of the time.
         let other_fraction = 1.0 - event_count as f64 / self.missing_event_count as f64;
         Some(end_time + duration.mul_f64(other_fraction * rand::random::<f64>()))
@@ -107,7 +116,21 @@ mod tests {
     }
 
     #[test]
+    fn a_long_outage_allows_one_offload_of_a_limited_duration() {
+        for (outage_seconds, expected_seconds) in [(7, None), (8, Some(2)), (3_600, Some(15))] {
+            let (mut schedule, start_time) = (PullSchedule::default(), Instant::now());
+            let now = start_time + Duration::from_secs(outage_seconds);
+            schedule.record_disconnection(STATION, start_time);
+            schedule.record_connection(STATION, now);
+            assert_eq!(schedule.claim_offload(&STATION, now + 2 * LISTING_TIMEOUT), None);
+            let expected = expected_seconds.map(Duration::from_secs);
+            assert_eq!(schedule.claim_offload(&STATION, now), expected);
+            assert_eq!(schedule.claim_offload(&STATION, now), None);
+        }
+    }
+
+    #[test]
     fn a_false_event_count_delays_no_pull_beyond_the_spread() {
-        assert!(compute_max_delay(3_600, 10, u64::MAX / 4) <= LIMITS.max_duration);
+        assert!(compute_max_delay(3_600, 10, u64::MAX / 4) <= MAX_SPREAD_DURATION);
     }
 }

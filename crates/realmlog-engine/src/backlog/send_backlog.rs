@@ -1,228 +1,249 @@
-//! The events that clients hold for one station while it is unreachable, and the rate at which they leave.
+//! The events that clients hold for one station while it is unreachable, and the window through
+//! which they leave.
+//!
+//! That window keeps a shorter queue at the station than the usual one, and can be far smaller. The
+//! organizations that return together therefore yield to those that were never cut off.
 
 use std::time::{Duration, Instant};
 
-use super::SpreadLimits;
+use super::{MIN_LONG_OUTAGE, MIN_SPEEDUP};
 
-const LIMITS: SpreadLimits =
-    SpreadLimits { max_duration: Duration::from_secs(10), min_events_per_second: 100 };
-/// The replacement of an impaired leader takes less, and its backlog leaves at once.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(8);
 /// Clients repeat their events more often. Without a failure for this long, none holds a backlog.
 const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(10);
-/// At this rate, the initial windows of two clients are answered within [`MAX_WAIT`]. A smaller
-/// backlog therefore leaves in a part of the spread, which starts at a random time.
-const MIN_BYTES_PER_SECOND: f64 = 400e3;
-/// An event that would wait longer is answered at once, so that its client does not time out.
-const MAX_WAIT: Duration = Duration::from_millis(1_500);
-/// The bytes of this long leave together.
-const BURST_DURATION: Duration = Duration::from_millis(50);
-/// Allows for the events that had not yet timed out when the outage ended.
-const BACKLOG_MARGIN: f64 = 1.15;
+/// The smallest window sends the backlog within this time, unless answers take longer than
+/// [`MAX_LATENCY`]. The station is then overloaded, and a larger window would only lengthen its queue.
+const MAX_DRAIN_DURATION: Duration = Duration::from_secs(10);
+const MAX_LATENCY: Duration = Duration::from_millis(300);
+/// About six events. Most pairs of organizations have a backlog of a few such windows.
+const MIN_WINDOW_BYTES: usize = 8 << 10;
+/// The window grows while answers take at most this much longer than before the outage.
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(60);
+/// The weight of one answer in the mean latency is one part in this many.
+const SMOOTHING_DIVISOR: u32 = 8;
+/// The backlog has left once the window has not been full for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The usual window returns after at most this many times the duration of the slowest drain.
+const DEADLINE_FACTOR: u32 = 3;
 
 #[derive(Default)]
-pub(crate) struct SendBacklog(State);
+pub(crate) struct SendBacklog {
+    state: State,
+    mean_latency: Option<Duration>,
+}
 
 #[derive(Default)]
 enum State {
     #[default]
     Empty,
-    /// The counts are of the events that were answered `unknown`, which their clients will repeat.
-    Growing {
-        start_time: Instant,
-        last_failure_time: Instant,
-        event_count: u64,
-        byte_count: usize,
-    },
+    /// `byte_count` is of the events that were answered `unknown`, which their clients will repeat.
+    Growing { start_time: Instant, last_failure_time: Instant, byte_count: usize },
     Draining {
-        event_count: u64,
-        bytes_per_second: f64,
-        next_send_time: Instant,
+        window_bytes: usize,
+        min_bytes_per_second: f64,
+        /// The mean latency before the outage.
+        normal_latency: Duration,
+        last_full_time: Instant,
         end_time: Instant,
     },
 }
 
 impl SendBacklog {
     /// Counts events that have not reached the station, the first of which arrived at `arrival_time`.
-    pub fn record_failure(
-        &mut self,
-        arrival_time: Instant,
-        new_events: usize,
-        new_bytes: usize,
-        now: Instant,
-    ) {
+    pub fn record_failure(&mut self, arrival_time: Instant, new_bytes: usize, now: Instant) {
         self.expire(now);
-        match &mut self.0 {
+        match &mut self.state {
             State::Empty => {
-                let (event_count, byte_count) = (new_events as u64, new_bytes);
-                self.0 = State::Growing {
-                    start_time: arrival_time,
-                    last_failure_time: now,
-                    event_count,
-                    byte_count,
-                }
+                let (start_time, last_failure_time) = (arrival_time, now);
+                self.state =
+                    State::Growing { start_time, last_failure_time, byte_count: new_bytes };
             }
-            State::Growing { last_failure_time, event_count, byte_count, .. } => {
+            State::Growing { last_failure_time, byte_count, .. } => {
                 *last_failure_time = now;
-                *event_count += new_events as u64;
                 *byte_count += new_bytes;
             }
             State::Draining { .. } => {}
         }
     }
 
-    pub fn get_event_count(&self) -> u64 {
-        match self.0 {
-            State::Empty => 0,
-            State::Growing { event_count, .. } | State::Draining { event_count, .. } => event_count,
-        }
-    }
-
-    pub fn is_growing(&self) -> bool {
-        matches!(self.0, State::Growing { .. })
-    }
-
-    pub fn is_draining(&self) -> bool {
-        matches!(self.0, State::Draining { .. })
-    }
-
-    /// Ends the outage. `total_event_count` is the node's backlog for all stations, and
-    /// `random_fraction` is uniform between 0 and 1.
-    pub fn start_draining(&mut self, total_event_count: u64, random_fraction: f64, now: Instant) {
+    /// Ends the outage, if there is one.
+    pub fn start_draining(&mut self, now: Instant) {
         self.expire(now);
-        let State::Growing { start_time, last_failure_time, event_count, byte_count } = self.0
-        else {
+        let State::Growing { start_time, last_failure_time, byte_count } = self.state else {
             return;
         };
         // The station may have returned long before this contact.
         let outage_duration = last_failure_time - start_time;
-        let duration = LIMITS.compute_duration(outage_duration, total_event_count);
-        // A shorter spread would gain less than the waits that it causes.
-        if duration < MAX_WAIT || outage_duration < MIN_OUTAGE_DURATION {
-            return self.0 = State::Empty;
+        if outage_duration < MIN_LONG_OUTAGE {
+            return self.state = State::Empty;
         }
-        // The events that arrive during the spread share the rate.
-        let growth = 1.0 + duration.div_duration_f64(outage_duration);
-        let expected_bytes = BACKLOG_MARGIN * growth * byte_count as f64;
-        let bytes_per_second = MIN_BYTES_PER_SECOND.max(expected_bytes / duration.as_secs_f64());
-        let send_duration = Duration::from_secs_f64(expected_bytes / bytes_per_second);
-        let next_send_time = now + duration.saturating_sub(send_duration).mul_f64(random_fraction);
-        let end_time = now + duration;
-        self.0 = State::Draining { event_count, bytes_per_second, next_send_time, end_time };
+        let drain_duration = MAX_DRAIN_DURATION.min(outage_duration / MIN_SPEEDUP);
+        // New events share the window, and arrive at the rate at which the backlog has grown.
+        let compute_rate = |duration: Duration| byte_count as f64 / duration.as_secs_f64();
+        let min_bytes_per_second = compute_rate(drain_duration) + compute_rate(outage_duration);
+        let normal_latency = self.mean_latency.unwrap_or(MAX_LATENCY / 2);
+        self.state = State::Draining {
+            window_bytes: compute_min_window(min_bytes_per_second, normal_latency),
+            min_bytes_per_second,
+            normal_latency,
+            last_full_time: now,
+            end_time: now + DEADLINE_FACTOR * drain_duration,
+        };
     }
 
-    /// Forgets a backlog whose spread has ended, or whose clients have stopped repeating it.
-    pub fn expire(&mut self, now: Instant) {
-        let end_time = match self.0 {
+    /// Returns the limit on the bytes in flight, while the backlog leaves.
+    pub fn get_window_bytes(&self) -> Option<usize> {
+        let State::Draining { window_bytes, .. } = self.state else { return None };
+        Some(window_bytes)
+    }
+
+    /// Takes the `latency` of every answer, which covers `byte_count` of `in_flight_bytes`. Per round
+    /// trip, the window at most doubles or halves.
+    pub fn record_answer(
+        &mut self,
+        byte_count: usize,
+        latency: Duration,
+        in_flight_bytes: usize,
+        now: Instant,
+    ) {
+        let is_full = self.record_usage(in_flight_bytes, now);
+        self.start_draining(now);
+        let mean_latency = self.mean_latency.get_or_insert(latency);
+        *mean_latency = (*mean_latency * (SMOOTHING_DIVISOR - 1) + latency) / SMOOTHING_DIVISOR;
+        let State::Draining { window_bytes, min_bytes_per_second, normal_latency, .. } =
+            &mut self.state
+        else {
+            return;
+        };
+        let max_gain = if is_full { 1.0 } else { 0.0 };
+        let gain =
+            1.0 - latency.saturating_sub(*normal_latency).div_duration_f64(TARGET_QUEUE_DELAY);
+        let gain = if gain < 0.0 { (gain / 2.0).max(-0.5) } else { gain.min(max_gain) };
+        let new_bytes = *window_bytes as f64 + gain * byte_count.min(*window_bytes) as f64;
+        *window_bytes =
+            (new_bytes as usize).max(compute_min_window(*min_bytes_per_second, *mean_latency));
+    }
+
+    /// Returns whether `in_flight_bytes` use much of the window, which then stays in force.
+    pub fn record_usage(&mut self, in_flight_bytes: usize, now: Instant) -> bool {
+        let is_full = self.get_window_bytes().is_some_and(|bytes| in_flight_bytes >= bytes / 2);
+        if is_full && let State::Draining { last_full_time, .. } = &mut self.state {
+            *last_full_time = now;
+        }
+        self.expire(now);
+        is_full
+    }
+
+    /// Forgets a backlog that has left, or whose clients have stopped repeating it.
+    fn expire(&mut self, now: Instant) {
+        let end_time = match self.state {
             State::Empty => return,
             State::Growing { last_failure_time, .. } => last_failure_time + MAX_FAILURE_INTERVAL,
-            State::Draining { end_time, .. } => end_time,
+            State::Draining { last_full_time, end_time, .. } => {
+                end_time.min(last_full_time + IDLE_TIMEOUT)
+            }
         };
         if now >= end_time {
-            self.0 = State::Empty;
+            self.state = State::Empty;
         }
     }
+}
 
-    /// Returns when the next events may leave, if their rate is limited.
-    pub fn get_send_time(&self) -> Option<Instant> {
-        let State::Draining { next_send_time, end_time, .. } = self.0 else { return None };
-        Some(next_send_time.min(end_time))
-    }
-
-    /// Returns how many bytes may leave now. One event may exceed them.
-    pub fn compute_allowance(&self, now: Instant) -> usize {
-        match self.0 {
-            State::Draining { next_send_time, .. } if now < next_send_time => 0,
-            State::Draining { bytes_per_second, .. } => {
-                (bytes_per_second * BURST_DURATION.as_secs_f64()) as usize
-            }
-            _ => usize::MAX,
-        }
-    }
-
-    pub fn charge_bytes(&mut self, byte_count: usize, now: Instant) {
-        if let State::Draining { bytes_per_second, next_send_time, .. } = &mut self.0 {
-            let idle_duration = now.saturating_duration_since(*next_send_time);
-            *next_send_time += idle_duration.saturating_sub(BURST_DURATION)
-                + Duration::from_secs_f64(byte_count as f64 / *bytes_per_second);
-        }
-    }
-
-    /// Returns whether an event behind `waiting_bytes` would leave within [`MAX_WAIT`].
-    pub fn can_send_soon(&self, waiting_bytes: usize, now: Instant) -> bool {
-        let State::Draining { bytes_per_second, next_send_time, end_time, .. } = self.0 else {
-            return true;
-        };
-        let queue_duration = Duration::from_secs_f64(waiting_bytes as f64 / bytes_per_second);
-        end_time.min(next_send_time.max(now) + queue_duration) <= now + MAX_WAIT
-    }
+fn compute_min_window(bytes_per_second: f64, latency: Duration) -> usize {
+    MIN_WINDOW_BYTES.max((bytes_per_second * latency.min(MAX_LATENCY).as_secs_f64()) as usize)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
     const EVENT_BYTES: usize = 1_400;
-    const STEP: Duration = Duration::from_millis(25);
+    const OUTAGE_DURATION: Duration = Duration::from_secs(60);
+    const BASE_LATENCY: Duration = Duration::from_millis(60);
 
-    /// Returns the events that leave in each second after an outage, with the live ones.
-    fn simulate_drain(outage_seconds: u64, rate: usize, total: u64, fraction: f64) -> Vec<usize> {
-        let (mut backlog, start_time) = (SendBacklog::default(), Instant::now());
-        let mut waiting_count = outage_seconds as usize * rate;
-        let mut now = start_time + Duration::from_secs(outage_seconds);
-        backlog.record_failure(start_time, waiting_count, waiting_count * EVENT_BYTES, now);
-        backlog.start_draining(total.max(waiting_count as u64), fraction, now);
-        let simulate_second = |_| {
-            waiting_count += rate;
-            let count_before = waiting_count;
-            for _ in 0..40 {
-                backlog.expire(now);
-                while let allowance @ 1.. = backlog.compute_allowance(now)
-                    && waiting_count > 0
-                {
-                    let count = (allowance / EVENT_BYTES).clamp(1, waiting_count);
-                    backlog.charge_bytes(count * EVENT_BYTES, now);
-                    waiting_count -= count;
+    fn create_backlog(outage_duration: Duration, event_count: usize, now: Instant) -> SendBacklog {
+        let mut backlog = SendBacklog::default();
+        backlog.record_answer(0, BASE_LATENCY, 0, now - outage_duration);
+        backlog.record_failure(now - outage_duration, event_count * EVENT_BYTES, now);
+        backlog
+    }
+
+    /// Sends 60,000 events of `sender_count` organizations to a station that commits `rate` per second.
+    /// Each answer takes `extra_delay` longer. Returns the seconds until the last answer, and the longest
+    /// wait at the station.
+    fn simulate_drain(sender_count: usize, rate: u32, extra_delay: Duration) -> (f64, Duration) {
+        let (start_time, event_count) = (Instant::now() + OUTAGE_DURATION, 60_000 / sender_count);
+        let create_sender =
+            |_| (create_backlog(OUTAGE_DURATION, event_count, start_time), event_count, 0);
+        let mut senders = Vec::from_iter((0..sender_count).map(create_sender));
+        senders.iter_mut().for_each(|(backlog, ..)| backlog.start_draining(start_time));
+        let (mut answers, mut ready_indexes) = (VecDeque::new(), Vec::from_iter(0..sender_count));
+        let (mut now, mut idle_time, mut max_wait) = (start_time, start_time, Duration::ZERO);
+        loop {
+            for index in ready_indexes.drain(..) {
+                let (backlog, unsent_count, in_flight_bytes) = &mut senders[index];
+                while *unsent_count > 0 && Some(*in_flight_bytes) < backlog.get_window_bytes() {
+                    (*unsent_count, *in_flight_bytes) =
+                        (*unsent_count - 1, *in_flight_bytes + EVENT_BYTES);
+                    idle_time = idle_time.max(now) + Duration::from_secs(1) / rate;
+                    max_wait = max_wait.max(idle_time - now);
+                    answers.push_back((index, now, idle_time + BASE_LATENCY + extra_delay));
                 }
-                now += STEP;
             }
-            count_before - waiting_count
-        };
-        (0..11).map(simulate_second).collect()
-    }
-
-    #[test]
-    fn a_large_backlog_leaves_at_an_even_rate_before_the_spread_ends() {
-        let counts = simulate_drain(60, 1_000, 0, 0.9);
-        assert!(counts[..8].iter().all(|count| (7_500..8_600).contains(count)), "{counts:?}");
-        assert_eq!(counts[9..], [1_000; 2]);
-    }
-
-    #[test]
-    fn small_backlogs_of_many_stations_start_at_different_times() {
-        let mut totals = [0; 11];
-        for index in 0..200 {
-            let counts = simulate_drain(60, 1, 12_000, f64::from(index) / 200.0);
-            totals.iter_mut().zip(counts).for_each(|(total, count)| *total += count);
-        }
-        assert!(totals[..10].iter().all(|total| (1_000..1_800).contains(total)), "{totals:?}");
-        assert_eq!(totals[10], 200);
-    }
-
-    #[test]
-    fn the_time_after_the_last_failure_is_no_outage() {
-        for (outage_seconds, idle_seconds) in [(5, 5), (60, 10)] {
-            let (mut backlog, start_time) = (SendBacklog::default(), Instant::now());
-            let end_time = start_time + Duration::from_secs(outage_seconds);
-            backlog.record_failure(start_time, 10_000, 10_000 * EVENT_BYTES, end_time);
-            backlog.start_draining(10_000, 0.9, end_time + Duration::from_secs(idle_seconds));
-            assert_eq!(backlog.get_event_count(), 0);
+            let Some((index, send_time, answer_time)) = answers.pop_front() else {
+                return ((now - start_time).as_secs_f64(), max_wait);
+            };
+            let (backlog, _, in_flight_bytes) = &mut senders[index];
+            now = answer_time;
+            backlog.record_answer(EVENT_BYTES, now - send_time, *in_flight_bytes, now);
+            *in_flight_bytes -= EVENT_BYTES;
+            ready_indexes.push(index);
         }
     }
 
     #[test]
-    fn a_short_outage_and_a_small_total_delay_nothing() {
-        assert_eq!(simulate_drain(7, 10_000, 0, 0.9)[0], 80_000);
-        assert_eq!(simulate_drain(200, 1, 0, 0.9)[0], 201);
+    fn backlogs_use_the_capacity_of_their_station_and_keep_its_queue_short() {
+        for (sender_count, rate) in
+            [(1, 8_000), (4, 8_000), (100, 8_000), (4, 40_000), (100, 40_000)]
+        {
+            let (seconds, max_wait) = simulate_drain(sender_count, rate, Duration::ZERO);
+            let min_seconds = 60_000.0 / f64::from(rate);
+            assert!(seconds < min_seconds + 0.5, "{sender_count} senders at {rate}/s: {seconds} s");
+            assert!(max_wait.as_millis() < 150, "{sender_count} senders at {rate}/s: {max_wait:?}");
+        }
+    }
+
+    #[test]
+    fn a_delay_of_another_cause_does_not_stop_a_backlog() {
+        let (seconds, _) = simulate_drain(4, 40_000, MAX_LATENCY - BASE_LATENCY);
+        assert!(seconds < MAX_DRAIN_DURATION.as_secs_f64(), "{seconds} s");
+    }
+
+    #[test]
+    fn only_a_long_and_recent_outage_limits_the_window() {
+        let now = Instant::now() + OUTAGE_DURATION;
+        for (outage_seconds, idle_seconds, is_limited) in
+            [(8, 9, true), (7, 0, false), (5, 5, false), (60, 10, false)]
+        {
+            let mut backlog = create_backlog(Duration::from_secs(outage_seconds), 10_000, now);
+            backlog.start_draining(now + Duration::from_secs(idle_seconds));
+            assert_eq!(backlog.get_window_bytes().is_some(), is_limited, "{outage_seconds} s");
+        }
+    }
+
+    #[test]
+    fn the_limit_ends_when_the_window_is_unused_or_at_a_deadline() {
+        for (in_flight_bytes, expected_seconds) in [(0, 3), (usize::MAX, 30)] {
+            let start_time = Instant::now() + OUTAGE_DURATION;
+            let mut backlog = create_backlog(OUTAGE_DURATION, 10_000, start_time);
+            backlog.start_draining(start_time);
+            let has_ended = |seconds: &u64| {
+                let now = start_time + Duration::from_secs(*seconds);
+                backlog.record_usage(in_flight_bytes, now);
+                backlog.get_window_bytes().is_none()
+            };
+            assert_eq!((0..100).find(has_ended), Some(expected_seconds));
+        }
     }
 }

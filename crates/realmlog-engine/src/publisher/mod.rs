@@ -4,6 +4,8 @@
 mod comparison;
 mod evidence_offers;
 mod ledgers;
+mod offloads;
+mod outages;
 mod pending_runs;
 mod publication;
 mod relay_duties;
@@ -28,6 +30,7 @@ use realmlog_protocol::{Body, CommitCertificate, Cursor, OrganizationId, RealmId
 pub use runs::{RunSelection, count_events};
 pub use wide_realms::{MIN_STANDBY_RUN_EVENTS, ProbeOutcome, RelayThresholds};
 
+use self::offloads::Offloads;
 use self::pending_runs::PendingRuns;
 use self::relay_duties::{IntakePosition, RelayDuties};
 use self::streams::Streams;
@@ -77,6 +80,13 @@ pub enum Input<'a> {
     /// The peer's send queue is full. Its stream is dropped until [`Input::QueueDrained`].
     QueueOverflowed(OrganizationId),
     QueueDrained(OrganizationId),
+    /// For `duration`, the peer gets the station's heads once per `interval` instead of runs, and
+    /// pulls from the followers.
+    Offload {
+        peer: OrganizationId,
+        duration: Duration,
+        interval: Duration,
+    },
     /// Sends cursors, and the next round of heads for comparison.
     Maintenance,
     RelayAssigned {
@@ -152,6 +162,7 @@ pub struct Publisher {
     /// Every governed change up to this cursor has been published.
     published_cursor: ChangeCursor,
     streams: Streams,
+    offloads: Offloads,
     wide_realms: WideRealms,
     duties: RelayDuties,
     comparison_round: u64,
@@ -163,6 +174,7 @@ impl Publisher {
             pending_runs: PendingRuns::default(),
             published_cursor: ChangeCursor::default(),
             streams: Streams::default(),
+            offloads: Offloads::default(),
             wide_realms: WideRealms::new(relay_thresholds),
             duties: RelayDuties::default(),
             comparison_round: 0,
@@ -170,7 +182,7 @@ impl Publisher {
     }
 
     pub fn handle_input(&mut self, input: Input<'_>, ledgers: &impl Ledgers, now: Instant) {
-        let Self { streams, wide_realms, duties, .. } = self;
+        let Self { streams, offloads, wide_realms, duties, .. } = self;
         match input {
             Input::RunGoverned { run, has_membership_change } => {
                 self.add_governed_run(run, has_membership_change, ledgers, now)
@@ -186,6 +198,7 @@ impl Publisher {
             }
             Input::SessionClosed { peer, push_count } => {
                 streams.close_stream(&peer);
+                offloads.remove_peer(&peer);
                 wide_realms.handle_disconnection(peer, streams, now);
                 if duties.has_station(&peer) {
                     duties.withdraw_station(&peer, IntakePosition { push_count, time: now });
@@ -195,9 +208,13 @@ impl Publisher {
             Input::Subscribed { peer, cursor } => self.answer_subscription(peer, cursor, ledgers),
             Input::QueueOverflowed(peer) => streams.suspend_stream(peer),
             Input::QueueDrained(peer) => self.resume_stream(peer, ledgers),
+            Input::Offload { peer, duration, interval } => {
+                offloads.start_offload(peer, duration, interval, now)
+            }
             Input::Maintenance => {
                 self.send_comparison_round(ledgers);
                 self.wide_realms.announce_relayed_heads(&mut self.streams, ledgers);
+                self.offloads.announce_all_heads(&mut self.streams, ledgers);
                 self.streams.send_cursors(self.published_cursor);
             }
             Input::RelayAssigned { station, realm, targets, push_count } => {
@@ -215,7 +232,10 @@ impl Publisher {
             Input::ProbeEnded { realm, member, outcome } => {
                 wide_realms.end_probe(&realm, member, outcome, streams, now)
             }
-            Input::Timeout => wide_realms.handle_timeout(streams, ledgers, now),
+            Input::Timeout => {
+                wide_realms.handle_timeout(streams, ledgers, now);
+                offloads.handle_timeout(streams, ledgers, now);
+            }
         }
     }
 
@@ -225,7 +245,7 @@ impl Publisher {
 
     /// Pending runs need no timeout, because every tick ends with [`Input::Publish`].
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.wide_realms.get_timeout()
+        self.wide_realms.get_timeout().into_iter().chain(self.offloads.get_timeout()).min()
     }
 
     /// Returns the events times receivers that [`Input::Publish`] would send `now`.

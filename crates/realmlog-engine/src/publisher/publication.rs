@@ -82,7 +82,7 @@ impl Publisher {
         ledgers: &impl Ledgers,
         now: Instant,
     ) {
-        let Self { streams, wide_realms, .. } = self;
+        let Self { streams, offloads, wide_realms, .. } = self;
         let run = CommitRun { head: &head, commits: &commits };
         wide_realms.track_run(run, &audience, streams, ledgers, now);
         let plan = wide_realms.find_plan(&head.realm);
@@ -105,6 +105,8 @@ impl Publisher {
                             streams.send_message(*peer, StreamMessage::Bodies { realm, bodies });
                         }
                     }
+                    // A whole group waits for the runs of a relay.
+                    None if plan.is_none() && offloads.try_hold_head(peer, &head) => {}
                     _ => match run.select_for(peer, state) {
                         Some(selection) => streams.buffer_run(*peer, selection, ledgers),
                         None => announcements.push((*peer, head)),

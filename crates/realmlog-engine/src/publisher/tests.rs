@@ -409,6 +409,44 @@ fn an_overflowed_stream_gets_the_heads_that_it_has_missed() {
     assert_eq!(fixture.send_input(Input::QueueDrained(peer))[0], expected);
 }
 
+fn start_offload(fixture: &mut Fixture, index: usize) {
+    let (peer, interval) = (fixture.station.get_member_id(index), Duration::from_millis(400));
+    fixture.send_input(Input::Offload { peer, duration: 2 * interval, interval });
+}
+
+#[test]
+fn an_offloaded_stream_gets_each_head_before_the_cursor_that_covers_it_and_then_runs_again() {
+    let mut fixture = Fixture::start(false);
+    start_offload(&mut fixture, 0);
+    for _ in 0..2 {
+        fixture.commit_post(1);
+        assert_eq!(fixture.publish_unpaced().map(|messages| messages.len()), [0, 1, 1, 1]);
+    }
+    let expected = [Sent::Heads(HeadsKind::Offloaded, vec![6]), Sent::Cursor(4)];
+    assert_eq!(fixture.send_input(Input::Maintenance)[0], expected);
+    fixture.commit_post(1);
+    assert_eq!(fixture.publish_unpaced()[0], []);
+    assert_eq!(fixture.run_timeouts(), [Sent::Heads(HeadsKind::Offloaded, vec![7])]);
+    fixture.commit_post(1);
+    assert_eq!(fixture.publish_unpaced()[0], [Sent::Runs(vec![(1, 8, 8, 1)])]);
+}
+
+#[test]
+fn an_offload_ends_with_its_session_and_withholds_nothing_from_a_relay() {
+    let mut fixture = Fixture::start(false);
+    start_offload(&mut fixture, 0);
+    fixture
+        .send_input(Input::SessionClosed { peer: fixture.station.get_member_id(0), push_count: 0 });
+    fixture.subscribe(0, fixture.station.get_cursor());
+    fixture.commit_post(1);
+    assert_eq!(fixture.publish_unpaced()[0], [Sent::Runs(vec![(1, 5, 5, 1)])]);
+
+    let mut fixture = Fixture::start(true);
+    (0..MEMBER_COUNT).for_each(|index| start_offload(&mut fixture, index));
+    fixture.commit_post(1);
+    assert_eq!(fixture.publish_unpaced().concat(), vec![Sent::Runs(vec![(1, 5, 5, 1)]); 2]);
+}
+
 #[test]
 fn a_station_that_cannot_sign_announces_its_heads() {
     let mut fixture = Fixture::start(false);
@@ -434,6 +472,25 @@ fn a_relayed_realm_is_not_held_and_its_plan_ends_when_it_is_idle() {
         |action: &&Action| matches!(action, Action::Probe { commit_number: Some(6), .. });
     assert_eq!(fixture.other_actions.iter().filter(is_relay_probe).count(), 2);
     assert!(!fixture.publisher.has_relay_tree(&realm));
+}
+
+#[test]
+fn members_that_return_from_an_outage_are_no_relays_of_a_tree_that_starts_afterwards() {
+    for returning_indexes in [[0, 1], [2, 3]] {
+        let mut fixture = Fixture::start(true);
+        fixture.run_timeouts();
+        for peer in returning_indexes.map(|index| fixture.station.get_member_id(index)) {
+            fixture.send_input(Input::SessionClosed { peer, push_count: 0 });
+        }
+        fixture.now += Duration::from_secs(60);
+        for index in returning_indexes {
+            fixture.subscribe(index, fixture.station.get_cursor());
+        }
+        fixture.commit_post(1);
+        let sent = fixture.publish_unpaced();
+        assert_eq!(sent.concat().len(), 2);
+        assert_eq!(returning_indexes.map(|index| sent[index].len()), [0, 0]);
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use realmlog_core::RealmHead;
 use realmlog_protocol::{OrganizationId, RealmId};
 
+use super::outages::Outages;
 use super::relay_plan::{
     self, Bandwidth, Input, PLANNING_INTERVAL, RelayPlan, order_by_preference,
 };
@@ -86,6 +87,7 @@ impl WideRealm {
         &mut self,
         thresholds: &RelayThresholds,
         is_reconnecting: bool,
+        outages: &Outages,
         streams: &mut Streams,
         ledgers: &impl Ledgers,
         now: Instant,
@@ -95,8 +97,9 @@ impl WideRealm {
         let is_unavailable = |id: &OrganizationId| {
             streams.by_peer.get(id).map_or(!is_reconnecting, |stream| stream.is_suspended)
         };
-        let unavailable = &Vec::from_iter(members.iter().copied().filter(is_unavailable));
-        let available_count = members.len() - unavailable.len();
+        let available_count = members.iter().filter(|id| !is_unavailable(id)).count();
+        let cannot_relay = |id: &OrganizationId| is_unavailable(id) || outages.has_backlog(id, now);
+        let unavailable = &Vec::from_iter(members.iter().copied().filter(cannot_relay));
         let load = self.compute_load(available_count, thresholds);
         // A realm is also quiet during an election.
         self.quiet_interval_count =
@@ -124,6 +127,7 @@ pub(super) struct WideRealms {
     by_id: HashMap<RealmId, WideRealm>,
     /// Since when this node has had a session with another organization.
     first_session_at: Option<Instant>,
+    outages: Outages,
     /// `None` without a realm.
     next_planning_at: Option<Instant>,
     /// `None` if no realm had relays at the last check.
@@ -137,6 +141,7 @@ impl WideRealms {
             thresholds,
             by_id,
             first_session_at: None,
+            outages: Outages::default(),
             next_planning_at: None,
             next_check_at: None,
         }
@@ -182,7 +187,14 @@ impl WideRealms {
         realm.bandwidth.add_bytes(estimate_bytes(commits));
         // A burst must not reach every member directly before the interval ends.
         if realm.plan.is_empty() && realm.compute_load(member_count, &self.thresholds) >= 1.0 {
-            realm.revise_plan(&self.thresholds, is_reconnecting, streams, ledgers, now);
+            realm.revise_plan(
+                &self.thresholds,
+                is_reconnecting,
+                &self.outages,
+                streams,
+                ledgers,
+                now,
+            );
         }
     }
 
@@ -209,6 +221,7 @@ impl WideRealms {
         now: Instant,
     ) {
         self.first_session_at.get_or_insert(now);
+        self.outages.record_connection(member, now);
         for realm in self.by_id.values_mut() {
             realm.update_plan(Input::Connected(member), streams, now);
         }
@@ -221,8 +234,10 @@ impl WideRealms {
         streams: &mut Streams,
         now: Instant,
     ) {
+        self.outages.record_disconnection(member, now);
         if streams.by_peer.is_empty() {
-            self.first_session_at = None;
+            // This node has stopped leading or is cut off itself, so no member is behind another.
+            (self.first_session_at, self.outages) = Default::default();
         }
         // If both ends dial at once, one session replaces the other.
         if !self.is_reconnecting(now) {
@@ -299,7 +314,7 @@ impl WideRealms {
                 realm.plan.count_members(),
                 realm.plan.is_congested(now),
             );
-            realm.revise_plan(thresholds, is_reconnecting, streams, ledgers, now);
+            realm.revise_plan(thresholds, is_reconnecting, &self.outages, streams, ledgers, now);
             realm.interval_event_count = 0;
             realm.idle_interval_count <= MAX_IDLE_INTERVALS
         });

@@ -139,7 +139,7 @@ impl<Reply, Command> Sequencer<Reply, Command> {
             Input::BadSignature(sender) => self.suspects.record_bad_signature(sender, now),
             Input::Requeue(request) => self.queue_request(request, now),
             Input::Resume(station, jobs) => effects.resumed_jobs.push((station, jobs)),
-            Input::WindowFull(station, jobs) => self.windows.hold_jobs(station, jobs, now, effects),
+            Input::WindowFull(station, jobs) => self.windows.hold_jobs(station, jobs, effects),
             Input::Retry(mut retry) => {
                 retry.jobs.iter_mut().for_each(|job| self.windows.release_share(&mut job.slot));
                 self.retries.add_retry(retry, &mut self.windows, now, effects);
@@ -179,8 +179,12 @@ impl<Reply, Command> Sequencer<Reply, Command> {
                 let Message { route, jobs } = &response.message;
                 if response.result.is_ok() && route.class == Class::Content {
                     let byte_count = estimate_job_bytes(jobs);
-                    self.windows.record_answer(route.organization, byte_count, response.latency);
-                    self.windows.record_contact(route.organization, now);
+                    self.windows.record_answer(
+                        route.organization,
+                        byte_count,
+                        response.latency,
+                        now,
+                    );
                 }
                 self.responses.push(response);
             }
@@ -207,7 +211,6 @@ impl<Reply, Command> Sequencer<Reply, Command> {
             self.person_limits.get_deadline(),
             self.cycles.repeats.get_deadline(),
             self.retries.get_deadline(),
-            self.windows.get_deadline(),
             self.command_deadline,
         ]
         .into_iter()

@@ -3,7 +3,7 @@
 //! A station sees a whole organization as one sender. If the backlog of busy signers waited there,
 //! every other signer of their organization would wait behind it. It waits here instead, in a
 //! queue that is fair per signer, and is admitted only when it leaves. After an outage of the
-//! station, a [`SendBacklog`] also limits the rate.
+//! station, a [`SendBacklog`] makes the window smaller.
 
 use std::time::{Duration, Instant};
 
@@ -45,13 +45,16 @@ struct Window {
 }
 
 impl Window {
-    fn is_full(&self) -> bool {
-        self.in_flight_bytes >= self.limit_bytes
+    fn count_free_bytes(&self) -> usize {
+        let backlog_limit = self.backlog.get_window_bytes().unwrap_or(usize::MAX);
+        self.limit_bytes.min(backlog_limit).saturating_sub(self.in_flight_bytes)
     }
 
     /// Returns whether new events must pass through `waiting`.
     fn is_congested(&self) -> bool {
-        self.is_full() || !self.waiting.is_empty() || self.backlog.is_draining()
+        self.count_free_bytes() == 0
+            || !self.waiting.is_empty()
+            || self.backlog.get_window_bytes().is_some()
     }
 
     fn assign_shares<Stage>(&mut self, window_index: usize, jobs: &mut [Job<Stage>]) {
@@ -120,7 +123,13 @@ impl SendWindows {
     }
 
     /// Adapts the window of `station` to the `latency` of an answer to `byte_count` bytes.
-    pub fn record_answer(&mut self, station: OrganizationId, byte_count: usize, latency: Duration) {
+    pub fn record_answer(
+        &mut self,
+        station: OrganizationId,
+        byte_count: usize,
+        latency: Duration,
+        now: Instant,
+    ) {
         self.update_window(station, |window, _| {
             window.base_latency =
                 latency.min(window.base_latency.saturating_add(BASE_LATENCY_INCREMENT));
@@ -128,6 +137,7 @@ impl SendWindows {
                 true => window.limit_bytes.saturating_sub(byte_count / 2).max(MIN_WINDOW_BYTES),
                 false => (window.limit_bytes + byte_count / 4).min(MAX_WINDOW_BYTES),
             };
+            window.backlog.record_answer(byte_count, latency, window.in_flight_bytes, now);
         });
     }
 
@@ -141,30 +151,13 @@ impl SendWindows {
         let Some(first) = jobs.first() else { return };
         self.update_window(station, |window, _| {
             let byte_count = estimate_job_bytes(jobs);
-            window.backlog.record_failure(first.slot.arrival_time, jobs.len(), byte_count, now)
+            window.backlog.record_failure(first.slot.arrival_time, byte_count, now)
         });
     }
 
-    /// Starts to release the backlog of `station`, which has connected or answered.
+    /// Starts to release the backlog of `station`, which has connected.
     pub fn record_contact(&mut self, station: OrganizationId, now: Instant) {
-        let window = self.window_indexes.get(&station).map(|index| &self.windows[*index]);
-        if window.is_some_and(|window| window.backlog.is_growing()) {
-            self.windows
-                .iter_mut()
-                .filter(|it| it.backlog.is_growing())
-                .for_each(|it| it.backlog.expire(now));
-            let total_count = self.windows.iter().map(|it| it.backlog.get_event_count()).sum();
-            self.update_window(station, |window, _| {
-                window.backlog.start_draining(total_count, rand::random(), now)
-            });
-        }
-    }
-
-    /// Returns when the rate of a backlog next allows a waiting event to leave.
-    pub fn get_deadline(&self) -> Option<Instant> {
-        let windows = self.congested_indexes.iter().map(|index| &self.windows[*index]);
-        let windows = windows.filter(|window| !window.is_full() && !window.waiting.is_empty());
-        windows.filter_map(|window| window.backlog.get_send_time()).min()
+        self.update_window(station, |window, _| window.backlog.start_draining(now));
     }
 
     /// Keeps `jobs` until the window of `station` has space, or answers them `overloaded`.
@@ -172,7 +165,6 @@ impl SendWindows {
         &mut self,
         station: OrganizationId,
         jobs: Vec<Job<VerifiedEvent>>,
-        now: Instant,
         effects: &mut Effects,
     ) {
         let mut remaining_jobs = jobs.into_iter().peekable();
@@ -180,28 +172,17 @@ impl SendWindows {
             let take_job = || remaining_jobs.next_if(|job| job.slot.sender == sender);
             let jobs = Vec::from_iter(std::iter::from_fn(take_job));
             let byte_count = estimate_job_bytes(&jobs);
-            let can_send_soon = self.update_window(station, |window, _| {
-                window.backlog.can_send_soon(window.waiting.get_total_bytes(), now)
-            });
-            if can_send_soon
-                && let Some(reservation) = self.budget.try_reserve((station, sender), byte_count)
-            {
+            if let Some(reservation) = self.budget.try_reserve((station, sender), byte_count) {
                 self.update_window(station, |window, _| {
                     window.waiting.push(sender, byte_count, WaitingJobs { jobs, reservation })
                 });
                 continue;
             }
             effects.counters.events_shed += jobs.len();
-            let rejection = match can_send_soon {
-                true => reject!(
-                    Overloaded,
-                    "too many events of this signer wait for organization {station}"
-                ),
-                false => reject!(
-                    Overloaded,
-                    "organization {station} was unreachable, and its backlog leaves at a limited rate"
-                ),
-            };
+            let rejection = reject!(
+                Overloaded,
+                "too many events of this signer wait for organization {station}"
+            );
             effects.answers.reject_jobs(jobs, &rejection);
         }
     }
@@ -210,15 +191,12 @@ impl SendWindows {
     pub fn resume_jobs(&mut self, now: Instant, effects: &mut Effects) {
         self.congested_indexes.retain(|&index| {
             let window = &mut self.windows[index];
-            window.backlog.expire(now);
-            while !window.is_full()
+            window.backlog.record_usage(window.in_flight_bytes, now);
+            while let free_bytes @ 1.. = window.count_free_bytes()
                 && !window.waiting.is_empty()
-                && let allowance @ 1.. = window.backlog.compute_allowance(now)
             {
-                let (mut batch, mut jobs, mut byte_count) = (Vec::new(), Vec::new(), 0);
-                let max_bytes = MIN_CYCLE_BYTES.min(window.limit_bytes - window.in_flight_bytes);
-                window.waiting.pop_batch(max_bytes.min(allowance), &mut byte_count, &mut batch);
-                window.backlog.charge_bytes(byte_count, now);
+                let (mut batch, mut jobs) = (Vec::new(), Vec::new());
+                window.waiting.pop_batch(MIN_CYCLE_BYTES.min(free_bytes), &mut 0, &mut batch);
                 for waiting in batch {
                     self.budget.release(waiting.reservation);
                     jobs.extend(waiting.jobs);

@@ -1,5 +1,7 @@
 //! Answers history requests from either ledger, on any node.
 
+use std::time::{Duration, Instant};
+
 use foldhash::HashMap;
 use realmlog_core::is_bug_planted;
 use realmlog_ledger::{HistoryPage, HistoryRequest, LedgerError, OversizedRun};
@@ -11,7 +13,30 @@ use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::wire::{MAX_PAGE_BYTES, PageRequest, Response, RunWithBodies, encode_page};
 
+/// A follower applies a commit up to 450 ms after its leader.
+const REPLICATION_TIMEOUT: Duration = Duration::from_millis(900);
+const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 impl Context {
+    /// A station's leader announces a commit before its followers have applied it. Without this
+    /// wait, `caller` would pull it from the leader after all.
+    pub async fn wait_for_replication(&self, request: &PageRequest, caller: &OrganizationId) {
+        let is_behind = || {
+            let head = self.ledgers.governed.get_head(&request.realm);
+            head.is_some_and(|head| {
+                head.station == self.organization && head.number < request.first_number
+            })
+        };
+        let deadline = Instant::now() + REPLICATION_TIMEOUT;
+        while is_behind()
+            && !self.is_gateway()
+            && self.is_current_receiver(&request.realm, caller)
+            && Instant::now() < deadline
+        {
+            tokio::time::sleep(REPLICATION_POLL_INTERVAL).await;
+        }
+    }
+
     /// Without `allows_succession`, the page ends before the first commit in the extended format.
     pub fn serve_history(
         &self,

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 
 use super::ledgers::NodeLedgers;
 use super::publication::GovernedBatch;
-use super::send_queue::send_stream_frame;
+use super::send_queue::{QueueMonitor, send_stream_frame};
 use super::sibling_streams::SiblingStreams;
 use crate::RelayConfig;
 use crate::context::Context;
@@ -63,7 +63,7 @@ impl Outbound {
 
 pub(super) struct Driver {
     pub publisher: Publisher,
-    sessions: HashMap<OrganizationId, (Session, StreamEncoder)>,
+    sessions: HashMap<OrganizationId, (Session, StreamEncoder, QueueMonitor)>,
     /// Every frame of runs is encoded here.
     buffer: MessageBuffer,
 }
@@ -77,7 +77,8 @@ impl Driver {
             self.execute_action(context, action, now);
         }
         context.outbound.is_relaying.store(self.publisher.is_relaying(), Ordering::Release);
-        if previous_timeout.is_none() && self.publisher.poll_timeout().is_some() {
+        let timeout = self.publisher.poll_timeout();
+        if timeout.is_some_and(|time| previous_timeout.is_none_or(|previous| time < previous)) {
             context.outbound.wakeup.notify_one();
         }
     }
@@ -105,7 +106,7 @@ impl Driver {
         message: StreamMessage,
         now: Instant,
     ) {
-        let Some((session, encoder)) = self.sessions.get_mut(&peer) else { return };
+        let Some((session, encoder, queue)) = self.sessions.get_mut(&peer) else { return };
         let counters = &context.counters;
         let send = |message: Message, delay| {
             let payload = encode(&message);
@@ -114,6 +115,7 @@ impl Driver {
         };
         match message {
             StreamMessage::Runs(runs) => {
+                let is_delayed = queue.detect_delay(session.queued_bytes(), now);
                 encode_runs(&runs, encoder, self.buffer.get_output(), counters);
                 counters.live_bytes_sent.add(self.buffer.get_content_length());
                 let payload = self.buffer.finish_payload(ByteMessage::CompactRuns);
@@ -123,6 +125,8 @@ impl Driver {
                     context.send_publisher_input(Input::QueueDrained(session.peer().organization))
                 }) {
                     let input = Input::QueueOverflowed(peer);
+                    self.publisher.handle_input(input, &NodeLedgers(context), now);
+                } else if is_delayed && let Some(input) = context.offload_delayed_stream(session) {
                     self.publisher.handle_input(input, &NodeLedgers(context), now);
                 }
             }
@@ -134,7 +138,7 @@ impl Driver {
                     .add(send(Message::Bodies { realm, bodies }, Duration::ZERO));
             }
             StreamMessage::Heads { kind, heads } => {
-                if matches!(kind, HeadsKind::Complete | HeadsKind::Changed) {
+                if matches!(kind, HeadsKind::Complete | HeadsKind::Changed | HeadsKind::Offloaded) {
                     counters.heads_sent.add(heads.len());
                 }
                 let is_lazy = kind == HeadsKind::Comparison;
@@ -179,7 +183,9 @@ impl Context {
             return self.outbound.sibling_streams.open_stream(session);
         };
         let mut driver = self.outbound.driver.lock();
-        driver.sessions.insert(peer, (session.clone(), StreamEncoder::default()));
+        driver
+            .sessions
+            .insert(peer, (session.clone(), StreamEncoder::default(), QueueMonitor::default()));
         driver.handle_input(self, Input::SessionOpened(peer), Instant::now());
     }
 

@@ -2,6 +2,7 @@
 
 mod driver;
 mod ledgers;
+mod offload;
 mod publication;
 mod relay;
 mod send_queue;

@@ -53,6 +53,7 @@ impl Context {
                 context.outbound.wakeup.notify_one();
             }
         });
+        self.register_offload_handler();
         self.spawn_task(self.clone().run_publisher());
     }
 

@@ -31,7 +31,7 @@ const LATE_PROBE_DURATION: Duration = Duration::from_millis(500);
 /// How long a replaced relay does not become one again.
 const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 /// A member that was unavailable for this long has a backlog, and counts as a replaced relay.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
+pub(super) const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Input<'a> {

@@ -91,7 +91,7 @@ fn responses_wait_for_the_tick_unless_one_is_late() {
 }
 
 #[test]
-fn the_backlog_of_an_outage_leaves_at_a_limited_rate_for_a_limited_time() {
+fn the_backlog_of_an_outage_leaves_as_fast_as_its_station_answers() {
     let mut harness = create_forwarding_harness(TickState::Unpaced);
     for _ in 0..6 {
         (0..200).for_each(|reply| harness.submit_post(reply, 4 << 10));
@@ -105,21 +105,36 @@ fn the_backlog_of_an_outage_leaves_at_a_limited_rate_for_a_limited_time() {
     assert_eq!(harness.take_reply_codes().len(), 1_200);
     harness.send_input(Input::ConnectEnded { organization: STATION, is_connected: true });
 
-    // 6 MB in 10 s, with the live events, are about 1 MB/s.
-    (0..20).for_each(|reply| forward_post(&mut harness, reply, 110_000));
-    assert_eq!(harness.messages.len(), 1);
-    let refusals = harness.take_reply_codes();
-    assert_eq!(refusals, Vec::from_iter((14..20).map(|it| (it, vec![ErrorCode::Overloaded]))));
-    let start_time = harness.now;
-    while let Some(timeout) = harness.sequencer.poll_timeout() {
-        harness.advance_time(timeout - harness.now);
-        harness.end_barriers(0);
+    // The backlog of 6 MB starts with a window of about 140 kB.
+    (0..40).for_each(|reply| forward_post(&mut harness, reply, 60_000));
+    let (fast, slow) = (50 * MILLISECOND, 400 * MILLISECOND);
+    for (latency, expected_count) in [(fast, 3), (slow, 6), (fast, 3)] {
+        let messages = take(&mut harness.messages);
+        let event_count: usize = messages.iter().map(|message| message.jobs.len()).sum();
+        assert_eq!(event_count, expected_count);
+        for message in messages {
+            let result = Ok(Default::default());
+            harness.send_input(Input::Response(Response {
+                message,
+                result,
+                latency,
+                is_late: false,
+            }));
+        }
+        let responses = take(&mut harness.response_batches).into_iter().flatten();
+        harness.refuse_jobs(responses.flat_map(|response| response.message.jobs));
+        while !harness.barriers.is_empty() {
+            harness.end_barriers(0);
+        }
     }
-    assert_eq!((harness.messages.len(), (harness.now - start_time).as_secs()), (14, 1));
+    let codes = harness.take_reply_codes().into_iter().flat_map(|(_, codes)| codes);
+    assert_eq!(codes.filter(|code| *code == ErrorCode::Overloaded).count(), 0);
 
-    let jobs = take(&mut harness.messages).into_iter().flat_map(|message| message.jobs);
-    harness.refuse_jobs(jobs);
-    harness.advance_time(Duration::from_secs(10));
-    (0..15).for_each(|reply| forward_post(&mut harness, reply, 110_000));
-    assert_eq!(harness.messages.len(), 15);
+    harness.advance_time(Duration::from_secs(30));
+    while !harness.barriers.is_empty() || harness.sequencer.lanes.get_content_bytes() > 0 {
+        harness.end_barriers(0);
+        harness.advance_time(MILLISECOND);
+    }
+    (0..15).for_each(|reply| forward_post(&mut harness, reply, 60_000));
+    assert!(harness.messages.len() >= 15, "{} messages", harness.messages.len());
 }

@@ -202,7 +202,7 @@ impl Context {
         last_number: u64,
     ) -> Result<()> {
         let mut result = Err(FederationError::NotFound);
-        let mut links = self.list_bulk_links(self.get_link_organization(source));
+        let mut links = self.list_history_links(self.get_link_organization(source), &realm);
         links.retain(|link| {
             !matches!((source, link), (Link::Sibling(index), Link::Bulk(node)) if node.index != index)
         });
@@ -212,7 +212,12 @@ impl Context {
             if matches!(result, Ok(()) | Err(FederationError::RetiredKey)) {
                 break;
             }
-            links.retain(|other| *other != link);
+            // Busy followers have served other members, which can spare the gateway.
+            let spares_gateway = matches!(result, Err(FederationError::Unavailable))
+                && matches!(source, Link::Organization(_));
+            let gateway = self.transport.get_session(source).filter(|_| spares_gateway);
+            let gateway = gateway.map(|session| Link::Bulk(session.peer()));
+            links.retain(|other| *other != link && Some(*other) != gateway);
         }
         result
     }

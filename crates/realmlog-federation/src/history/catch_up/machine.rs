@@ -439,6 +439,13 @@ impl CatchUpMachine {
             {
                 round.routes.extend(list_routes(&observation.members, round.claimant, observation));
             }
+            if failure.kind == FailureKind::Busy
+                && matches!(pull.route, PullRoute::Bulk(Link::Organization(_)))
+            {
+                // The gateway's link carries the live streams, so the members are asked before it.
+                let is_gateway = |route: &PullRoute| *route == PullRoute::Direct(round.claimant);
+                round.routes.make_contiguous().sort_by_key(is_gateway);
+            }
             round.failure_kind = failure.kind;
             self.last_error = Some(failure.message);
         }

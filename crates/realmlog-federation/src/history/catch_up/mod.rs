@@ -2,12 +2,14 @@
 //! This file holds the machines, passes them the peers' heads, and reports on them.
 
 mod announcements;
+mod backlog;
 mod backup_pulls;
 mod driver;
 mod machine;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -64,9 +66,21 @@ struct CatchUpState {
     /// The number of machines that hold a head of each source.
     realm_counts: HashMap<Link, usize>,
     schedule: PullSchedule,
+    /// The realms whose pull may still be deferred, each with the events that it lacks.
+    deferred_realms: BinaryHeap<(u64, RealmId)>,
+    /// Whether [`Context::release_deferred_pulls`] runs.
+    is_releasing: bool,
 }
 
 impl CatchUpState {
+    fn end_deferral(&mut self, realm: &RealmId) {
+        if let Some(tracked) = self.realms.get_mut(realm)
+            && tracked.deferred_until.take().is_some()
+        {
+            tracked.request_observation(Instant::now());
+        }
+    }
+
     /// Passes `input` to the machine of `realm`, and carries out the actions that concern this state.
     fn send_input(&mut self, realm: &RealmId, input: Input) -> Vec<Action> {
         let Some(tracked) = self.realms.get_mut(realm) else { return Vec::new() };
@@ -112,11 +126,7 @@ impl CatchUp {
 
     /// Starts the pull of `realm` now, if it is deferred.
     pub fn end_deferral(&self, realm: &RealmId) {
-        if let Some(tracked) = self.0.lock().realms.get_mut(realm)
-            && tracked.deferred_until.take().is_some()
-        {
-            tracked.request_observation(Instant::now());
-        }
+        self.0.lock().end_deferral(realm);
     }
 
     pub fn has_lagging_realm(&self) -> bool {
@@ -197,14 +207,20 @@ impl Context {
     /// Returns whether the claim was recorded.
     pub fn record_claim(self: &Arc<Self>, realm: RealmId, source: Link, last_number: u64) -> bool {
         let head = AnnouncedHead { realm, number: last_number, state_digest: None, event_count: 0 };
-        self.record_announced_head(source, &head)
+        self.record_announced_head(source, &head, false)
     }
 
     /// Like [`Self::record_claim`], and also notes whether the missing commits hold many events.
-    pub fn record_announced_head(self: &Arc<Self>, source: Link, head: &AnnouncedHead) -> bool {
+    /// With `is_bulk`, even a few are pulled from a follower.
+    pub fn record_announced_head(
+        self: &Arc<Self>,
+        source: Link,
+        head: &AnnouncedHead,
+        is_bulk: bool,
+    ) -> bool {
         self.send_head_to_machine(source, head, |own_head| {
             let own_count = own_head.map_or(0, |own| own.event_count);
-            let is_large = head.event_count > own_count + MIN_BULK_EVENTS;
+            let is_large = is_bulk || head.event_count > own_count + MIN_BULK_EVENTS;
             Input::Claim { source, last_number: head.number, is_large }
         })
     }
@@ -263,17 +279,20 @@ impl Context {
             self.spawn_task(self.clone().drive_machine(realm, tracked.wake_up.clone()));
             tracked
         });
-        let mut input = build_input(own_head);
+        let input = build_input(own_head);
         if let Some(own) = own_head.filter(|own| source == Link::Organization(own.station))
-            && let Input::Claim { is_large, .. } = &mut input
+            && matches!(input, Input::Claim { .. })
             && !tracked.machine.is_lagging()
         {
             let event_count = head.event_count.saturating_sub(own.event_count);
             tracked.deferred_until =
                 state.schedule.schedule_pull(&own.station, event_count, Instant::now());
-            // Many small gaps together are worth a connection to a follower, which spares the gateway.
-            *is_large |= tracked.deferred_until.is_some()
-                && state.schedule.get_missing_event_count(&own.station) > MIN_BULK_EVENTS;
+            if tracked.deferred_until.is_some() {
+                state.deferred_realms.push((event_count, realm));
+                if !std::mem::replace(&mut state.is_releasing, true) {
+                    self.spawn_task(self.clone().release_deferred_pulls());
+                }
+            }
         }
         state.send_input(&realm, input);
         true

@@ -338,6 +338,19 @@ fn members_are_asked_at_once_if_the_station_is_busy() {
 }
 
 #[test]
+fn members_are_asked_before_the_gateway_if_its_followers_are_busy() {
+    let mut simulation = Simulation::new(0, &[Behaviour::Busy, Behaviour::Refusing]);
+
+    let source = simulation.hold_source(STATION);
+    simulation.send_input(Input::Claim { source, last_number: 100, is_large: true });
+    simulation.run_for(Duration::from_millis(700));
+
+    let expected =
+        [PullRoute::Bulk(source), PullRoute::Direct(get_link(1)), PullRoute::Direct(source)];
+    assert_eq!(simulation.list_pulls()[..3], expected.map(|route| (route, 100)));
+}
+
+#[test]
 fn a_member_keeps_its_turn_for_a_limited_time_while_it_supplies_many_events() {
     for (events_per_second, expected_seconds) in [(100, 2), (1_000, 8)] {
         let mut simulation = Simulation::new(0, &[RELIABLE, Behaviour::Slow]);
