@@ -1,4 +1,4 @@
-# A full member drops commits that its station has not archived (open)
+# A full member drops commits that its station has not archived (open without an archive)
 
 **Found by** a model acting as tester: `recovery_archive/full_member_drops_unarchived_commits`.
 
@@ -10,4 +10,28 @@
 It failed 9 of 12 sampled cases that drop history without an archive, such as `transfer/joiner_stalls_without_former_station` and `replication/paused_station_never_catches_up`.
 A station has no archive by default. Its members could then never join or follow a realm that exceeds their budget, and a paused member applies no removals or redactions. The change was not kept.
 
-**Left to try.** Pause only for a station that has an archive and is behind with it, or let a station announce the time of a backup that its operator has confirmed. Neither passes this case, which has no archive and no later backup.
+**Fix for a station with an archive.** Such a station announces a time above zero, also before its first round. A member never drops its later commits, and pauses its realms when its share is used. Other stations' spans are compacted around them.
+That gives a station no new power: one that disconnects is not dropped either. The test is `recovery_archive/full_member_drops_during_archive_outage`, whose control shows that the member catches up.
+
+**Cost.** A member whose budget is below 25 minutes of writes lags by up to that time. During a long outage of the store, a full member serves none of that station's paused realms.
+
+## Without an archive, no rule keeps both promises
+
+This argument is a model's, and needs someone else's check.
+
+- **Following:** while the station is connected, a member applies every commit within its budget `B`, whatever the realm's size (`transfer/joiner_stalls_without_former_station`, `replication/paused_station_never_catches_up`).
+- **Recovery:** after a restore of any backup, every commit that the member has applied comes back.
+
+Take one station and one member, neither with an archive. Take a backup, and post more than `B` bytes of random bodies. By the first promise the member applies them all. Now destroy the station's disk.
+What remains is the backup, which is independent of those bodies, and at most `B` bytes at the member. There are more possible histories than contents of `B` bytes, so two histories leave the same remains, and a recovery returns the wrong one or none for one of them.
+The argument uses no property of the protocol, so no announcement helps. A rule can only choose which promise to break.
+
+| Rule | Verdict |
+|---|---|
+| Always pause | Breaks the first for every station with the default configuration. The station goes on confirming, so a restore still loses all but `B` bytes. It keeps a usable prefix, which dropping does not |
+| Pause for commits after the station's last backup | Passes the case, and all cases without a backup. But one backup then stops members that no backup would stop, for good if it is the last. A restore of an earlier backup, or of none, still loses commits |
+| The station refuses content while members are full | Keeps both, and breaks a third: any member could stop a realm by claiming a full disk |
+| The member writes the commits to its own archive | Keeps both where it has one, since `B` is then unbounded. It needs volumes, erasure and recovery for foreign realms, which is a new feature, and the case has no such archive |
+| Members share the history among themselves | Raises `B` to the sum of the budgets |
+
+The loss is visible: `recover` fails and names the realm. An archive at the station, `kept_realms` at one member, or more frequent backups each remove a premise.

@@ -409,7 +409,7 @@ impl RemoteHistory for ArchiveSource {
     }
 
     fn get_archived_time(&self, _station: &OrganizationId) -> Timestamp {
-        self.0.archived_time.load(Ordering::Relaxed)
+        self.0.archived_time.load(Ordering::Relaxed).max(1)
     }
 
     fn verify_copies(&self, commits: &CommitRanges) -> bool {

@@ -101,9 +101,10 @@ impl Shared {
         }
         let has_more_work = self.free_space(content, progress, now)?
             || match self.must_drop_unarchived_commits() {
-                // The sweep of archived commits has left the others in packs.
+                // The sweep of archived commits has left the others in packs, and a commit that waits for
+                // its station's archive must not hold up the later spans.
                 true => {
-                    progress.sweeps.archived_location > 0
+                    (progress.sweeps.archived_location > 0 || progress.awaits_archive)
                         && self.sweep_next_span(content, &mut progress.sweeps, now)?
                 }
                 false => self.sweep_archived_commits(content, &mut progress.sweeps, now)?,

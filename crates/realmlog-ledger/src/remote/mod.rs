@@ -118,8 +118,9 @@ pub trait RemoteHistory: Send + Sync {
         ReleasePolicy::ReleaseWhenShort
     }
 
-    /// Returns the commit time up to which `station` could recover its realms from its archive. A
-    /// mirror drops later commits only when it has no other way to make room. It must not block.
+    /// Returns the commit time up to which `station` could recover its realms from its archive, and
+    /// zero only if it has none. A mirror keeps the later commits. Without an archive, it drops them when
+    /// it has no other way to make room. It must not block.
     fn get_archived_time(&self, _station: &OrganizationId) -> Timestamp {
         Timestamp::MAX
     }

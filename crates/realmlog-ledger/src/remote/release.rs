@@ -31,7 +31,9 @@ const MIN_SHARE_SPAN_BYTES: u64 = 64 << 10;
 pub(crate) struct ReleaseProgress {
     /// The commit that stopped the last release. It saves scanning the span again in vain.
     blocking_commit: Option<ChunkHeader>,
-    /// The same for the commits whose copies the source has not verified.
+    /// Whether that commit waits for its station's archive.
+    pub(super) awaits_archive: bool,
+    /// Like `blocking_commit`, the commits whose copies the source has not verified.
     unverified_commits: CommitRanges,
     /// The first locations of a mirror's spans that stay whole, because a record in them is damaged.
     damaged_spans: Vec<u64>,
@@ -125,7 +127,8 @@ impl Shared {
         content.store.seal_span(get_time_ms, self.options.span_bytes.max(min_bytes))
     }
 
-    /// Returns whether the mirror has to choose between stopping a writer and dropping such commits.
+    /// Returns whether the mirror has to choose between stopping a writer and dropping commits of a
+    /// station that has no archive.
     pub(super) fn must_drop_unarchived_commits(&self) -> bool {
         let budget = self.disk.get_budget();
         budget.get_level() >= BudgetLevel::Warning
@@ -182,6 +185,9 @@ impl Shared {
             return Ok(true);
         };
         progress.blocking_commit = blocking_commit;
+        progress.awaits_archive = blocking_commit.is_some_and(|header| {
+            header.summary.timestamp > plan.realms[&header.realm_start].archived_time
+        });
         if progress.blocking_commit.is_some() {
             return Ok(false);
         }
@@ -204,7 +210,10 @@ impl Shared {
         let plan = SpanPlan {
             content,
             reader: content.store.create_reader(),
-            realms: content.plan_realms(self.must_drop_unarchived_commits())?,
+            realms: content.plan_realms(
+                self.must_drop_unarchived_commits(),
+                self.disk.get_budget().is_shortage_injected(),
+            )?,
             min_local_history_ms,
             cutoff_time: now.saturating_sub(min_local_history_ms),
             seal_time: span.get_seal_time(),
@@ -275,7 +284,11 @@ impl Content {
         self.remote.source.get().map_or(0, |source| source.get_archived_time(station))
     }
 
-    fn plan_realms(&self, drops_unarchived_commits: bool) -> Result<HashMap<u64, RealmPlan>> {
+    fn plan_realms(
+        &self,
+        drops_unarchived_commits: bool,
+        is_shortage_injected: bool,
+    ) -> Result<HashMap<u64, RealmPlan>> {
         let saved: LedgerState =
             self.store.decode_snapshot_value(&LEDGER_STATE_KEY)?.unwrap_or_default();
         let views = self.list_realms().into_iter().map(|realm| {
@@ -284,7 +297,13 @@ impl Content {
             realm.summary.view.clone()
         });
         let plan_realm = |view: RealmView| {
+            // Before the policy, which keeps everything of a station that has gone since.
+            let archived_time = self.get_archived_time(&view.head.station);
             let policy = self.get_release_policy(&view.head.realm);
+            // A station with an archive catches up, so its realms pause instead.
+            let awaits_archive = archived_time > 0
+                && policy == ReleasePolicy::ReleaseWhenShort
+                && !is_shortage_injected;
             let keeps_tail = self.kind == LedgerKind::Governed && policy == ReleasePolicy::Keep;
             let releases_values =
                 matches!(policy, ReleasePolicy::ReleaseNow | ReleasePolicy::ReleaseValuesBefore(_));
@@ -303,9 +322,9 @@ impl Content {
                 view.start_location,
                 RealmPlan {
                     first_local_ids: view.first_local_ids,
-                    archived_time: match drops_unarchived_commits {
+                    archived_time: match drops_unarchived_commits && !awaits_archive {
                         true => Timestamp::MAX,
-                        false => self.get_archived_time(&view.head.station),
+                        false => archived_time,
                     },
                     view,
                     policy,
