@@ -26,4 +26,24 @@ The lease keeps its size and its first field, so a trial on 0.3.0 still yields t
 
 ## What its tester found
 
-The argument holds for exact clones, but two of its premises are false, and these bugs are open. A disk snapshot of an earlier release has no marker, and marks itself as the owner at any path (`upgrade/snapshot_of_0_3_0_erases_live_archive`). A removed node keeps its permission, so a restore in place there is a trial (`archive/removed_node_trial_erases_live_archive`). Also, only a running node with permission passes it on, so siblings that are upgraded while the first one is down get none (`upgrade/lost_first_upgraded_node_stops_archiving`).
+The argument holds for exact clones, but two of its premises were false. A disk snapshot of an earlier release has no marker, and marks itself as the owner at any path (`upgrade/snapshot_of_0_3_0_erases_live_archive`). A removed node keeps its permission, so a restore in place there is a trial (`archive/removed_node_trial_erases_live_archive`). Also, only a running node with permission passes it on, so siblings that are upgraded while the first one is down get none (`upgrade/lost_first_upgraded_node_stops_archiving`).
+
+## The second rule
+
+All three came from inferring permission from an absence: of a marker, of a recovery, of a granted sibling. That code is deleted. This section replaces the first table where they differ.
+
+**An upgrade needs the command.** The files of 0.3.0 hold no path, device or machine, so a snapshot of them at another path equals the original while that is stopped. The command now also works on a follower of a half-upgraded station. A leader without permission hands over only to a sibling that has it.
+An unrecovered station still adds the missing copies of manifests without the command, which `recovery_evidence/missing_manifest_loses_new_signer` demands.
+
+**A marker and the record hold for one recovery epoch.** The leader writes its nodes' sites to the archive's object `sites`. A recovery inherits permission only if that lists one of its marked sites, and if it has a majority of the listed node indexes. The majority covers a list that is one membership change behind, and a trial on one present node.
+
+| Option | Why not |
+|---|---|
+| An upgraded node dials its own advertised address | A rehearsal with the same ports, beside a stopped station, passes |
+| `node remove` voids the marker | A node is usually removed because it is down |
+| The marker lists the siblings | A stopped node's list is old, so a trial on all former servers passes |
+| The command after every recovery | It is safe too, but a recovery in place that has to write volumes would stop halfway |
+
+**Cost.** One command per upgrade, and after a recovery that drops a majority of the nodes. One `PUT` per election and membership change. A station that misses the command archives nothing, and its `doctor` fails.
+
+**What remains.** Exact clones, as above. Also a trial on former servers, if the store was unwritable through every membership change that retired them.

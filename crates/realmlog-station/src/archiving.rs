@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use realmlog_archive::{Archive, ErasureContext, Round, VolumeSigner};
 use realmlog_consensus::Priority;
-use realmlog_protocol::{ErrorCode, Hash, RealmId, Rejection, decode, reject};
+use realmlog_protocol::{ErrorCode, Hash, KeyEpoch, RealmId, Rejection, decode, reject};
 use realmlog_transport::Link;
 
 use crate::Station;
@@ -100,10 +100,13 @@ impl Station {
 }
 
 /// Ends once this node has written the missing copies as the leader. The rounds report a failing store.
+///
+/// They destroy nothing and only an upgrade lacks them, so only a recovered station needs permission.
 async fn copy_manifests(node: &Node, archive: &Arc<Archive>) {
     while !node.is_leader()
         || node.require_adopted_archive().is_err()
-        || node.require_archive_ownership(archive).await.is_err()
+        || (node.read_recovery_epoch() != Ok(KeyEpoch::default())
+            && node.require_archive_ownership(archive).await.is_err())
         || archive.write_missing_manifest_copies().await.is_err()
     {
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -257,6 +260,8 @@ impl Node {
             // A station that only reads the archive must notice its rollback too.
             self.halt_after_rollback(archive, &mut round).await?;
             self.require_archive_ownership(archive).await?;
+            // A full store must not stop erasures. `follow_archive_ownership` repeats a failed write.
+            _ = self.publish_owner_sites(archive).await;
             let update = archive.prepare_update(&mut round).await.map_err(convert_archive_error)?;
             let Some(update) = update else {
                 return Ok(round

@@ -14,6 +14,7 @@ def run_scenario():
     assert find_files_with("archive", MARKER)
     node.start_server()
     node.wait_until_ready()
+    node.run_command("archive", "take-over")
     archive_post(realm, "AFTER-THE-UPGRADE")
     wait_until(lambda: read_body_status(realm, put_id, "alpha") == "redacted", 30)
     verification = node.run_command("archive", "verify", check=False)

@@ -1,7 +1,7 @@
 """An upgrade rehearsal on a disk snapshot, mounted at another path, must only read the archive of the running station.
 
 Promise: REC-10, and docs/archive.md, by which a station "at other paths" needs `archive take-over`. The snapshot of a
-0.3.0 node has no `archive-owner.bin`, so the copy writes its own. In the control the station runs this version.
+0.3.0 node has no `archive-owner.bin`, and neither has its copy. In the control the station runs this version.
 """
 
 import time

@@ -1,9 +1,10 @@
 //! Decides whether this node may change the archive, which a restored or copied station shares with the
 //! real one.
 //!
-//! Permission comes from a site's marker, which the real station or its operator writes, and spreads to
-//! the siblings through the Raft log. The archive's lease can only refuse it: a clone of a machine has
-//! the marker too, and sees another process renew the lease.
+//! Permission comes from the operator or from starting an archive. A site's marker keeps it for one
+//! recovery epoch, and the Raft log spreads it to the siblings. A recovery inherits it only from the sites
+//! that the archive lists. The archive's lease can only refuse it: a clone of a machine has the marker
+//! too, and sees another process renew the lease.
 
 mod lease_observer;
 mod site;
@@ -14,9 +15,9 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use realmlog_archive::{Archive, Lease};
+use realmlog_archive::{Archive, Lease, OwnerSites};
 use realmlog_consensus::NodeIndex;
-use realmlog_protocol::{KeyEpoch, Rejection, decode, encode, reject, require};
+use realmlog_protocol::{Hash, KeyEpoch, Rejection, decode, encode, reject, require};
 use tokio::time::sleep;
 
 use self::lease_observer::{LeaseObserver, LeaseState, MAX_RENEWAL_INTERVAL};
@@ -33,29 +34,43 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Longer than a lease needs to become silent or to show its third value.
 const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(20);
 
-const UNCONFIRMED_MESSAGE: &str = "this station is restored or copied, so it only reads the archive, and archiving and erasure wait; if it is the real station, or a trial with its own copy of the archive, run `realmlog archive take-over`";
+const UNCONFIRMED_MESSAGE: &str = "this station is restored, copied or upgraded, so it only reads the archive, and archiving and erasure wait; if it is the real station, or a trial with its own copy of the archive, run `realmlog archive take-over`";
 const CONTESTED_MESSAGE: &str = "another copy of this station still runs and uses the archive, or has done so, so this one only reads it, and archiving and erasure wait; if this is the real station, stop the other and run `realmlog archive take-over`";
 
 /// An item of a log of annotations, of which the last counts. A single node needs none.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct OwnershipRecord {
-    /// The station's recovery epoch, if a leader has seen another process renew the lease.
-    contested_epoch: Option<KeyEpoch>,
-    /// Each node's [`NodeSite::instance`], and whether it has permission or only asks for it.
-    instances: BTreeMap<NodeIndex, (u32, bool)>,
+    /// The record is void in any other recovery epoch.
+    recovery_epoch: KeyEpoch,
+    /// Whether a leader has seen another process renew the lease.
+    is_contested: bool,
+    instances: BTreeMap<NodeIndex, Instance>,
+}
+
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Instance {
+    site_id: Hash,
+    /// See [`NodeSite::instance`].
+    id: u32,
+    /// Whether it has permission, or only asks for it.
+    is_granted: bool,
 }
 
 /// What this process knows.
 #[derive(Default)]
-pub(crate) struct ArchiveOwnership(Mutex<ProcessState>);
+pub(crate) struct ArchiveOwnership {
+    state: Mutex<ProcessState>,
+    /// The list that this node has last written to the archive, with the Raft term.
+    published_sites: tokio::sync::Mutex<Option<(u64, OwnerSites)>>,
+}
 
 #[derive(Default)]
 struct ProcessState {
     observer: LeaseObserver,
     /// The Raft term of the last observation.
     term: u64,
-    /// Whether the site has its marker, and the lease has been silent since the process started.
-    is_verified: bool,
+    /// The recovery epoch in which this process has found its marker and a silent lease.
+    verified_epoch: Option<KeyEpoch>,
 }
 
 impl Station {
@@ -78,13 +93,7 @@ impl Station {
 impl Node {
     async fn follow_archive_ownership(&self) {
         let Ok(site) = self.get_site() else { return };
-        let Some(archive) = self.maintenance.archive.get() else {
-            // The station may get an archive later.
-            while self.mark_unrecovered_site(site).await.is_err() {
-                sleep(MIN_RENEWAL_INTERVAL).await;
-            }
-            return;
-        };
+        let Some(archive) = self.maintenance.archive.get() else { return };
         let interval = archive.get_options().interval;
         let interval = interval.clamp(MIN_RENEWAL_INTERVAL, MAX_RENEWAL_INTERVAL);
         let follow_lease = async {
@@ -104,7 +113,22 @@ impl Node {
                 sleep(POLL_INTERVAL).await;
             }
         };
-        tokio::join!(follow_lease, follow_record);
+        let follow_sites = async {
+            let mut checked_epoch = None;
+            loop {
+                // `station recover` reports whether the permission is inherited.
+                let recovery_epoch = self.read_recovery_epoch().ok();
+                if std::mem::replace(&mut checked_epoch, recovery_epoch) != recovery_epoch {
+                    _ = self.inherit_permission(archive).await;
+                }
+                if let Err(rejection) = self.publish_owner_sites(archive).await {
+                    tracing::debug!(%rejection, "cannot write the station's sites to the archive");
+                    sleep(interval).await;
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::join!(follow_lease, follow_record, follow_sites);
     }
 
     pub async fn require_archive_ownership(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
@@ -115,18 +139,25 @@ impl Node {
     }
 
     async fn take_over_archive(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
+        // A leader of an earlier release does not know the request.
+        let can_call_leader =
+            self.is_leader() || self.has_machine_version(StationState::RELEASE_0_4_VERSION)?;
+        let can_share_permission = self.read_adopted_recovery_epoch().is_ok();
         require!(
-            self.is_leader() || self.has_machine_version(StationState::RELEASE_0_4_VERSION)?,
+            can_call_leader || can_share_permission,
             UpgradeRequired,
             "until every node of the station has this version, run the command on the leader"
         );
-        self.call_leader_and_apply::<()>(LeaderRequest::TakeOverArchive).await?;
+        if can_call_leader {
+            self.call_leader_and_apply::<()>(LeaderRequest::TakeOverArchive).await?;
+        }
+        self.confirm_archive_ownership().await?;
         while self.is_contested()? {
             let (end, _) = self.read_ownership_record()?;
             self.append_to_log(&end, encode(&OwnershipRecord::default())).await?;
         }
-        // A follower gets its permission from the leader, and a recovery postpones that.
-        if !self.is_leader() && self.read_adopted_recovery_epoch().is_err() {
+        // A follower gets its permission from the leader. A recovery or an upgrade postpones that.
+        if !(self.is_leader() || (can_call_leader && can_share_permission)) {
             return Ok(());
         }
         let deadline = Instant::now() + TAKE_OVER_TIMEOUT;
@@ -140,17 +171,17 @@ impl Node {
         }
     }
 
-    /// Runs on the leader.
+    /// Records the operator's confirmation at this node's site.
     pub async fn confirm_archive_ownership(&self) -> Result<(), Rejection> {
-        mark_site(self.get_site()?).await?;
-        self.maintenance.archive_ownership.0.lock().observer.forget_renewals();
+        mark_site(self.get_site()?, self.read_recovery_epoch()?).await?;
+        self.maintenance.archive_ownership.state.lock().observer.forget_renewals();
         Ok(())
     }
 
     /// Returns whether this node only reads the archive until `realmlog archive take-over`.
     pub fn is_archive_take_over_awaited(&self) -> bool {
         let is_awaited = || {
-            let is_marked = self.get_site()?.read_marker() == Some(true);
+            let is_marked = self.get_site()?.read_marker() == Some(self.read_recovery_epoch()?);
             Ok::<_, Rejection>(self.is_contested()? || !(is_marked || self.has_permission()?))
         };
         self.maintenance.archive.get().is_some() && is_awaited() == Ok(true)
@@ -164,61 +195,90 @@ impl Node {
         }
         let (site, state) = (self.get_site()?, self.read_lease_state(archive).await?);
         require!(state != LeaseState::Running, StorageUnavailable, "{CONTESTED_MESSAGE}");
-        self.mark_unrecovered_site(site).await?;
+        let recovery_epoch = self.read_recovery_epoch()?;
+        let is_marked = || site.read_marker() == Some(recovery_epoch);
+        self.inherit_permission(archive).await?;
         // Whoever starts an archive owns it.
-        if site.read_marker() != Some(true)
+        if !is_marked()
             && self.read_adopted_recovery_epoch().is_ok()
             && archive.is_unused().await.map_err(convert_archive_error)?
         {
             self.read_authority().await?;
-            mark_site(site).await?;
+            mark_site(site, recovery_epoch).await?;
         }
-        require!(site.read_marker() == Some(true), StorageUnavailable, "{UNCONFIRMED_MESSAGE}");
-        let is_silent = state == LeaseState::Silent;
-        self.maintenance.archive_ownership.0.lock().is_verified |= is_silent;
-        Ok(is_silent)
+        require!(is_marked(), StorageUnavailable, "{UNCONFIRMED_MESSAGE}");
+        if state == LeaseState::Silent {
+            self.maintenance.archive_ownership.state.lock().verified_epoch = Some(recovery_epoch);
+        }
+        Ok(state == LeaseState::Silent)
     }
 
     fn has_permission(&self) -> Result<bool, Rejection> {
         let (_, record) = self.read_ownership_record()?;
-        let entry = record.instances.get(&self.transport.local_node().index);
-        let is_granted = entry == Some(&(self.get_site()?.instance, true));
-        Ok((is_granted || self.maintenance.archive_ownership.0.lock().is_verified)
+        let own_id = self.get_site()?.instance;
+        let instance = record.instances.get(&self.transport.local_node().index);
+        let is_granted = instance.is_some_and(|it| it.id == own_id && it.is_granted);
+        let verified_epoch = self.maintenance.archive_ownership.state.lock().verified_epoch;
+        Ok((is_granted || verified_epoch == Some(record.recovery_epoch))
             && !self.has_seen_other_writer()
-            && !self.is_contested()?)
+            && !record.is_contested)
     }
 
     /// A follower cannot tell its leader's renewals from those of another station.
     fn has_seen_other_writer(&self) -> bool {
         let health = self.consensus.get_health();
-        let state = self.maintenance.archive_ownership.0.lock();
+        let state = self.maintenance.archive_ownership.state.lock();
         health.is_leader() && state.term == health.term && state.observer.is_writer_running()
     }
 
     fn is_contested(&self) -> Result<bool, Rejection> {
-        let (_, record) = self.read_ownership_record()?;
-        Ok(record.contested_epoch == Some(self.read_recovery_epoch()?))
+        Ok(self.read_ownership_record()?.1.is_contested)
     }
 
     fn read_ownership_record(&self) -> Result<(LogEnd, OwnershipRecord), Rejection> {
-        let end = self.read_log_end(RECORD_LOG)?;
-        let record = end.last_value.as_ref().map(|value| decode(value)).transpose()?;
-        Ok((end, record.unwrap_or_default()))
+        let (end, recovery_epoch) = (self.read_log_end(RECORD_LOG)?, self.read_recovery_epoch()?);
+        let record = end.last_value.as_ref().and_then(|value| decode(value).ok());
+        let record = record.filter(|it: &OwnershipRecord| it.recovery_epoch == recovery_epoch);
+        Ok((end, record.unwrap_or(OwnershipRecord { recovery_epoch, ..Default::default() })))
     }
 
-    /// A new or upgraded node of a station that has never been restored is the real one's.
-    async fn mark_unrecovered_site(&self, site: &NodeSite) -> Result<(), Rejection> {
-        let is_eligible = || {
-            Ok::<_, Rejection>(
-                site.read_marker().is_none()
-                    && self.read_recovery_epoch()? == KeyEpoch::default()
-                    && self.read_ownership_record()?.1.instances.values().all(|(_, it)| !it),
-            )
+    /// Renews a marker of an earlier recovery epoch, if the archive shows that this station has replaced the
+    /// real one. The marker alone does not: the real station may have moved to other servers since.
+    async fn inherit_permission(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
+        let (site, recovery_epoch) = (self.get_site()?, self.read_recovery_epoch()?);
+        if site.read_marker().is_none_or(|marked_epoch| marked_epoch >= recovery_epoch) {
+            return Ok(());
+        }
+        let sites = archive.read_owner_sites().await.map_err(convert_archive_error)?;
+        let status = self.consensus.get_status();
+        if sites.is_replaced_by(site.id, |index| status.has_member(index)) {
+            mark_site(site, recovery_epoch).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the archive's list of sites current, if this node is the leader and has permission.
+    pub async fn publish_owner_sites(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
+        let mut published_sites = self.maintenance.archive_ownership.published_sites.lock().await;
+        let may_publish = || {
+            let is_running = self.is_leader() && self.read_adopted_recovery_epoch().is_ok();
+            Ok::<_, Rejection>(is_running && self.has_permission()?)
         };
-        if is_eligible()? {
-            self.read_authority().await?;
-            if is_eligible()? {
-                mark_site(site).await?;
+        if !may_publish()? {
+            *published_sites = None;
+            return Ok(());
+        }
+        let (status, (_, record)) = (self.consensus.get_status(), self.read_ownership_record()?);
+        let find_site_id = |index| record.instances.get(&index).map(|instance| instance.site_id);
+        let indexes = status.members.iter().map(|member| member.node_index);
+        let mut sites = OwnerSites(indexes.map(|index| (index, find_site_id(index))).collect());
+        sites.0.insert(status.node_index, Some(self.get_site()?.id));
+        let current = Some((self.consensus.get_health().term, sites.clone()));
+        if *published_sites != current {
+            self.wait_for_barrier().await?;
+            if may_publish()? {
+                archive.write_owner_sites(sites).await.map_err(convert_archive_error)?;
+                *published_sites = current;
             }
         }
         Ok(())
@@ -228,7 +288,7 @@ impl Node {
         let writer = self.get_site()?.instance;
         let lease = archive.read_lease().await.map_err(convert_archive_error)?;
         let term = self.consensus.get_health().term;
-        let mut state = self.maintenance.archive_ownership.0.lock();
+        let mut state = self.maintenance.archive_ownership.state.lock();
         if std::mem::replace(&mut state.term, term) != term {
             state.observer.forget_renewals();
         }
@@ -265,19 +325,21 @@ impl Node {
         let recovery_epoch = self.read_adopted_recovery_epoch()?;
         let (end, record) = self.read_ownership_record()?;
         let has_permission = self.has_permission()?;
-        if has_permission && site.read_marker() != Some(true) {
-            mark_site(site).await?;
+        require!(record.recovery_epoch == recovery_epoch, StationUnavailable, "a recovery began");
+        if has_permission && site.read_marker() != Some(recovery_epoch) {
+            mark_site(site, recovery_epoch).await?;
         }
         let mut next = record.clone();
         let status = self.consensus.get_status();
         if self.is_contested()? {
-            *self.maintenance.archive_ownership.0.lock() = ProcessState::default();
+            *self.maintenance.archive_ownership.state.lock() = ProcessState::default();
         } else if self.has_seen_other_writer() {
-            next = OwnershipRecord { contested_epoch: Some(recovery_epoch), ..Default::default() };
+            next = OwnershipRecord { recovery_epoch, is_contested: true, ..Default::default() };
         } else if status.members.len() > 1 {
             next.instances.retain(|index, _| status.has_member(*index));
-            next.instances.insert(status.node_index, (site.instance, has_permission));
-            next.instances.values_mut().for_each(|(_, is_granted)| *is_granted |= has_permission);
+            let instance = Instance { site_id: site.id, id: site.instance, is_granted: false };
+            next.instances.insert(status.node_index, instance);
+            next.instances.values_mut().for_each(|it| it.is_granted |= has_permission);
         }
         if next != record {
             self.append_to_log(&end, encode(&next)).await?;
@@ -291,13 +353,13 @@ impl Node {
     }
 }
 
-async fn mark_site(site: &NodeSite) -> Result<(), Rejection> {
+async fn mark_site(site: &NodeSite, recovery_epoch: KeyEpoch) -> Result<(), Rejection> {
     // Concurrent writes would share the temporary file.
     static WRITE_LOCK: Mutex<()> = Mutex::new(());
     let site = site.clone();
     let write = tokio::task::spawn_blocking(move || {
         let _guard = WRITE_LOCK.lock();
-        site.write_marker()
+        site.write_marker(recovery_epoch)
     })
     .await;
     write.unwrap_or_else(|error| Err(error.into())).map_err(|error| {

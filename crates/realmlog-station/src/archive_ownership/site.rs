@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use realmlog_consensus::read_boot_id;
-use realmlog_protocol::{Domain, Hash};
+use realmlog_protocol::{Domain, Hash, KeyEpoch, decode, encode};
 use realmlog_store::disk::Disk;
 
 const MARKER_NAME: &str = "archive-owner.bin";
@@ -18,7 +18,7 @@ const MARKER_NAME: &str = "archive-owner.bin";
 pub struct NodeSite {
     marker_path: PathBuf,
     /// Hashes what a file copy does not keep. It lasts across reboots.
-    id: Hash,
+    pub(super) id: Hash,
     /// Also differs in a clone of the machine, and after a reboot.
     pub(super) instance: u32,
 }
@@ -50,16 +50,14 @@ impl NodeSite {
         self.replace_marker(&[])
     }
 
-    /// Returns whether the marker is this site's, or `None` if there is none.
-    pub(super) fn read_marker(&self) -> Option<bool> {
-        match std::fs::read(&self.marker_path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            content => Some(content.is_ok_and(|content| content == self.id.0)),
-        }
+    /// Returns the recovery epoch of the station that has owned the archive at this site, if any.
+    pub(super) fn read_marker(&self) -> Option<KeyEpoch> {
+        let (id, recovery_epoch) = decode(&std::fs::read(&self.marker_path).ok()?).ok()?;
+        (self.id == id).then_some(recovery_epoch)
     }
 
-    pub(super) fn write_marker(&self) -> io::Result<()> {
-        self.replace_marker(&self.id.0)
+    pub(super) fn write_marker(&self, recovery_epoch: KeyEpoch) -> io::Result<()> {
+        self.replace_marker(&encode(&(self.id, recovery_epoch)))
     }
 
     fn replace_marker(&self, content: &[u8]) -> io::Result<()> {
@@ -84,26 +82,27 @@ mod tests {
             paths.iter().for_each(|path| std::fs::create_dir_all(path).unwrap());
             NodeSite::identify(&paths[0], &paths[1], ([127, 0, 0, 1], port).into()).unwrap()
         };
+        let epoch = KeyEpoch { counter: 3, ..KeyEpoch::default() };
         let original = identify("identity", "data", 1);
         assert_eq!(original.read_marker(), None);
-        original.write_marker().unwrap();
+        original.write_marker(epoch).unwrap();
 
         std::fs::remove_dir(root.path().join("data")).unwrap();
         let restored = identify("identity", "data", 1);
-        assert_eq!((restored.read_marker(), restored.instance), (Some(true), original.instance));
+        assert_eq!((restored.read_marker(), restored.instance), (Some(epoch), original.instance));
         assert_ne!(identify("identity", "data", 2).instance, original.instance);
-        assert_eq!(identify("identity", "trial-data", 1).read_marker(), Some(false));
+        assert_eq!(identify("identity", "trial-data", 1).read_marker(), None);
 
         let copy = identify("copy", "data", 1);
         std::fs::copy(&original.marker_path, &copy.marker_path).unwrap();
-        assert_eq!(copy.read_marker(), Some(false));
+        assert_eq!(copy.read_marker(), None);
         std::fs::rename(root.path().join("identity"), root.path().join("moved")).unwrap();
         std::fs::rename(root.path().join("copy"), root.path().join("identity")).unwrap();
         let mut site = identify("identity", "data", 1);
-        assert_eq!(site.read_marker(), Some(false));
+        assert_eq!(site.read_marker(), None);
 
-        site.write_marker().unwrap();
+        site.write_marker(epoch).unwrap();
         site.mark_as_restored().unwrap();
-        assert_eq!(site.read_marker(), Some(false));
+        assert_eq!(site.read_marker(), None);
     }
 }

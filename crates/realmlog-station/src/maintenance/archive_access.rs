@@ -87,6 +87,7 @@ impl Node {
                 let has_key = self.read_state().get_key_epoch() <= Some(installed_epoch);
                 let node_index = self.transport.local_node().index;
                 has_key
+                    && !self.is_archive_take_over_awaited()
                     && failures.is_none_or(|(_, last)| last.elapsed() >= MIN_FAILURE_AGE)
                     && archive.check_write_access(node_index.into()).await.is_ok()
             }
