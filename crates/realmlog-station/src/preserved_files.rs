@@ -13,7 +13,7 @@ use realmlog_consensus::list_unverified_payloads;
 use realmlog_ledger::{LedgerError, Ledgers};
 use realmlog_protocol::{Body, Commit, Event, RealmId, Timestamp, encode};
 
-use crate::machine::{Command, Proposal, decode_parts};
+use crate::machine::{Command, Proposal, RecordKey, decode_parts};
 use crate::node::Node;
 
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
@@ -51,18 +51,24 @@ pub(crate) async fn repeat_erasure(node: Arc<Node>, preserved_directory: PathBuf
 }
 
 /// Lists the realms that the station has transferred and of which its organization is no member. This
-/// node receives none of their redactions.
+/// node receives none of their redactions. A mirror that is empty or behind proves no departure.
 fn list_former_realms(node: &Node) -> BTreeSet<RealmId> {
     if !node.shared_state.mode.borrow().is_operational {
         return BTreeSet::new();
     }
     let Ledgers { governed, mirror, .. } = &node.ledgers;
     let realms = node.list_moved_realms();
-    let is_former = |realm: &RealmId| {
+    let has_departure = |realm: &RealmId, last_number: u64| {
+        let record = RecordKey::for_final_release(*realm).read_value(governed).ok().flatten();
+        record.is_some_and(|value| value[..] == last_number.to_le_bytes())
+            || mirror.get_last_visible_commit(realm, &node.organization) >= Some(last_number)
+    };
+    let is_former = |(realm, last_number): &(RealmId, u64)| {
         governed.get_head(realm).is_none()
+            && has_departure(realm, *last_number)
             && !mirror.has_current_organization(realm, &node.organization)
     };
-    realms.into_keys().filter(is_former).collect()
+    realms.into_iter().filter(is_former).map(|(realm, _)| realm).collect()
 }
 
 fn list_paths(directory: &Path) -> io::Result<Vec<PathBuf>> {

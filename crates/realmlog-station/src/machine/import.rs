@@ -15,6 +15,12 @@ impl RecordKey {
     pub fn for_released_realm(realm: RealmId) -> Self {
         Self::Annotation(Domain::StateKey.hash(&("released realm", realm)))
     }
+
+    /// The last commit number of a realm that had no member in this organization at its release.
+    /// It needs `RELEASE_0_4_VERSION`.
+    pub fn for_final_release(realm: RealmId) -> Self {
+        Self::Annotation(Domain::StateKey.hash(&("final release", realm)))
+    }
 }
 
 impl StationState {
@@ -222,8 +228,14 @@ impl Machine {
             && !self.ledger.has_incoming_copy(&realm)
         {
             self.check_recovery_allows_release(realm)?;
+            let version = StationState::RELEASE_0_4_VERSION;
+            let is_recorded =
+                self.shared.state.read().has_machine_version(&self.ledger, version)?;
             if self.ledger.has_current_organization(&realm, &self.organization) {
                 self.read_gate.record_release(&head);
+            } else if is_recorded {
+                RecordKey::for_final_release(realm)
+                    .write_value(batch, &head.number.to_le_bytes())?;
             }
             self.drop_governed_copy(batch, head)?;
         }
