@@ -22,4 +22,4 @@ The record has a new log, because nodes of 0.3.0 decode the old one strictly. Th
 
 **Cost.** Each doubt postpones erasure by up to one period, and the disk must hold those messages. With retention on, each node takes one read barrier per second, and the station writes one annotation per 15 minutes to 12 hours. Upgraded nodes expire nothing until the upgrade is complete.
 
-**What remains.** A recovery still trusts an original `retention.bin` that is at most 24 h old. If that disk was rolled back as a whole, or its node was down, and retention was turned off and on within those hours, and no other node, backup or volume has the change, the earlier start counts.
+**What remained** is in [a later entry](bugs/retention-trusts-stale-evidence.md).

@@ -320,6 +320,7 @@ fn build_station_config(config: &NodeConfig, is_restored: bool) -> Result<Statio
     let mut site = site.context("cannot examine identity_directory and data_directory")?;
     if is_restored {
         site.mark_as_restored().context("cannot write to identity_directory")?;
+        crate::retention::mark_as_copy(&config.identity().get_retention_path())?;
     }
     station.site = Some(site);
     if let Some(thread_count) = config.worker_threads {

@@ -5,18 +5,31 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::Timestamp;
 
-/// Each gap is a downtime or a forward step of the clocks. They are in ascending order.
+/// They are in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ClockGaps(Vec<Range<Timestamp>>);
+pub(crate) struct ClockGaps(Vec<Gap>);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Gap {
+    start: Timestamp,
+    end: Timestamp,
+    /// Whether a running node has measured it as a step of the clocks. Otherwise it may be a downtime.
+    is_step: bool,
+}
 
 impl ClockGaps {
-    /// Appends `gap`. No correction has followed its predecessor, whose first `validity_ms` now count,
-    /// as a shorter downtime would. A station with short uptimes would otherwise expire nothing.
-    pub fn add_gap(&mut self, gap: Range<Timestamp>, validity_ms: u64) {
-        if let Some(previous) = self.0.last_mut() {
+    /// Appends a possible downtime. No correction has followed the previous one, whose first `validity_ms`
+    /// now count, as a shorter downtime would. A station with short uptimes would otherwise expire nothing.
+    pub fn add_gap(&mut self, Range { start, end }: Range<Timestamp>, validity_ms: u64) {
+        if let Some(previous) = self.0.iter_mut().rfind(|gap| !gap.is_step) {
             previous.start = previous.end.min(previous.start + validity_ms);
         }
-        self.0.push(gap);
+        self.0.push(Gap { start, end, is_step: false });
+    }
+
+    /// Appends a forward step of the clocks, of which nothing ever counts.
+    pub fn add_step(&mut self, Range { start, end }: Range<Timestamp>) {
+        self.0.push(Gap { start, end, is_step: true });
     }
 
     /// Removes what is after `time`, to which the clocks have been set back.

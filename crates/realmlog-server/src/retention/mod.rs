@@ -12,9 +12,11 @@ use realmlog_ledger::RetentionPolicy;
 use realmlog_protocol::{KeyEpoch, Rejection, Timestamp, decode, encode, reject};
 use realmlog_station::AnnotationLog;
 use realmlog_transport::NodeIndex;
+use tokio::time::Instant;
 
 use self::record::{Decision, NodeInput, Origin};
 pub(crate) use self::record::{Proposal, RetentionRecord};
+pub(crate) use self::saved_decision::mark_as_copy;
 use self::saved_decision::{read_saved_decision, write_saved_decision};
 use crate::config::{NodeConfig, Period};
 use crate::node::Node;
@@ -27,6 +29,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const BARRIER_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after a read barrier a node expires messages, since it may not know a later record.
 const MAX_RECORD_AGE_MS: u64 = 3_000;
+/// How far the clocks must gain on the monotonic clock between two polls to count as stepped.
+const MIN_CLOCK_STEP_MS: u64 = 60_000;
 
 /// The start, the period of each node, the shortest period so far and the revision.
 type EarlierRecord = (Option<Timestamp>, BTreeMap<NodeIndex, u64>, Option<u64>, Timestamp);
@@ -62,7 +66,8 @@ pub(crate) fn list_members(node: &Node) -> Vec<NodeIndex> {
 /// Keeps the record and the ledgers' policy current for as long as the node runs.
 pub(crate) async fn follow_retention(node: Arc<Node>) {
     let saved = read_saved_decision(&node.config.identity().get_retention_path());
-    let mut follower = RecordFollower { proposal: build_proposal(&node.config), saved, node };
+    let mut follower =
+        RecordFollower { proposal: build_proposal(&node.config), saved, node, last_reading: None };
     loop {
         // Without a new barrier, expiry stops after `MAX_RECORD_AGE_MS`.
         let is_expiring = follower.update_policy().await.unwrap_or(false);
@@ -74,6 +79,8 @@ struct RecordFollower {
     node: Arc<Node>,
     proposal: Proposal,
     saved: Option<(Decision, Origin)>,
+    /// The last time by the clocks that the record accounts for, and when this node has read it.
+    last_reading: Option<(Timestamp, Instant)>,
 }
 
 impl RecordFollower {
@@ -84,6 +91,10 @@ impl RecordFollower {
         loop {
             let time = self.node.station.get_consensus().compute_time_bounds();
             let time = time.ok_or_else(|| reject!(AuthorityUnavailable, "no majority answers"))?;
+            let (min_time, now) = (*time.start(), Instant::now());
+            let unstepped_time = (self.last_reading)
+                .map(|(time, instant)| time + (now - instant).as_millis() as u64)
+                .filter(|time| time + MIN_CLOCK_STEP_MS <= min_time);
             if has_barrier {
                 let barrier = station.get_consensus().wait_for_read_barrier().await;
                 barrier.map_err(|error| reject!(AuthorityUnavailable, "{error}"))?;
@@ -115,8 +126,9 @@ impl RecordFollower {
                 saved,
                 members: &list_members(&self.node),
                 recovery_epoch,
-                min_time: *time.start(),
+                min_time,
                 max_time: *time.end(),
+                unstepped_time,
             });
             let policy = record.build_policy(time.start() + MAX_RECORD_AGE_MS);
             let is_expiring = policy.period_ms.is_some() && !policy.is_suspended();
@@ -128,6 +140,7 @@ impl RecordFollower {
             } else if next != record {
                 station.append_to_log(&end, encode(&next)).await?;
             } else {
+                self.last_reading = Some((min_time, now));
                 self.set_policy(policy);
                 if record.pending_origin.is_none() {
                     self.save_decision(record.decision).await;

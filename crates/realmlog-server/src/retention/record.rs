@@ -3,15 +3,15 @@
 //! A node's configuration only proposes a period. The longest proposal applies, and the start moves to
 //! the present whenever the record cannot show that retention has been in force since then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::RetentionPolicy;
 use realmlog_protocol::{KeyEpoch, Timestamp};
 use realmlog_transport::NodeIndex;
 
-use super::MAX_RECORD_AGE_MS;
 use super::clock_gaps::ClockGaps;
+use super::{MAX_RECORD_AGE_MS, MIN_CLOCK_STEP_MS};
 
 /// Bounds on [`Decision::compute_validity_ms`].
 const MIN_VALIDITY_MS: u64 = 30 * 60_000;
@@ -51,8 +51,10 @@ pub(crate) struct Decision {
     pub min_period_ms: Option<u64>,
     /// Orders the decisions of all histories. It is 0 before the first one.
     pub revision: Timestamp,
-    /// The intervals between two renewals that exceeded the validity.
+    /// The steps of the clocks, and the intervals between two renewals that exceeded the validity.
     pub gaps: ClockGaps,
+    /// The station's nodes. A later decision needs a majority of them.
+    pub members: BTreeSet<NodeIndex>,
 }
 
 impl Decision {
@@ -81,7 +83,8 @@ pub(crate) enum Origin {
     EarlierFormat,
     /// A backup, an archive or a copy of `identity/`, which may lack later changes.
     Copy,
-    /// A node has held it in its own `identity/` until the recovery.
+    /// A node has held it in its own `identity/` until the recovery. It counts as a copy unless a majority
+    /// of the decision's members has kept such a file, since that node may have been down.
     Original,
 }
 
@@ -95,6 +98,8 @@ pub(crate) struct RetentionRecord {
     pub pending_origin: Option<Origin>,
     /// The key epoch of the last recovery that the record accounts for.
     pub recovery_epoch: KeyEpoch,
+    /// The nodes that have had an [`Origin::Original`] file since `pending_origin` was set.
+    original_holders: BTreeSet<NodeIndex>,
 }
 
 /// What one node contributes to the record.
@@ -108,6 +113,8 @@ pub(crate) struct NodeInput<'a> {
     /// Bounds on the present time by a majority's clocks.
     pub min_time: Timestamp,
     pub max_time: Timestamp,
+    /// The time that the clocks would show without the forward steps that this node has just measured.
+    pub unstepped_time: Option<Timestamp>,
 }
 
 impl RetentionRecord {
@@ -118,6 +125,7 @@ impl RetentionRecord {
             proposals: BTreeMap::new(),
             pending_origin: Some(Origin::Empty),
             recovery_epoch: KeyEpoch::default(),
+            original_holders: BTreeSet::new(),
         }
     }
 
@@ -126,17 +134,19 @@ impl RetentionRecord {
         let mut next = self.clone();
         if next.recovery_epoch != node.recovery_epoch {
             next.proposals.clear();
+            next.original_holders.clear();
             (next.pending_origin, next.recovery_epoch) = (Some(Origin::Copy), node.recovery_epoch);
         }
         if let Some((saved, origin)) = node.saved.clone().filter(|_| next.pending_origin.is_some())
         {
+            next.original_holders.extend((origin == Origin::Original).then_some(node.index));
             next.adopt_saved_decision(saved, origin);
         }
         next.proposals.retain(|index, _| node.members.contains(index));
         let previous_proposal = next.proposals.insert(node.index, node.proposal);
         next.decision.add_min_period(node.proposal.get_period_ms());
         if next.pending_origin.is_none() || next.list_awaited_nodes(node.members).is_empty() {
-            next.decide(node, previous_proposal != Some(node.proposal));
+            next.decide(node, previous_proposal);
         }
         next
     }
@@ -151,14 +161,34 @@ impl RetentionRecord {
         }
     }
 
-    fn decide(&mut self, node: &NodeInput, is_proposal_new: bool) {
-        let (previous, origin) = (self.decision.clone(), self.pending_origin.take());
+    fn decide(&mut self, node: &NodeInput, previous_proposal: Option<Proposal>) {
+        let previous = self.decision.clone();
+        let holders = std::mem::take(&mut self.original_holders);
+        let has_majority =
+            2 * holders.intersection(&previous.members).count() > previous.members.len();
+        let origin = match self.pending_origin.take() {
+            Some(Origin::Original) if !has_majority => Some(Origin::Copy),
+            origin => origin,
+        };
+        let is_proposal_new = previous_proposal != Some(node.proposal);
+        // Only a complete record shows whether an operator has removed a node's last key.
+        let is_key_removed = node.proposal == Proposal::Follow
+            && previous_proposal.is_some_and(|it| it.get_period_ms().is_some());
+        let may_be_turned_off =
+            is_key_removed || (origin.is_some() && self.has_proposal(Proposal::Follow));
         let period_ms = self.select_period_ms(match origin {
+            _ if may_be_turned_off => None,
             Some(Origin::Empty) => Some(0),
             Some(Origin::Copy) => None,
             _ => previous.period_ms,
         });
-        let age_ms = node.min_time.saturating_sub(previous.renewal_time);
+        // A sibling that has recorded the step has renewed the record after it.
+        let step_start = node.unstepped_time.filter(|time| {
+            previous.renewal_time < time + MIN_CLOCK_STEP_MS / 2
+                && previous.renewal_time.max(*time) < node.min_time
+        });
+        let unstepped_time = step_start.unwrap_or(node.min_time);
+        let age_ms = unstepped_time.saturating_sub(previous.renewal_time);
         let validity_ms = previous.compute_validity_ms();
         let has_gap = age_ms > validity_ms;
         // A smaller step back is ignored, because no gap would record its reversal.
@@ -178,12 +208,18 @@ impl RetentionRecord {
                             && period_ms.map(Proposal::Period) == Some(node.proposal))
                 }
             };
-        let is_renewal_due = period_ms.is_some() && (age_ms > validity_ms / 2 || is_clock_set_back);
+        let members = BTreeSet::from_iter(node.members.iter().copied());
+        let is_renewal_due = period_ms.is_some()
+            && (age_ms > validity_ms / 2
+                || is_clock_set_back
+                || step_start.is_some()
+                || members != previous.members);
         if origin.is_none() && period_ms == previous.period_ms && !is_renewal_due {
             return;
         }
         let decision = &mut self.decision;
         (decision.period_ms, decision.renewal_time) = (period_ms, node.min_time);
+        decision.members = members;
         decision.revision = node.min_time.max(previous.revision + 1);
         let Some(period_ms) = period_ms.filter(|_| is_start_known) else {
             (decision.start_time, decision.gaps) = (node.max_time, ClockGaps::default());
@@ -195,8 +231,11 @@ impl RetentionRecord {
         }
         if has_gap {
             // A node computes the delay for a time that is up to `MAX_RECORD_AGE_MS` ahead.
-            let gap = previous.renewal_time..node.min_time + MAX_RECORD_AGE_MS;
+            let gap = previous.renewal_time..unstepped_time + MAX_RECORD_AGE_MS;
             decision.gaps.add_gap(gap, validity_ms);
+        }
+        if let Some(start) = step_start {
+            decision.gaps.add_step(start..node.min_time + MAX_RECORD_AGE_MS);
         }
         decision.gaps.remove_expired_gaps(node.min_time, period_ms);
     }
@@ -208,9 +247,9 @@ impl RetentionRecord {
         match settings.filter_map(|it| it.get_period_ms()).max() {
             _ if self.has_proposal(Proposal::Unlimited) => None,
             Some(period_ms) => Some(period_ms),
-            None => proposals
-                .into_iter()
-                .try_fold(previous_period_ms?, |max, it| Some(max.max(it.get_period_ms()?))),
+            None => Some(
+                proposals.filter_map(|it| it.get_period_ms()).fold(previous_period_ms?, u64::max),
+            ),
         }
     }
 
@@ -247,6 +286,7 @@ mod tests {
         recovery_epoch: KeyEpoch,
         saved: Option<(Decision, Origin)>,
         time: Timestamp,
+        unstepped_time: Option<Timestamp>,
     }
 
     impl Station {
@@ -257,6 +297,7 @@ mod tests {
                 recovery_epoch: KeyEpoch::default(),
                 saved: earlier_decision.map(|decision| (decision, Origin::EarlierFormat)),
                 time: 0,
+                unstepped_time: None,
             };
             for (index, proposal) in (0..).zip(proposals) {
                 assert_eq!(station.record.build_policy(u64::MAX).compute_cutoff(u64::MAX), 0);
@@ -274,8 +315,17 @@ mod tests {
             let Self { recovery_epoch, time, ref members, .. } = *self;
             let saved = self.saved.clone();
             let (min_time, max_time) = (time, time);
-            let input =
-                NodeInput { index, proposal, saved, members, recovery_epoch, min_time, max_time };
+            let unstepped_time = self.unstepped_time.take();
+            let input = NodeInput {
+                index,
+                proposal,
+                saved,
+                members,
+                recovery_epoch,
+                min_time,
+                max_time,
+                unstepped_time,
+            };
             self.record = self.record.apply_input(&input);
             assert_eq!(
                 self.record.apply_input(&input),
@@ -360,8 +410,45 @@ mod tests {
             (station.recovery_epoch.counter, station.time, station.saved) =
                 (2, 1000, saved.clone());
             assert_eq!(station.propose(1, Default(30)), None, "node 0 has not proposed");
-            station.saved = None;
             assert_eq!(station.propose(0, Period(90)), Some((90, expected_start)), "{saved:?}");
+        }
+    }
+
+    #[test]
+    fn originals_of_a_minority_count_as_copies() {
+        for (holder_count, expected_start) in [(0, 1300), (1, 1300), (2, 300), (3, 300)] {
+            let mut station = Station::start(&[Period(30); 3]);
+            let original = (station.record.decision.clone(), Origin::Original);
+            (station.recovery_epoch.counter, station.time) = (2, 1000);
+            for index in 0..3 {
+                station.saved = Some(original.clone()).filter(|_| index < holder_count);
+                station.propose(index, Period(30));
+            }
+            assert_eq!(station.get_period_and_start(), Some((30, expected_start)));
+        }
+    }
+
+    #[test]
+    fn only_an_edit_turns_retention_off() {
+        let mut station = Station::start(&[Period(30), Follow, Follow]);
+        assert_eq!(station.propose(0, Default(30)), Some((30, 300)), "node 0 is replaced");
+        station.members = vec![1, 2];
+        assert_eq!(station.propose(1, Follow), Some((30, 300)), "node 0 is removed");
+        assert_eq!(station.propose(1, Period(30)), Some((30, 300)));
+        assert_eq!(station.propose(1, Follow), None);
+        assert_eq!(station.propose(2, Follow), None);
+    }
+
+    #[test]
+    fn measured_steps_add_to_no_age() {
+        for step_ms in [MIN_CLOCK_STEP_MS, DAY_MS / 2, 3 * DAY_MS] {
+            let mut station = Station::start(&[Period(90 * DAY_MS)]);
+            let cutoff = station.advance_clock(200, DAY_MS);
+            for step_count in 1..4 {
+                station.unstepped_time = Some(station.time + 100);
+                assert!(station.advance_clock(1, step_ms + 100) <= cutoff + step_count * 100);
+            }
+            assert_eq!(station.advance_clock(91, DAY_MS), station.time + 1 - 90 * DAY_MS);
         }
     }
 

@@ -31,10 +31,19 @@ pub(super) fn read_saved_decision(path: &Path) -> Option<(Decision, Origin)> {
 
 /// After a crash before the file's id is appended, the file counts as a copy.
 pub(super) fn write_saved_decision(path: &Path, decision: &Decision) -> anyhow::Result<()> {
-    write_private_file(path, &encode(&(decision, Domain::StateKey.hash(decision))))?;
+    write_copy(path, decision)?;
     let mut file = OpenOptions::new().append(true).open(path)?;
     file.write_all(&encode_file_id(&file)?)?;
     Ok(file.sync_data()?)
+}
+
+/// Makes the file count as a copy, for directories that come from a snapshot.
+pub(crate) fn mark_as_copy(path: &Path) -> anyhow::Result<()> {
+    read_saved_decision(path).map_or(Ok(()), |(decision, _)| write_copy(path, &decision))
+}
+
+fn write_copy(path: &Path, decision: &Decision) -> anyhow::Result<()> {
+    Ok(write_private_file(path, &encode(&(decision, Domain::StateKey.hash(decision))))?)
 }
 
 #[cfg(test)]
