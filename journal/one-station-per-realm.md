@@ -58,4 +58,4 @@ The model has no withdrawal, so only cases test this rule.
 
 - A lying former station, or since rule 3 any organization that knows the realm's id, can close a transferred realm during a recovery, as it can by silence. `--reopen REALM_ID@COUNT` ends both.
 - A denial that arrives after `--reopen` and a commit stops nothing. Stopping then would give each former station that stays silent for a while a permanent veto. Both stations warn.
-- A former station of 0.3.0 does not answer.
+- A former station of 0.3.0 [answers only through its heads](bugs/released-former-station-denies-nothing.md).

@@ -6,6 +6,7 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use realmlog_protocol::{OrganizationId, RealmId, Rejection, reject};
+use realmlog_transport::Channel;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::station_heads::{HEADS_CHANNEL, LEFT_REALMS_CHANNEL, StationHeads};
@@ -62,16 +63,30 @@ impl Station {
 impl Node {
     /// See [`Station::fetch_left_realms`].
     pub(super) async fn fetch_left_realms(&self, station: OrganizationId) -> HashSet<RealmId> {
+        let heads = self.poll_channel(station, LEFT_REALMS_CHANNEL).await.unwrap_or_default();
+        heads.commit_counts.into_iter().map(|(realm, _)| realm).collect()
+    }
+
+    /// Returns the first heads that `station` reports within [`REQUEST_TIMEOUT`]. It answers one call of
+    /// an organization at a time.
+    pub(crate) async fn poll_station_heads(&self, station: OrganizationId) -> Option<StationHeads> {
+        self.poll_channel(station, HEADS_CHANNEL).await
+    }
+
+    async fn poll_channel(
+        &self,
+        station: OrganizationId,
+        channel: Channel,
+    ) -> Option<StationHeads> {
         let fetch = async {
             loop {
-                match self.race_station_heads(station, LEFT_REALMS_CHANNEL).await {
-                    Some(heads) => return heads.commit_counts,
+                match self.race_station_heads(station, channel).await {
+                    Some(heads) => return heads,
                     None => sleep(RETRY_DELAY).await,
                 }
             }
         };
-        let commit_counts = timeout(REQUEST_TIMEOUT, fetch).await.unwrap_or_default();
-        commit_counts.into_iter().map(|(realm, _)| realm).collect()
+        timeout(REQUEST_TIMEOUT, fetch).await.ok()
     }
 
     /// See [`Station::fetch_station_heads`].

@@ -51,15 +51,38 @@ impl Node {
         }
         for transfers in transfers.chunks(MAX_TRANSFERS_PER_REQUEST) {
             let request = SourceRequest::Denials(transfers.to_vec());
-            let Some(SourceResponse::Denials(realms)) = self.call_source(peer, request).await?
-            else {
-                return Ok(());
+            let realms = match self.call_source(peer, request).await? {
+                Some(SourceResponse::Denials(realms)) => realms,
+                _ => self.infer_denials(peer, transfers).await?,
             };
             for (realm, commit) in transfers.iter().filter(|(realm, _)| realms.contains(realm)) {
                 self.add_denial(*realm, peer, commit.number).await?;
             }
         }
         Ok(())
+    }
+
+    /// Lists the realms that `peer`, which does not know [`SourceRequest::Denials`], governs without their
+    /// item of `transfers`. It lists no heads while it is halted, and its recovery then asks this station.
+    async fn infer_denials(
+        &self,
+        peer: OrganizationId,
+        transfers: &[(RealmId, CommitId)],
+    ) -> Result<Vec<RealmId>, Rejection> {
+        let Some(heads) = self.poll_station_heads(peer).await else { return Ok(Vec::new()) };
+        let (peers, link, mut realms) = (self.get_peers()?, Link::Organization(peer), Vec::new());
+        for (realm, transfer) in transfers {
+            let Some((_, count)) = heads.commit_counts.iter().find(|(id, _)| id == realm) else {
+                continue;
+            };
+            if *count <= transfer.number
+                || peers.fetch_certified_commit(link, *realm, transfer.number).await?.id
+                    != *transfer
+            {
+                realms.push(*realm);
+            }
+        }
+        Ok(realms)
     }
 
     /// Returns `None` if `peer` drops `request`, as version 0.3.0 does.
