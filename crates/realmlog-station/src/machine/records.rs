@@ -65,6 +65,9 @@ pub(crate) enum RecordKey {
     UncheckedKeyEpoch,
     /// The value from which the [`AddressKey`] derives. It is stored only if no such key exists yet.
     AddressKeySeed,
+    /// Which organizations have yet to answer about each retired key. It is written again, like
+    /// [`Self::UncheckedKeyEpoch`], and needs `RELEASE_0_4_VERSION`.
+    RotationLog,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -105,6 +108,7 @@ impl Machine {
         for (key, value) in records {
             let exists = match key {
                 RecordKey::AddressKeySeed => AddressKey::read(&self.ledger)?.is_some(),
+                RecordKey::UncheckedKeyEpoch | RecordKey::RotationLog => false,
                 _ => key.read_value(&self.ledger)?.is_some(),
             };
             if !exists {

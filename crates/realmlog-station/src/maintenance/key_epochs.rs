@@ -24,7 +24,7 @@ pub(super) async fn reconcile_keys(node: Arc<Node>) -> Result<(), Rejection> {
         tracing::error!(%installed_epoch, "this node's station key is retired; run `realmlog station install-key`");
         node.consensus.transfer_leadership().await.map_err(convert_consensus_error)?;
     } else if committed_epoch < Some(installed_epoch) && node.is_leader() {
-        node.prepare_rotation().await?;
+        node.prepare_rotation(installed_epoch).await?;
         node.replicate_command(Command::CommitIdentity(Box::new(identity)), Priority::High).await?;
         tracing::info!(key_epoch = %installed_epoch, "a key epoch has committed");
     }

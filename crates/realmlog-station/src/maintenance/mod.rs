@@ -55,6 +55,8 @@ pub(crate) struct Maintenance {
     /// Held for a whole round, before `archive_lock`. A round ends only when the last volume names
     /// its revocation count, so two rounds with different counts would write volumes without end.
     pub round_lock: Mutex<()>,
+    /// Serializes the leader's updates of `RecordKey::RotationLog`.
+    rotation_log_lock: tokio::sync::Mutex<()>,
     pub archive_ownership: crate::archive_ownership::ArchiveOwnership,
     pub round_failures: archive_access::RoundFailures,
     adoption: archive_adoption::AdoptionProgress,
@@ -78,6 +80,7 @@ impl Default for Maintenance {
             archive: OnceLock::new(),
             archive_lock: Mutex::default(),
             round_lock: Mutex::default(),
+            rotation_log_lock: Default::default(),
             archive_ownership: Default::default(),
             round_failures: Default::default(),
             adoption: Default::default(),

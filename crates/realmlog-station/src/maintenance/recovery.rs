@@ -20,6 +20,7 @@ mod reopening;
 mod reports;
 mod revocations;
 mod rollback;
+mod rotation_log;
 mod signing;
 mod sources;
 mod unchecked_keys;

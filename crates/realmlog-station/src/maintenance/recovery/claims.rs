@@ -58,8 +58,11 @@ impl Node {
     ) -> Result<RealmFailures, Rejection> {
         let mut heads = self.get_peers()?.fetch_mirrored_heads(link).await?;
         heads.retain(|(realm, _)| realms.is_none_or(|realms| realms.contains(realm)));
+        // The station may have learned of `organization` only after it had halted.
+        let unchecked_epoch = self.find_unchecked_epoch(&organization)?;
         let collect = |(realm, number)| async move {
             let min_key_epoch = self.find_min_key_epoch(&realm)?;
+            let min_key_epoch = unchecked_epoch.map_or(min_key_epoch, |it| it.min(min_key_epoch));
             let source = Source { link, organization, realm, min_key_epoch };
             let rejection = match self.collect_claim(source, number).await {
                 Err(rejection) if rejection.code == ErrorCode::ReplicaBehind => rejection,
