@@ -152,7 +152,8 @@ impl AllRealmsSubscription {
         {
             self.left_realms.remove(&oldest_realm);
             self.positions.remove(&oldest_realm);
-            let markers = self.positions.extract_if(get_marker_ids(oldest_realm), |_, _| true);
+            let ids = get_marker_ids(oldest_realm);
+            let markers = self.positions.extract_if(ids, |id, _| is_marker_id(id));
             self.changed_markers.extend(markers.map(|(id, _)| id));
         }
     }

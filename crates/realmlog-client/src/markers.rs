@@ -17,7 +17,8 @@ pub fn derive_marker_id(realm: RealmId, circle: CircleId) -> RealmId {
 
 /// Returns whether `id` names a marker instead of a realm.
 pub fn is_marker_id(id: &RealmId) -> bool {
-    id.as_bytes()[ZERO_BYTES].iter().all(|byte| *byte == 0)
+    let is_zero = |range: Range<usize>| id.as_bytes()[range].iter().all(|byte| *byte == 0);
+    is_zero(ZERO_BYTES) && !is_zero(0..ZERO_BYTES.start) && !is_zero(ZERO_BYTES.end..32)
 }
 
 /// Returns the range of the ids of the markers of `realm`.

@@ -17,6 +17,7 @@ const MAX_LEFT_REALMS = 4096;
 /** A marker is a cursor for one circle. Its id has this many digits of its realm's id, and then these zeros. */
 const MARKER_PREFIX_LENGTH = 24;
 const MARKER_ZEROS = "0".repeat(16);
+const MARKER_PATTERN = /^(?!0{24}).{24}0{16}(?!0{24})/;
 
 export interface AllRealmsOptions {
   /**
@@ -65,7 +66,9 @@ export async function* followAllRealms(
     trackers.delete(oldestRealm);
     delete realms[oldestRealm];
     const prefix = oldestRealm.slice(0, MARKER_PREFIX_LENGTH) + MARKER_ZEROS;
-    for (const id in realms) if (id.startsWith(prefix)) setMarker(id, null);
+    for (const id in realms) {
+      if (id.startsWith(prefix) && MARKER_PATTERN.test(id)) setMarker(id, null);
+    }
   };
   const createRequest = () => {
     const authorization = signer.getAuthorization();
@@ -88,7 +91,7 @@ export async function* followAllRealms(
     } else if (message?.event === "progress") {
       const { realm, cursor, min_commit, stale_reason } = JSON.parse(message.data);
       // A node of release 0.3.0 takes a marker for a realm.
-      if (realm.startsWith(MARKER_ZEROS, MARKER_PREFIX_LENGTH)) continue;
+      if (MARKER_PATTERN.test(realm)) continue;
       realms[realm] = { after: cursor, min_commit };
       getSession(realm).raiseMinCommit(min_commit);
       setReason(realm, stale_reason);

@@ -1,6 +1,7 @@
 """One stream of the events of all of a reader's realms, which resumes with no gap or repeat."""
 
 import json
+import re
 from collections.abc import AsyncGenerator, Callable, Mapping, MutableMapping
 from contextlib import aclosing
 from functools import partial
@@ -16,6 +17,7 @@ from .types import Event, StaleReason, parse_event
 MAX_LEFT_REALMS = 4096
 # A marker's id has this many digits of its realm's id, and then these zeros.
 MARKER_PREFIX_LENGTH, MARKER_ZEROS = 24, "0" * 16
+MARKER_PATTERN = re.compile("(?!0{24}).{24}0{16}(?!0{24})")
 
 RealmStaleHandler = Callable[[str | None, StaleReason | None], object]
 
@@ -54,7 +56,8 @@ async def follow_all_realms(
             oldest_realm = next(iter(left_realms))
             del left_realms[oldest_realm], positions[oldest_realm], trackers[oldest_realm]
             prefix = oldest_realm[:MARKER_PREFIX_LENGTH] + MARKER_ZEROS
-            for marker_id in [key for key in positions if key.startswith(prefix)]:
+            ids = [key for key in positions if key.startswith(prefix)]
+            for marker_id in filter(MARKER_PATTERN.match, ids):
                 set_marker(marker_id, None)
 
     def create_request() -> Request:
@@ -79,7 +82,7 @@ async def follow_all_realms(
                 progress = json.loads(data)
                 realm = progress["realm"]
                 # A node of release 0.3.0 takes a marker for a realm.
-                if realm.startswith(MARKER_ZEROS, MARKER_PREFIX_LENGTH):
+                if MARKER_PATTERN.match(realm):
                     continue
                 positions[realm] = {
                     "after": progress["cursor"],
