@@ -1,0 +1,16 @@
+# Open: an idempotency key's fingerprint confirms guesses of redacted text
+
+**Found by** a model acting as tester: `deletion/fingerprint_confirms_redacted_text`.
+
+**Cause.** The fingerprint hashes the content with the actor's secret, which never changes. Only that actor, or whoever holds its organization's data, can test guesses.
+
+**For 24 hours no fix keeps the promise of keys.** The same content under the key must return the first receipt, and other content must fail with `idempotency_conflict`. So the actor can test each guess by sending it, whatever the header holds. After the redaction of `code 7`, ten repetitions with `code 0` to `code 9` succeeded only for that one. The case guesses within those 24 hours, so a change of the formula would pass it and hide nothing. Nobody else has checked this argument.
+
+**After 24 hours a fix exists.** None of these was built:
+
+| Option | Assessment |
+|---|---|
+| Mask the fingerprint with the bodies' salts | After a redaction nobody can compare a repetition. Either a retry gets a conflict, or other content is reported as committed |
+| Mask it with a secret per day, which a node gives out for two days | It keeps the promise, and ends the actor's guesses after two days. The organization can still derive the secret |
+
+Both make a repetition's fingerprint differ from the first, so the station answers `idempotency_conflict`, after which released clients do not look the key up. The client's node would have to unmask both and translate that refusal, on every path of submission.
