@@ -6,7 +6,13 @@ import type { Connection } from "./connection.js";
 import type { Credential } from "./credential.js";
 import { RealmlogError } from "./errors.js";
 import { computeCursor, computeMinCommit } from "./generation.js";
-import { CONTENT_ACTIONS, commitControlAction, issueAgentGrant, runAsIssuer } from "./grants.js";
+import {
+  CONTENT_ACTIONS,
+  commitControlAction,
+  issueAgentGrant,
+  listOtherGrantsOfKey,
+  runAsIssuer,
+} from "./grants.js";
 import { type InvitationOptions, inviteMember } from "./invitations.js";
 import { generateHex } from "./keys.js";
 import { encodeText, parseId, selectCircle, splitCirclePath } from "./names.js";
@@ -276,9 +282,14 @@ export class Client {
     return this.#commitControlAction({ revoke: grantId });
   }
 
-  /** Revokes only this grant and its descendants. An agent can still be renewed. */
-  revokeSingleGrant(grantId: string): Promise<void> {
-    return this.#commitControlAction({ revoke_only: grantId });
+  /**
+   * Revokes only this grant and its descendants. An agent can still be renewed. The grants that
+   * `realmlog grant move` has issued for the same key end too.
+   */
+  async revokeSingleGrant(grantId: string): Promise<void> {
+    const otherIds = await listOtherGrantsOfKey(this.connection, this.#signer, grantId);
+    // `grantId` goes last: a repetition needs it to find the others.
+    for (const id of [...otherIds, grantId]) await this.#commitControlAction({ revoke_only: id });
   }
 
   async #commitControlAction(action: ControlAction): Promise<void> {

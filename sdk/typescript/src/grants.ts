@@ -132,3 +132,25 @@ export async function issueAgentGrant(
     () => new Credential(key, bundle, lifetimeMs),
   );
 }
+
+interface GrantPage {
+  grants: { id: string; grant: Grant }[];
+  next: string | null;
+}
+
+/** Returns the other live grants of the agent and key of `grantId`. */
+export async function listOtherGrantsOfKey(
+  connection: Connection,
+  signer: Signer,
+  grantId: string,
+): Promise<string[]> {
+  const keys = new Map<string, string>();
+  let after: string | undefined;
+  do {
+    const request = { path: "/v1/grants", query: { kind: "agent", after } };
+    const page: GrantPage = await signer.fetchJson<GrantPage>(connection, request);
+    for (const { id, grant } of page.grants) keys.set(id, grant.agent + grant.subject_key);
+    after = page.next ?? undefined;
+  } while (after);
+  return [...keys.keys()].filter((id) => id !== grantId && keys.get(id) === keys.get(grantId));
+}

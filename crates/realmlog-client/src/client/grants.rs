@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use realmlog_protocol::{ControlAction, EvidenceBundle, GrantId, PersonId, Scope, SigningKey};
+use realmlog_protocol::{
+    ControlAction, EvidenceBundle, GrantId, GrantKind, PersonId, Scope, SigningKey,
+};
 
 use crate::connection::Issuer;
 use crate::{
@@ -108,9 +110,23 @@ impl Client {
     }
 
     /// Revokes only `grant` and its descendants, such as the key that a renewal has replaced. An
-    /// agent keeps its other grants and can be renewed.
+    /// agent can be renewed, and keeps its grants for other keys.
     pub async fn revoke_single_grant(&self, grant: GrantId) -> Result<ControlCommit> {
+        // `grant` goes last: a repetition needs it to find the others.
+        for other in self.list_other_grants_of_key(grant).await? {
+            self.commit_control_action(ControlAction::RevokeOnly(other)).await?;
+        }
         self.commit_control_action(ControlAction::RevokeOnly(grant)).await
+    }
+
+    /// Returns the other live grants of the agent and key of `grant`, which `realmlog grant move` issues.
+    pub async fn list_other_grants_of_key(&self, grant: GrantId) -> Result<Vec<GrantId>> {
+        let query = GrantQuery { kind: Some(GrantKind::Agent), ..GrantQuery::default() };
+        let views = self.list_grants(query).await?;
+        let get_key = |view: &GrantView| (view.grant.get_actor(), view.grant.subject_key);
+        let key = views.iter().find(|view| view.id == grant).map(get_key);
+        let others = views.iter().filter(|view| view.id != grant && Some(get_key(view)) == key);
+        Ok(others.map(|view| view.id).collect())
     }
 
     /// Commits any control action.

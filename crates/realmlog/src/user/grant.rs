@@ -146,7 +146,9 @@ pub async fn run(command: Command, session: &Session) -> Result<()> {
             if arguments.single_grant
                 && (arguments.root_key.is_none() || session.create_client().is_ok())
             {
-                grant_ids = list_grants_of_key(grant_ids[0], session).await?;
+                grant_ids.truncate(1);
+                let client = session.create_client()?;
+                grant_ids.extend(client.list_other_grants_of_key(grant_ids[0]).await?);
             }
             let create_action = match arguments.single_grant {
                 true => ControlAction::RevokeOnly,
@@ -347,16 +349,6 @@ async fn resolve_grants(
         ),
         result => Ok((vec![result?.id], None)),
     }
-}
-
-/// Returns `id` and the other live grants of its agent and key, which `grant move` issues.
-async fn list_grants_of_key(id: GrantId, session: &Session) -> Result<Vec<GrantId>> {
-    let query = GrantQuery { kind: Some(GrantKind::Agent), ..GrantQuery::default() };
-    let views = session.create_client()?.list_grants(query).await?;
-    let get_key = |view: &GrantView| (view.grant.get_actor(), view.grant.subject_key);
-    let key = views.iter().find(|view| view.id == id).map(get_key);
-    let others = views.iter().filter(|view| view.id != id && Some(get_key(view)) == key);
-    Ok([id].into_iter().chain(others.map(|view| view.id)).collect())
 }
 
 /// Commits `action` with `root_key`, or else with the session's credential. The outer error is local.

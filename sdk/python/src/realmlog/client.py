@@ -13,7 +13,13 @@ from .connection import Connection, Request
 from .credential import Credential, sign_object
 from .errors import RealmlogError
 from .generation import compute_cursor, compute_min_commit
-from .grants import CONTENT_ACTIONS, commit_control_action, issue_agent_grant, run_as_issuer
+from .grants import (
+    CONTENT_ACTIONS,
+    commit_control_action,
+    issue_agent_grant,
+    list_other_grants_of_key,
+    run_as_issuer,
+)
 from .invitations import invite_member
 from .names import encode_text, parse_id, select_circle, split_circle_path
 from .protocol import (
@@ -284,8 +290,14 @@ class Client:
         await self._commit_control_action({"revoke": grant_id})
 
     async def revoke_single_grant(self, grant_id: str) -> None:
-        """Revoke only this grant and its descendants. An agent can still be renewed."""
-        await self._commit_control_action({"revoke_only": grant_id})
+        """Revoke only this grant and its descendants. An agent can still be renewed.
+
+        The grants that `realmlog grant move` has issued for the same key end too.
+        """
+        other_ids = await list_other_grants_of_key(self.connection, self._signer, grant_id)
+        # `grant_id` goes last: a repetition needs it to find the others.
+        for revoked_id in [*other_ids, grant_id]:
+            await self._commit_control_action({"revoke_only": revoked_id})
 
     async def _commit_control_action(self, action: Fields) -> None:
         await run_as_issuer(

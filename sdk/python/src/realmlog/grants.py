@@ -39,6 +39,22 @@ def derive_agent_id(parent: Fields, identity_nonce: str) -> str:
     )
 
 
+async def list_other_grants_of_key(
+    connection: Connection, signer: Signer, grant_id: str
+) -> list[str]:
+    """Return the other live grants of the agent and key of `grant_id`."""
+    keys: dict[str, tuple[str, str]] = {}
+    query: Fields = {"kind": "agent"}
+    while True:
+        page = await signer.fetch_json(connection, Request("/v1/grants", query))
+        for view in page["grants"]:
+            keys[view["id"]] = view["grant"]["agent"], view["grant"]["subject_key"]
+        if page["next"] is None:
+            own_key = keys.pop(grant_id, None)
+            return [other_id for other_id, key in keys.items() if key == own_key]
+        query["after"] = page["next"]
+
+
 async def run_as_issuer(signer: Signer, submit: Callable[[Credential], Awaitable[T]]) -> T:
     """Run `submit` again if it fails because the signer's grant has since been renewed."""
     while True:
