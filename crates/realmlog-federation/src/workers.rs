@@ -16,7 +16,8 @@ const MAX_LIVE_COMMIT_DISTANCE: u64 = 64;
 
 impl Context {
     /// Returns the pool that verifies or serves `commit` and its evidence. A relay's whole group
-    /// waits for its live commits, so those have the priority of deliveries.
+    /// waits for its live commits, so those have the priority of deliveries. So does a pushed run that
+    /// waits for evidence while many realms are pulled, whose pages fill the other pool's queue.
     pub fn select_workers(&self, commit: Option<CommitReference>) -> &WorkerPool {
         let is_relayed = |CommitReference { realm, number }| {
             self.intake.has_relayed_station()
@@ -25,7 +26,17 @@ impl Context {
                         && self.intake.is_relayed_station(Link::Organization(head.station))
                 })
         };
-        if commit.is_some_and(is_relayed) { &self.relay_workers } else { &self.workers }
+        let is_awaited = |CommitReference { realm, number }| {
+            let next_number = self.get_next_number(&realm);
+            self.catch_up.is_busy()
+                && next_number.abs_diff(number) <= MAX_LIVE_COMMIT_DISTANCE
+                && self.intake.get_first_waiting_number(&realm).is_some_and(|it| it <= next_number)
+        };
+        if commit.is_some_and(|commit| is_relayed(commit) || is_awaited(commit)) {
+            &self.relay_workers
+        } else {
+            &self.workers
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use realmlog_federation::wire::{PageRequest, REQUEST_CHANNEL, Request, Response};
 use realmlog_protocol::{decode, encode};
-use realmlog_transport::Link;
+use realmlog_transport::{Link, LinkFaults, PeerSelector};
 
 use crate::support::{Consortium, TIMEOUT, wait_until};
 
@@ -26,6 +26,13 @@ async fn followers_serve_many_small_gaps_and_the_commits_that_follow_a_long_outa
     tokio::time::sleep(Duration::from_millis(100)).await;
     let initial_counters = get_counters(0);
 
+    // The followers connect first, because a late dial would be hedged with one to the gateway.
+    let (member, station) = (&consortium.get_gateway(1).transport, &consortium.organizations[0]);
+    let gateway = station.nodes[0].transport.local_node();
+    member.set_faults(LinkFaults::block(PeerSelector::Nodes(vec![gateway])));
+    for follower in &station.nodes[1..] {
+        member.connect(Link::Bulk(follower.transport.local_node()), TIMEOUT).await.unwrap();
+    }
     consortium.block_links(1, &[]);
     wait_until("the member asks for an offload", || get_counters(0).stream_offloads == 1).await;
     consortium.commit_posts(&mut realms[0], 0, 1);
