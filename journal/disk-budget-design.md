@@ -1,12 +1,12 @@
 # The disk budget: what is built, and the design of the rest
 
-Seven write classes each have a limit, and every node applies its own after the leader has accepted an entry. Freeing space needs space, in amounts that have no bound.
-The fixes so far keep that structure. Nothing below the first table is built or measured, unless it gives a number.
+Five write classes each have a limit. Freeing space needs space, in amounts that have no bound.
+Nothing below the first table is built or measured, unless it gives a number.
 
 | Rule | State |
 |---|---|
-| 1. Only the leader refuses for the budget | Not built. A follower [takes the entries that fit](bugs/restarted-full-follower-stops-station.md), and [an indispensable one any snapshot](bugs/full-follower-needs-snapshot.md) |
-| 2. Growth and erasure are the only classes | [Removals](bugs/removal-behind-refused-content.md), [completions](bugs/full-station-completes-no-task.md) and [partners' revocations](bugs/partner-revocations-on-full-station.md) pass a full disk, and [repeated redactions](bugs/repeated-redactions-use-reserve.md) do not. The classes remain |
+| 1. Only the leader refuses for the budget | Without the quota. A follower [takes the entries that fit](bugs/restarted-full-follower-stops-station.md), and an indispensable one [every entry](bugs/full-station-refuses-erasures.md) and [any snapshot](bugs/full-follower-needs-snapshot.md) |
+| 2. Growth and erasure are the only classes | Built for the leader: [erasures that end something](bugs/full-station-refuses-erasures.md) have no limit, also [in a paused mirror](bugs/paused-mirror-keeps-redacted-text.md). Growth keeps its classes |
 | 3. Each step of a checkpoint fits in a fixed reserve | Only [the durable seal](bugs/unsaved-seal.md) |
 | 4. Snapshots and restores keep holes | Built |
 | 5. Everything that grows can be archived | Not built |
@@ -14,7 +14,7 @@ The fixes so far keep that structure. Nothing below the first table is built or 
 ## Rule 3: save a state in parts
 
 A checkpoint writes each changed state whole beside the old one. The standby room therefore holds the largest snapshot file, which stops a station of records at 56%
-(`upgrade/upgrade_refuses_posts_beside_large_state`), and erasures can use that room before the checkpoint needs it (`erasures_leave_the_standby_room_free`).
+(`upgrade/upgrade_refuses_posts_beside_large_state`), and erasures can use that room before the checkpoint needs it.
 
 1. A saved state becomes a list of parts: one for settings and members, and one per range of keys of each large map. A part has at most 1/128 of the budget or 8 MiB, and splits in halves.
 2. Each part records the commit number at which it was saved. Loading replays the log from the oldest of those, and applies a write to a part only if the part is older.
@@ -36,8 +36,7 @@ It would end `uncommitted_content_sends_no_backlog_to_a_full_follower` under a b
 
 | Case | Why | Options |
 |---|---|---|
-| `deletion/full_station_refuses_redactions` | The room takes 1,860 of its 15,000 redactions. A redaction of a short message adds more than it frees | Without an archive, reserve one redaction per unredacted body. That about halves the capacity for short messages, so an upgrade would make half-full stations refuse content. Or let first redactions pass the budget, which needs rule 1 |
-| `disk/start_above_budget_keeps_growing` | It asks for the opposite: a limit on the erasures of a node above its budget | A fixed reserve above the use at the start. A state that exceeds the budget could then never be deleted, so it was not built |
+| `disk/start_above_budget_keeps_growing` | It asks for a limit on the erasures of a node above its budget | A fixed reserve above the use at the start. A state that exceeds the budget could then never be deleted, so it was not built |
 | `disk/full_station_misses_partner_revocation` | Each revocation is an evidence object of about 170 bytes, in both ledgers | Store runs of grant ids, 32 bytes each and once: 0.96 MB here. Confirming the checkpoint without its log would fence the events, but a recovery gets revocations back from that log |
 | `transfer/full_former_station_keeps_realm` | The realm must exist twice | [Move its bodies piece by piece](message-expiry.md#transfers) |
 | `recovery_transfer/transferred_realm_stalls_adoption`, `disk/expired_grants_fill_budget` | Restored realms and control commits cannot be archived | Rule 5 |

@@ -4,4 +4,4 @@
 - **Cause.** A message can be redacted any number of times, and each redaction appends a commit.
 - **Fix.** While the station refuses content, it refuses a new redaction of a redacted event with `invalid_request` and without a commit. A retry still gets its receipt.
 - **Test.** `disk/repeated_redaction_uses_erasure_room`.
-- **Cost.** One index lookup per redaction on a full station. First redactions still [end with their room](../disk-budget-design.md).
+- **Cost.** One index lookup per redaction on a full station. [First redactions](full-station-refuses-erasures.md) have no limit.

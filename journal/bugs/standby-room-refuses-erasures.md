@@ -12,7 +12,7 @@
 
 **Cost.** Such a station still refuses content until its state shrinks or its budget grows, since its next checkpoint might not fit.
 
-**Open.**
+**Open at the time.** Erasures have since [lost their limit](full-station-refuses-erasures.md), and the test below is gone.
 
 - `erasures_leave_the_standby_room_free`: once erasures have used the standby room, a checkpoint or revocations can pass the budget.
 - With followers and a budget below 58 MiB, redactions and deletions stop up to 256 KiB before the followers would refuse them. Without that margin they block the log, and with it every revocation, which is worse. A [single node](single-node-refuses-removal.md) needs the margin too.

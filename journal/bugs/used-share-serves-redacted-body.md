@@ -10,6 +10,6 @@
 
 **Test.** `deletion/used_share_serves_redacted_body`.
 
-**Cost.** That realm is unreadable there until the pause ends. The text stays in the files meanwhile, as under `max_bytes_per_station` (`deletion/paused_realm_serves_redacted_body`, open).
+**Cost.** That realm's bodies are unreadable there until the pause ends.
 
-**Open.** The refusal also covers the head and the lookups that a client needs to sign, so its clients cannot redact in that realm or leave it (`deletion/used_share_blocks_redaction`). The fix stays, because that fails visibly and the leak did not.
+**Later.** The refusal also kept clients from signing, and the text stayed in the files. See [the redactions of paused realms](paused-mirror-keeps-redacted-text.md).

@@ -35,6 +35,7 @@ mod extract;
 mod lagging_realms;
 mod mirrored_stations;
 mod outbox;
+mod paused_realms;
 mod pipeline;
 mod placement;
 mod read_memory;
@@ -94,8 +95,14 @@ pub trait NodeView: DisplayNameSender + Send + Sync + 'static {
     /// Fails if the node accepts no more commits of `realm` from its station.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
 
-    /// Fails if this node has refused commits of `realm` because its station's disk share is used up.
+    /// Fails if this node has refused commits of `realm` for lack of disk space.
     fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection>;
+    /// Returns the newest head among those commits, unless they have removed `member`.
+    fn get_scanned_head(
+        &self,
+        realm: &RealmId,
+        member: &realmlog_protocol::Identity,
+    ) -> Option<realmlog_ledger::RealmHead>;
     /// Returns whether the mirror policy excludes `station` by `denied_stations` or `allowed_stations`.
     fn is_station_denied(&self, station: &OrganizationId) -> bool;
     /// Returns why `realm` has been unable to commit or catch up for some time, if it has.

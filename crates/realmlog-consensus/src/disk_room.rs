@@ -24,13 +24,6 @@ pub(crate) fn limit_to_budget(disk: &Disk, byte_counts: RangeInclusive<usize>) -
     share.clamp(*byte_counts.start() as u64, *byte_counts.end() as u64) as usize
 }
 
-/// Returns the bytes that must fit after an erasure. A follower takes no entry without room for a
-/// segment, and an erasure that it cannot take would hold up every later revocation. The leader's own
-/// next segment would otherwise use the room of removals.
-pub(crate) fn compute_erasure_margin(disk: &Disk) -> u64 {
-    (limit_to_budget(disk, SEGMENT_BYTES) + SEGMENT_BYTES.start() / 2) as u64
-}
-
 /// Reserves room for a log segment of `preferred_bytes`, or else for one of `min_bytes`, which the
 /// admission of its entries has covered. Returns the capacity with the reservation.
 pub(crate) fn reserve_segment_room(
@@ -106,9 +99,10 @@ fn reserve_append_room(replica: &Replica, byte_count: usize) -> Option<RoomReser
     let (disk, byte_count) = (&replica.node.config.disk, 2 * byte_count as u64);
     let segment_bytes = limit_to_budget(disk, SEGMENT_BYTES) as u64;
     let budget = disk.get_budget();
-    // Without a writable quorum the leader proposes no content, and a refusal would block revocations.
+    // Without a writable quorum the leader proposes no content, and a refusal would block erasures and
+    // revocations, so only the file system limits them.
     let has_room = budget.has_room(WriteClass::Replication, byte_count + segment_bytes)
-        || (!replica.has_writable_quorum() && budget.has_room(WriteClass::Removal, byte_count));
+        || !replica.has_writable_quorum();
     has_room.then(|| budget.reserve_room(byte_count))
 }
 

@@ -11,7 +11,6 @@ use parking_lot::{Mutex, MutexGuard};
 use realmlog_store::disk::WriteClass;
 use tokio::sync::{Notify, oneshot};
 
-use crate::disk_room::compute_erasure_margin;
 use crate::machine_host::AnyValue;
 use crate::records::{Ballot, Proposal};
 use crate::replica::Replica;
@@ -29,7 +28,8 @@ const MAX_PENDING_AGE: Duration = Duration::from_secs(2);
 pub enum Priority {
     /// Content.
     Normal,
-    /// Redactions and removals of authority. They pass on a full disk, but leave a reserve.
+    /// Redactions and removals of authority. The disk budget does not limit them, so the caller must
+    /// bound their number. They leave a reserve of the file system.
     Erasure,
     /// Valid removals of members and releases of realms. They may use most of that reserve.
     Removal,
@@ -168,24 +168,16 @@ pub(crate) fn check_disk_space(
     priority: Priority,
     byte_count: usize,
 ) -> Result<(), ConsensusError> {
-    let disk = &replica.node.config.disk;
-    // The log and the state machine each store it.
-    let has_room = |class, margin_bytes| {
-        disk.get_budget().has_room(class, 2 * byte_count as u64 + margin_bytes)
-    };
+    let budget = replica.node.config.disk.get_budget();
     let has_space = match priority {
         Priority::Normal => {
-            has_room(WriteClass::Content, 0)
+            // The log and the state machine each store it.
+            budget.has_room(WriteClass::Content, 2 * byte_count as u64)
                 && !replica.node.is_disk_full()
                 && replica.has_writable_quorum()
         }
-        Priority::Erasure => {
-            has_room(WriteClass::Erasure, compute_erasure_margin(disk))
-                && !replica.node.is_reserve_low()
-        }
-        Priority::Removal => {
-            has_room(WriteClass::Removal, 0) && !replica.node.is_reserve_exhausted()
-        }
+        Priority::Erasure => !replica.node.is_reserve_low(),
+        Priority::Removal => !replica.node.is_reserve_exhausted(),
         Priority::High => true,
     };
     match has_space {

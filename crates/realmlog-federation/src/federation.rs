@@ -442,10 +442,20 @@ impl Federation {
     }
 
     /// Fails if this node has refused commits of `realm`, which may have redactions and removals,
-    /// because its station's disk share is used up.
+    /// because its disk budget or the station's share of it is used up.
     pub fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection> {
-        let Some(condition) = self.0.get_share_condition(realm) else { return Ok(()) };
+        let Some(condition) = self.0.get_space_condition(realm) else { return Ok(()) };
         Err(Rejection::new(ErrorCode::ReplicaBehind, format!("realm {realm} {condition}")))
+    }
+
+    /// Returns the newest head that this node has seen of a realm whose commits it has no room for,
+    /// unless those have removed `member`.
+    pub fn get_scanned_head(
+        &self,
+        realm: &RealmId,
+        member: &realmlog_protocol::Identity,
+    ) -> Option<realmlog_ledger::RealmHead> {
+        self.0.get_scanned_head(realm, member)
     }
 
     /// Returns the stopped and lagging realms, and the peers.

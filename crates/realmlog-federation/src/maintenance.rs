@@ -47,6 +47,7 @@ impl Context {
             self.resume_settled_realms();
             self.resume_after_pause();
             self.resume_paused_stations();
+            self.follow_missed_commits();
             self.announce_erasures();
             self.follow_announced_erasures();
             if let Err(error) = self.replay_resumed_realms() {

@@ -4,6 +4,7 @@ use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
+use realmlog_ledger::RealmHead;
 use realmlog_protocol::{OrganizationId, RealmId};
 
 use crate::RealmCondition;
@@ -83,6 +84,14 @@ impl Context {
 
     pub fn is_refused_by_policy(&self, realm: &RealmId) -> bool {
         matches!(self.policy.get_condition(realm), Some(RealmCondition::RefusedByPolicy { .. }))
+    }
+
+    /// Returns whether the policy has paused the realm of `head` for its size, and denies neither it nor its station.
+    pub fn is_paused_for_quota(&self, head: &RealmHead) -> bool {
+        let policy = &self.config.mirror_policy;
+        self.is_refused_by_policy(&head.realm)
+            && !policy.denied_realms.contains(&head.realm)
+            && policy.find_station_exclusion(&head.station).is_none()
     }
 
     /// Returns whether the policy refuses only an earlier station of `realm`, which this one now governs.

@@ -139,13 +139,13 @@ impl Context {
 
     pub fn get_realm_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
         self.get_reported_stop_condition(realm)
-            .or_else(|| self.get_share_condition(realm))
+            .or_else(|| self.get_space_condition(realm))
             .or_else(|| self.get_catch_up_progress(realm))
     }
 
-    /// Lists the realms that are being pulled, or that wait for their station's share of the disk.
+    /// Lists the realms that are being pulled, or that wait for disk space.
     pub fn list_lagging_realms(&self) -> Vec<RealmId> {
-        let mut realms = self.list_realms_without_share();
+        let mut realms = self.list_realms_without_space();
         realms.retain(|realm| !self.catch_up.is_lagging(realm));
         realms.extend(self.catch_up.list_lagging_realms());
         realms

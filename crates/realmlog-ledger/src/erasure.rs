@@ -1,5 +1,7 @@
 //! The queue of bodies that must leave the files: redacted ones, and those of dropped realms.
 
+mod missed_redactions;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -62,7 +64,7 @@ impl ErasureQueue {
         self.queue_expired_body(body) && self.unsynced_bodies.insert(body)
     }
 
-    /// Like [`Self::queue_body`], for a `body` that no redaction covers.
+    /// Like [`Self::queue_body`], for a `body` that no stored redaction covers.
     pub fn queue_expired_body(&mut self, body: BodyLocation) -> bool {
         !self.hides_body(&body) && self.redacted_bodies.insert(body)
     }

@@ -9,7 +9,7 @@ use realmlog_store::Result;
 use crate::content::Content;
 use crate::keys::Key;
 use crate::realm::Realm;
-use crate::realm_reader::RealmReader;
+use crate::realm_reader::{LocatedEntry, RealmReader};
 
 /// The metadata that holds, under each message's id, its realm, circle and reference, and the
 /// location of the realm's commit 0.
@@ -43,7 +43,13 @@ impl Content {
             let (realm, circle, message, _): (_, _, _, u64) = decode(&value).map_err(|error| {
                 self.build_corruption_error(format!("{METADATA_NAME} of message {id}: {error}"))
             })?;
-            self.erase_edits(realm, circle, &message)?;
+            self.visit_edits(realm, circle, &message, |edits| {
+                let _gate = self.write_gate.read();
+                let result = self.update_realm(&realm, |realm| {
+                    edits.iter().try_for_each(|edit| self.erase_body(realm, edit))
+                });
+                result.unwrap_or(Ok(()))
+            })?;
             let mut state = self.state.lock();
             // Otherwise the realm has been dropped and applied again meanwhile.
             if state.metadata[METADATA_NAME].get(&id) == Some(&value) {
@@ -53,11 +59,13 @@ impl Content {
         Ok(())
     }
 
-    fn erase_edits(
+    /// Passes the local edits of `message` to `visit`, in groups.
+    pub fn visit_edits(
         &self,
         realm: RealmId,
         circle: CircleId,
         message: &MessageReference,
+        mut visit: impl FnMut(&[LocatedEntry]) -> Result<()>,
     ) -> Result<()> {
         let reader =
             self.inspect_realm(&realm, |realm| RealmReader::new(self, &realm.summary.view));
@@ -83,11 +91,7 @@ impl Content {
                     event.circle == circle && event.action == Action::MessageEdit(*message)
                 }));
             }
-            let _gate = self.write_gate.read();
-            let result = self.update_realm(&realm, |realm| {
-                edits.iter().try_for_each(|edit| self.erase_body(realm, edit))
-            });
-            result.transpose()?;
+            visit(&edits)?;
         }
         Ok(())
     }

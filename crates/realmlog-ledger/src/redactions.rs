@@ -106,6 +106,20 @@ impl Ledger {
         Ok(self.read_log(realm, u64::MAX, find_redaction)? == Some(true))
     }
 
+    /// Returns whether the log of `realm` has the event that `message` names, or an edit of it.
+    pub fn has_redaction_target(
+        &self,
+        realm: &RealmId,
+        circle: CircleId,
+        message: &MessageReference,
+    ) -> crate::Result<bool> {
+        let find_target = |reader: &mut RealmReader<'_>| {
+            let has_post = reader.find_redaction_target(message.post)?.is_some();
+            Ok(Some(has_post || reader.has_edit(circle, message)?))
+        };
+        Ok(self.read_log(realm, u64::MAX, find_target)? == Some(true))
+    }
+
     /// Fails if a redaction of `message` in `circle` names an event of `realm` and would leave it readable.
     pub fn check_redaction_target(
         &self,
@@ -173,7 +187,7 @@ pub(crate) fn is_current_value(state: &RealmState, entry: &LocatedEntry) -> bool
 
 /// Returns whether `entry` is a current value that must be replaced before it is erased. A value is
 /// immutable from its own commit or never, so the answer is the same in every later state that has it.
-fn is_replaceable_value(state: &RealmState, entry: &LocatedEntry) -> bool {
+pub(crate) fn is_replaceable_value(state: &RealmState, entry: &LocatedEntry) -> bool {
     let event = &entry.stored.entry.event;
     is_current_value(state, entry)
         && !matches!(event.action, Action::RecordPut { key, .. } if state.is_immutable(event.circle, key))

@@ -309,6 +309,14 @@ impl NodeView for Node {
         })
     }
 
+    fn get_scanned_head(
+        &self,
+        realm: &RealmId,
+        member: &realmlog_protocol::Identity,
+    ) -> Option<realmlog_ledger::RealmHead> {
+        self.federation.get_scanned_head(realm, member)
+    }
+
     fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection> {
         self.federation.check_disk_share(realm)
     }

@@ -38,7 +38,20 @@ impl Store {
         Ok(true)
     }
 
-    /// Returns whether `body` was redacted by a record that a power loss has removed.
+    /// Durably notes that redactions which are not in the log cover `bodies`, as far as half of the list
+    /// holds them. It must not overlap with [`Self::list_redacted_bodies`].
+    pub fn list_missed_redactions(&self, bodies: &[BodyLocation]) -> Result<()> {
+        let mut list = self.redaction_list.lock().clone();
+        let free_count = (MAX_LISTED_BODIES / 2).saturating_sub(list.len());
+        if free_count > 0 {
+            list.extend(bodies.iter().take(free_count).map(|body| (*body, LOST_RECORD_END)));
+            self.write_redaction_list(&list)?;
+            *self.redaction_list.lock() = list;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `body` was redacted by a record that a power loss has removed, or that was never stored.
     pub fn has_lost_redaction(&self, body: &BodyLocation) -> bool {
         self.redaction_list.lock().get(body) == Some(&LOST_RECORD_END)
     }

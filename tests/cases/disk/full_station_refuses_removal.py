@@ -23,7 +23,8 @@ CLIENT_SOURCE = """
 
     async def repeat_until_refused(operation, task_count):
         async def repeat_operation():
-            with contextlib.suppress(realmlog.RealmlogError, TimeoutError):
+            # `IndexError` means that every post is redacted.
+            with contextlib.suppress(realmlog.RealmlogError, TimeoutError, IndexError):
                 while True:
                     await asyncio.wait_for(operation(), 10)
         await asyncio.gather(*(repeat_operation() for _ in range(task_count)))

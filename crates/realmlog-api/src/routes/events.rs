@@ -5,7 +5,7 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use realmlog_client::{
-    AllRealmsRequest, BodyStatus, EventDetail, EventPage, EventQuery, ReadQuery,
+    AllRealmsRequest, BodyStatus, EventDetail, EventPage, EventQuery, Head, ReadQuery,
 };
 use realmlog_protocol::{EventId, RealmId};
 use utoipa_axum::routes;
@@ -59,7 +59,7 @@ async fn get_event(
     Path((realm, event_id)): Path<(RealmId, EventId)>,
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<EventDetail>> {
-    let read = |source: &RealmSource<'_>| {
+    let read = |source: &RealmSource<'_>, scanned_head: Option<Head>| {
         let initial_number = source.ledger.get_head(&realm).map(|head| head.number);
         let mut entry = source.read_event_as(&reader.bundle, event_id)?;
         let head = source.read_state(|state| {
@@ -71,16 +71,22 @@ async fn get_event(
             let current_entry = source.ledger.read_entry(&realm, entry.position)?;
             entry = current_entry.ok_or_else(|| ApiError::from_lost_realm(&realm))?;
         }
-        let header = entry.entry.event.clone();
+        if scanned_head.is_some() && entry.body.get_present().is_some() {
+            entry.body = realmlog_ledger::BodyStatus::Unavailable;
+        }
+        let (head, header) = (scanned_head.unwrap_or(head), entry.entry.event.clone());
         let chain = state.build_chain_view(&*state.resolve_signer(&header.evidence_id)?)?;
         let salt = entry.body.get_present().filter(|_| event_id.0 == realm.0).map(|body| body.salt);
         Ok(EventDetail { head, event: source.build_event_view(entry)?, header, chain, salt })
     };
     let wait = BodyWait::start();
     loop {
-        let detail = reader.read_realm(&state, realm, query.min_commit, read).await?;
+        let detail = reader.read_for_signing(&state, realm, query.min_commit, read).await?;
         // The header alone tells a writer its outcome, and is enough to redact a message.
-        if detail.event.body_status != BodyStatus::Unavailable || !wait.wait().await {
+        if detail.event.body_status != BodyStatus::Unavailable
+            || state.node.check_disk_share(&realm).is_err()
+            || !wait.wait().await
+        {
             return reader.build_response(&state, realm, detail);
         }
     }

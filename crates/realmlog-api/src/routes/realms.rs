@@ -364,8 +364,9 @@ fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result
     })?;
     let name =
         source.get_descriptor(id.get_root_circle())?.ok().map(|descriptor| descriptor.name.clone());
-    let stop_reason = source.api.node.check_realm(&id).err();
-    let stall_reason = source.api.node.get_stall_reason(&id);
+    let node = &source.api.node;
+    let stop_reason = node.check_realm(&id).and_then(|()| node.check_disk_share(&id)).err();
+    let stall_reason = node.get_stall_reason(&id);
     let is_pending = source.is_pending(bundle)?;
     let successor = source.api.station.find_successor(bundle.get_identity().person, id)?;
     Ok(RealmView {
@@ -394,8 +395,10 @@ async fn get_head(
         access::check_realm(state, &reader.bundle)?;
         build_head(state)
     };
-    let read = |source: &RealmSource<'_>| source.read_state(read_head);
-    let head = reader.read_realm(&state, realm, query.min_commit, read).await?;
+    let read = |source: &RealmSource<'_>, scanned_head: Option<Head>| {
+        source.read_state(read_head).map(|head| scanned_head.unwrap_or(head))
+    };
+    let head = reader.read_for_signing(&state, realm, query.min_commit, read).await?;
     Ok(state.encode_response(&realm, head))
 }
 
@@ -422,8 +425,11 @@ async fn list_circles(
     // An organization fetches a circle's name and secret only after its first member has joined.
     let wait = BodyWait::start();
     loop {
-        let (list, lacks_descriptor) =
-            reader.read_realm(&state, realm, query.min_commit, read).await?;
+        // No redaction covers a name, so a lack of disk space need not keep a client from finding its circle.
+        let (list, lacks_descriptor) = match state.node.check_disk_share(&realm) {
+            Ok(()) => reader.read_realm(&state, realm, query.min_commit, read).await?,
+            Err(_) => reader.read_stored_realm(&state, realm, query.min_commit, read).await?,
+        };
         if lacks_descriptor
             && query.complete == Some(true)
             && state.node.check_realm(&realm).is_ok()

@@ -136,47 +136,25 @@ async fn full_follower_takes_a_backlog_in_parts_that_fit() {
 }
 
 #[tokio::test]
-async fn erasures_leave_room_for_a_segment_and_removals_for_revocations() {
-    let limits = [
-        (920, Priority::Normal, Priority::Erasure),
-        (950, Priority::Erasure, Priority::Removal),
-        (995, Priority::Removal, Priority::High),
-    ];
-    assert_limits(&start_stable_station().await, limits).await;
-    assert_limits(&Station::start(1).await, limits).await;
-}
-
-/// Erasures stop at 93.8%, and one more segment and a checkpoint can then take every node to 98%.
-#[tokio::test]
-async fn removal_commits_after_every_log_has_grown_by_a_segment() {
-    let (station, budget_bytes) = (start_stable_station().await, 16 << 20);
-    for index in 0..3 {
-        let budget = station.get_node(index).disk.get_budget().clone();
-        // A node whose first measurement is above the limit has no limit for log entries.
-        for used_bytes in [0, budget_bytes * 98 / 100] {
-            budget.update_usage(Some(budget_bytes), || Ok((used_bytes, u64::MAX))).unwrap();
+async fn only_content_is_refused_at_and_above_the_budget() {
+    let budget_bytes = 16 << 20;
+    for station in [start_stable_station().await, Station::start(1).await] {
+        for percent in [0, 92, 98, 150] {
+            for node in station.list_nodes() {
+                let measure = || Ok((budget_bytes * percent / 100, u64::MAX));
+                node.disk.get_budget().update_usage(Some(budget_bytes), measure).unwrap();
+            }
+            for priority in [Priority::Erasure, Priority::Removal, Priority::High] {
+                let propose = async || {
+                    let leader = station.get_node(station.wait_for_leader().await);
+                    leader.propose("erasure", priority).await.ok()
+                };
+                station.wait_for(&format!("{priority:?} at {percent}%"), propose).await;
+            }
+            let leader = station.get_node(station.wait_for_leader().await);
+            let verdict = leader.consensus.check_disk_space(Priority::Normal, 1 << 10);
+            assert_eq!(verdict.err(), (percent > 0).then_some(ConsensusError::DiskFull));
         }
-    }
-
-    let propose_removal = async || {
-        let leader = station.get_node(station.wait_for_leader().await);
-        leader.propose("removal", Priority::Removal).await.ok()
-    };
-    station.wait_for("the removal", propose_removal).await;
-}
-
-/// Each of `limits` is a use in permille of 16 MiB, a refused priority and an accepted one.
-async fn assert_limits(station: &Station, limits: [(u64, Priority, Priority); 3]) {
-    let (node, budget_bytes) = (station.get_node(station.wait_for_leader().await), 16 << 20);
-    for (permille, refused, accepted) in limits {
-        let measure = || Ok((budget_bytes * permille / 1000, u64::MAX));
-        let check_space = |priority| node.consensus.check_disk_space(priority, 1 << 10);
-        // The allocation of a segment can add to the usage meanwhile.
-        let has_expected_limits = || {
-            node.disk.get_budget().update_usage(Some(budget_bytes), measure).unwrap();
-            [refused, accepted].map(check_space) == [Err(ConsensusError::DiskFull), Ok(())]
-        };
-        station.wait_until("the limits of both priorities", has_expected_limits).await;
     }
 }
 

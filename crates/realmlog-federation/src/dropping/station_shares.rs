@@ -8,7 +8,6 @@ use realmlog_ledger::{AppliedBatch, Ledgers};
 use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_store::disk::DiskShares;
 
-use crate::RealmCondition;
 use crate::context::Context;
 
 pub(crate) struct StationShares {
@@ -18,8 +17,6 @@ pub(crate) struct StationShares {
     /// The accounts that have been paused or have waited for room since the shares took effect, with
     /// the time from which their history may use their share.
     throttled_accounts: Mutex<HashMap<OrganizationId, Instant>>,
-    /// The last commit that the station or a sibling has offered, of each mirrored realm that is paused.
-    refused_numbers: Mutex<HashMap<RealmId, u64>>,
 }
 
 impl StationShares {
@@ -28,7 +25,6 @@ impl StationShares {
             shares: ledgers.mirror.create_disk_shares(),
             paused_accounts: Mutex::default(),
             throttled_accounts: Mutex::default(),
-            refused_numbers: Mutex::default(),
         }
     }
 }
@@ -99,42 +95,12 @@ impl Context {
         })
     }
 
-    /// Notes that commit `number` of `realm` exists, if the share is why it was refused.
-    pub fn record_refused_head(&self, realm: RealmId, number: u64) {
-        if self.is_share_exhausted(&realm) {
-            self.station_shares.refused_numbers.lock().insert(realm, number);
-        }
-    }
-
-    pub fn list_realms_without_share(&self) -> Vec<RealmId> {
-        self.station_shares.refused_numbers.lock().keys().copied().collect()
-    }
-
-    pub fn get_share_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
-        let number = *self.station_shares.refused_numbers.lock().get(realm)?;
-        let applied_commit_count = self.get_next_number(realm);
-        (applied_commit_count <= number).then(|| RealmCondition::CatchingUp {
-            applied_commit_count,
-            target_commit_count: number.saturating_add(1),
-            events_per_second: 0.0,
-            seconds_left: None,
-            is_waiting_for_evidence: false,
-            last_error: Some(
-                "its station has used its share of this node's disk_budget".to_owned(),
-            ),
-        })
-    }
-
     /// Catches up with the stations that have a share again.
     pub fn resume_paused_stations(&self) {
-        let StationShares { shares, paused_accounts, throttled_accounts, refused_numbers } =
-            &self.station_shares;
+        let StationShares { shares, paused_accounts, throttled_accounts } = &self.station_shares;
         if !shares.is_enforced() {
             throttled_accounts.lock().clear();
         }
-        let mut realms = self.list_realms_without_share();
-        realms.retain(|realm| !self.is_share_exhausted(realm));
-        realms.iter().for_each(|realm| _ = refused_numbers.lock().remove(realm));
         let has_share = |account: &OrganizationId| shares.has_share(account, Instant::now());
         let resumed_count = paused_accounts.lock().extract_if(has_share).count();
         if resumed_count > 0 {

@@ -27,8 +27,9 @@ const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
 /// What one stored redaction counts for in its station's quotas: the record and its index entries.
 pub(crate) const CLOSED_REDACTION_BYTES: u64 = 768;
 
-/// For each stored copy of a realm, how much of one peer's list has been judged.
-pub(super) type RedactionCursors = HashMap<LogId, u64>;
+/// For each stored copy of a realm, how much of one peer's list has been judged, with and without room
+/// for all of it.
+pub(super) type RedactionCursors = HashMap<(LogId, bool), u64>;
 
 impl Context {
     /// Returns, for each member organization, the lists of the closed realms that this one governs.
@@ -92,13 +93,17 @@ impl Context {
                 continue;
             }
             let Some(log_id) = mirror.get_log_id(&list.realm) else { continue };
-            let next_index = cursors.entry(log_id).or_default();
+            let lacks_room = self.lacks_redaction_room(list.realm);
+            let next_index = cursors.entry((log_id, lacks_room)).or_default();
             if *next_index > list.count {
                 // The sibling's mirror has been reset.
                 *next_index = 0;
             }
             while *next_index < list.count {
-                match self.fetch_redaction_page(session, list.realm, *next_index).await {
+                match self
+                    .fetch_selected_redactions(session, list.realm, *next_index, lacks_room)
+                    .await
+                {
                     Ok(entry_count) => *next_index += entry_count,
                     Err(error) => {
                         tracing::debug!(realm = %list.realm, %error, "cannot fetch redactions");
@@ -185,8 +190,16 @@ impl Context {
     fn check_redaction_admission(&self, realm: RealmId) -> Result<()> {
         let is_refused = self.is_refused_by_policy(&realm)
             || self.is_share_exhausted(&realm)
-            || !self.ledgers.mirror.get_disk_budget().has_room(WriteClass::Erasure, 0);
+            || !self.ledgers.mirror.get_disk_budget().has_room(WriteClass::Replication, 0);
         if is_refused { Err(FederationError::RealmStopped(realm)) } else { Ok(()) }
+    }
+
+    /// Returns whether a quota or the disk budget refuses more redactions of `realm`, and no denial does.
+    fn lacks_redaction_room(&self, realm: RealmId) -> bool {
+        let is_paused_for_quota =
+            || self.ledgers.mirror.get_head(&realm).is_some_and(|it| self.is_paused_for_quota(&it));
+        self.check_redaction_admission(realm).is_err()
+            && (!self.is_refused_by_policy(&realm) || is_paused_for_quota())
     }
 
     /// Stores the valid redactions of one page, and returns its length, which is not zero.
@@ -196,14 +209,33 @@ impl Context {
         realm: RealmId,
         first_index: u64,
     ) -> Result<u64> {
+        self.fetch_selected_redactions(session, realm, first_index, false).await
+    }
+
+    /// Like [`Self::fetch_redaction_page`]. If the node `lacks_room`, it stores only the redactions of
+    /// messages in its files, whose number bounds them.
+    async fn fetch_selected_redactions(
+        self: &Arc<Self>,
+        session: &Session,
+        realm: RealmId,
+        first_index: u64,
+        lacks_room: bool,
+    ) -> Result<u64> {
         let is_closed = self.ledgers.mirror.is_closed(&realm);
         if is_closed != Some(true) {
             return Err(FederationError::Unavailable);
         }
-        self.check_redaction_admission(realm)?;
-        let entries = self.download_redactions(session, realm, first_index).await?;
+        if !lacks_room {
+            self.check_redaction_admission(realm)?;
+        }
+        let mut entries = self.download_redactions(session, realm, first_index).await?;
         let (context, entry_count) = (self.clone(), entries.len() as u64);
-        let store = move || context.store_redactions(&realm, entries);
+        let store = move || {
+            if lacks_room {
+                entries = context.ledgers.mirror.select_local_redactions(&realm, entries)?;
+            }
+            context.store_redactions(&realm, entries)
+        };
         if self.workers.run_job(true, store).await? < entry_count {
             tokio::time::sleep(INVALID_PAGE_DELAY).await;
         }

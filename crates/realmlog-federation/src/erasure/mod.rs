@@ -1,9 +1,11 @@
-//! Erasures that are not in a realm's log: a station's retention, and the redactions of closed realms.
+//! Erasures that are not in a realm's log: a station's retention, the redactions of closed realms, and
+//! those of commits that the mirror has no room for.
 //!
-//! A gateway announces them to each peer and sibling when a session starts and after each change.
+//! A gateway announces the first two to each peer and sibling when a session starts and after each change.
 //! They have a channel of their own, which builds without it ignore.
 
 mod closed_realms;
+mod missed_commits;
 mod retention;
 
 use std::sync::{Arc, Weak};
@@ -26,6 +28,7 @@ pub(crate) struct Erasures {
     received: Mutex<HashMap<Link, ReceivedSummary>>,
     /// The realms for which a task fetches lost redactions.
     repairing_realms: Mutex<HashSet<RealmId>>,
+    missed_commits: missed_commits::MissedCommits,
 }
 
 #[derive(Clone)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use realmlog_ledger::{AppliedBatch, LedgerBatch};
+use realmlog_ledger::{AppliedBatch, LedgerBatch, RealmHead};
 use realmlog_protocol::{HashedSegment, RevocationSegment, encode};
 use realmlog_transport::{Channel, Link, Priority, create_frame_handler};
 
@@ -78,6 +78,11 @@ impl Context {
         let runs =
             batch.runs.iter().filter(|run| !run.is_in_copy_stream && run.certificate.is_some());
         runs.for_each(|run| self.siblings.pending.lock().heads.push((&run.head).into()));
+    }
+
+    /// Tells the siblings of a `head` that this node has not stored.
+    pub fn announce_head_to_siblings(&self, head: &RealmHead) {
+        self.siblings.pending.lock().heads.push(head.into());
     }
 
     pub fn record_commits_from_sibling(&self) {

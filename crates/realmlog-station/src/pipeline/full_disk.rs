@@ -1,15 +1,20 @@
 //! Selects the entries that a station with a full disk still orders, and refuses the others.
 
 use realmlog_consensus::{ConsensusError, Priority};
-use realmlog_core::VerifiedEntry;
+use realmlog_core::{RealmState, VerifiedEntry};
 use realmlog_engine::sequencer::{Answers, Job, Lookup, estimate_job_bytes, may_overtake_content};
-use realmlog_protocol::{Action, Rejection, reject};
+use realmlog_protocol::{Action, RecordBody, Rejection, Role, encode, reject};
 use tokio::time::Instant;
 
 use super::receipts::answer_without_proposal;
 use crate::errors::convert_consensus_error;
 use crate::machine::StationState;
 use crate::node::Node;
+
+/// An erasure needs no other body than a record's encoded key.
+const MAX_ERASURE_BODY_BYTES: usize = 2 * RecordBody::MAX_KEY_BYTES;
+/// The checks and releases that a transaction may have for each of its deletions.
+const MAX_GUARDS_PER_DELETION: usize = 8;
 
 /// Refuses the `jobs` for which the disk or their organization's share has no room. Returns the
 /// priority with which to propose the others.
@@ -38,8 +43,10 @@ fn has_room(node: &Node, priority: Priority, byte_count: usize) -> bool {
 /// Returns which of `jobs` to propose, and the priority of their proposal: the erasures if they have
 /// room, and otherwise the valid removals.
 fn select_entries(node: &Node, jobs: &[Job<VerifiedEntry>]) -> (Vec<bool>, Priority) {
-    let removals = Vec::from_iter(jobs.iter().map(|job| is_valid_removal(node, &job.item)));
-    let erasures = select_erasures(jobs);
+    let removals = Vec::from_iter(
+        jobs.iter().map(|job| is_erasure(node, job) && is_valid_removal(node, &job.item)),
+    );
+    let erasures = select_erasures(node, jobs);
     let selected = jobs.iter().zip(&erasures).filter(|(_, is_erasure)| **is_erasure);
     let byte_count = estimate_job_bytes(selected.map(|(job, _)| job));
     if has_room(node, Priority::Erasure, byte_count) && erasures != removals {
@@ -51,19 +58,46 @@ fn select_entries(node: &Node, jobs: &[Job<VerifiedEntry>]) -> (Vec<bool>, Prior
 
 /// Returns which of `jobs` are erasures. A transaction is one as a whole if it deletes a record, and
 /// otherwise only checks records and releases claims, as the completion of a task does.
-fn select_erasures(jobs: &[Job<VerifiedEntry>]) -> Vec<bool> {
+fn select_erasures(node: &Node, jobs: &[Job<VerifiedEntry>]) -> Vec<bool> {
     let is_same_transaction = |left: &Job<_>, right: &Job<VerifiedEntry>| {
         left.slot.is_in_batch_of(&right.slot) && right.item.get_event().continues_transaction()
     };
-    let is_guard =
-        |action: &Action| matches!(action, Action::RecordCheck { .. } | Action::TaskRelease { .. });
+    let is_guard = |job: &&Job<VerifiedEntry>| {
+        let action = &job.item.get_event().action;
+        matches!(action, Action::RecordCheck { .. } | Action::TaskRelease { .. })
+    };
     let judge_group = |group: &[Job<VerifiedEntry>]| {
-        let mut actions = group.iter().map(|job| &job.item.get_event().action);
-        let is_erasure = actions.clone().any(Action::is_erasure)
-            && actions.all(|action| action.is_erasure() || is_guard(action));
-        std::iter::repeat_n(is_erasure, group.len())
+        let erasure_count = group.iter().filter(|job| is_erasure(node, job)).count();
+        let guard_count = group.iter().filter(is_guard).count();
+        let is_selected = erasure_count + guard_count == group.len()
+            && guard_count <= erasure_count * MAX_GUARDS_PER_DELETION;
+        std::iter::repeat_n(is_selected, group.len())
     };
     jobs.chunk_by(is_same_transaction).flat_map(judge_group).collect()
+}
+
+/// Returns whether `job` adds little, and commits only if it ends something. That bounds the growth of
+/// a full station. [`super::redaction_rules`] and the realm's rules refuse the other ineffective erasures.
+fn is_erasure(node: &Node, job: &Job<VerifiedEntry>) -> bool {
+    let event = job.item.get_event();
+    let is_reader = |member| {
+        let read_role =
+            |state: &RealmState| Some(state.get_membership(&event.circle, member)?.role);
+        node.ledgers.governed.read_state(&event.realm, read_role) == Some(Some(Role::Reader))
+    };
+    // An invalid event gets the verdict of the realm's rules, which reveals no role to an outsider.
+    let is_ineffective = matches!(&event.action, Action::MemberSetRole { member, .. }
+        if is_reader(member) && is_valid(node, &job.item));
+    event.action.is_erasure()
+        && event.body.is_none_or(|body| body.length as usize <= MAX_ERASURE_BODY_BYTES)
+        && !is_ineffective
+}
+
+/// Returns a key that is equal for two entries that erase the same, if the realm's rules accept both.
+pub(super) fn identify_repeatable_erasure(entry: &VerifiedEntry) -> Option<Vec<u8>> {
+    let event = entry.get_event();
+    matches!(event.action, Action::MessageRedact(_) | Action::MemberSetRole { .. })
+        .then(|| encode(&(event.realm, event.circle, &event.action)))
 }
 
 /// Refuses the content of the other organizations that have used their share of the disk budget.
@@ -74,7 +108,7 @@ fn enforce_disk_shares(
     answers: &mut Answers,
 ) {
     let (shares, now) = (&node.disk_shares, Instant::now().into_std());
-    let (mut selection, mut last_verdict) = (select_erasures(jobs), None);
+    let (mut selection, mut last_verdict) = (select_erasures(node, jobs), None);
     for (job, is_selected) in jobs.iter().zip(&mut selection).filter(|(_, it)| !**it) {
         let organization = job.item.get_bundle().get_organization();
         // A share can change between two calls, and a transaction must not be divided.
@@ -136,13 +170,13 @@ fn can_overtake(node: &Node, entry: &VerifiedEntry) -> bool {
 
 /// Returns whether `entry` would end a membership now, which bounds the number of such entries.
 fn is_valid_removal(node: &Node, entry: &VerifiedEntry) -> bool {
-    let event = entry.get_event();
-    event.action.is_removal() && {
-        let time = node.consensus.get_status().time_ms;
-        let verdict =
-            node.ledgers.governed.read_state_with_history(&event.realm, |state, history| {
-                state.check_event(event, entry.get_bundle(), time, history).is_ok()
-            });
-        verdict.unwrap_or(false)
-    }
+    entry.get_event().action.is_removal() && is_valid(node, entry)
+}
+
+fn is_valid(node: &Node, entry: &VerifiedEntry) -> bool {
+    let (event, time) = (entry.get_event(), node.consensus.get_status().time_ms);
+    let verdict = node.ledgers.governed.read_state_with_history(&event.realm, |state, history| {
+        state.check_event(event, entry.get_bundle(), time, history).is_ok()
+    });
+    verdict.unwrap_or(false)
 }

@@ -41,8 +41,8 @@ pub(super) struct RedactionRules {
     /// Must be kept until the proposal is applied.
     pub own: Arc<ProposedMessages>,
     concurrent: Vec<Arc<ProposedMessages>>,
-    /// Set on a full disk, whose reserve is for the redactions that erase something.
-    pub refuses_repetitions: bool,
+    /// Set on a full disk, which only the redactions that erase something may pass.
+    pub requires_effect: bool,
 }
 
 impl MessageRegistry {
@@ -66,7 +66,7 @@ impl MessageRegistry {
         proposals.retain(|proposal| proposal.strong_count() > 0);
         let concurrent = proposals.iter().filter_map(Weak::upgrade).collect();
         proposals.push(Arc::downgrade(&own));
-        RedactionRules { own, concurrent, refuses_repetitions: false }
+        RedactionRules { own, concurrent, requires_effect: false }
     }
 }
 
@@ -121,10 +121,19 @@ impl RedactionRules {
         // During a takeover the post is only in the mirror, and its import can precede this proposal.
         let Some(ledger) = node.ledgers.select_ledger(&realm) else { return Ok(()) };
         require!(
-            !self.refuses_repetitions
+            !self.requires_effect
                 || !ledger.has_redaction(&realm, circle, message).map_err(convert_read_error)?,
             InvalidRequest,
             "event {} is already redacted, and the station's full disk has no room for a repetition",
+            message.post
+        );
+        require!(
+            !self.requires_effect
+                || ledger
+                    .has_redaction_target(&realm, circle, message)
+                    .map_err(convert_read_error)?,
+            StorageUnavailable,
+            "event {} has not committed, and the station's full disk has no room for an early redaction",
             message.post
         );
         ledger.check_redaction_target(&realm, circle, message).map_err(convert_read_error)?

@@ -12,7 +12,7 @@ use realmlog_protocol::{Action, ErrorCode, EvidenceId, RealmId, Rejection, rejec
 use tokio::time::Instant;
 
 use super::Input;
-use super::full_disk::enforce_disk_limits;
+use super::full_disk::{enforce_disk_limits, identify_repeatable_erasure};
 use super::local_rules::{check_basis_tenure, check_hold, check_succession_support};
 use super::ordering::Ordering;
 use super::overtaking::refuse_overtaken_events;
@@ -50,7 +50,8 @@ pub(super) fn assemble_sequence(
     refuse_overtaken_events(node, &mut ready_jobs, &ordered_batches, answers);
     let ReadyJobs { entries: mut jobs, mut lookups, .. } = ready_jobs;
     let priority = enforce_disk_limits(node, &mut jobs, &mut lookups, answers);
-    redaction_rules.refuses_repetitions = priority != Priority::Normal;
+    let is_disk_full = priority != Priority::Normal;
+    redaction_rules.requires_effect = is_disk_full;
     if jobs.is_empty() && lookups.is_empty() {
         output.push_input(Input::ProposalEnded {
             token,
@@ -68,7 +69,7 @@ pub(super) fn assemble_sequence(
     let mut slots = Vec::<(EventKey, Slot)>::with_capacity(jobs.len());
     let mut postponed = Vec::<(RealmId, Slot, Rejection)>::new();
     let (mut dependent_jobs, mut dependent_realms) = (Vec::new(), HashSet::default());
-    let mut named_puts = HashSet::default();
+    let (mut named_puts, mut erasure_keys) = (HashSet::default(), HashSet::default());
     let mut transfers = HeldTransfers::default();
     let (paused_realms, command) = match permit.as_ref().filter(|_| begins_with_transfer) {
         None => (node.maintenance.outgoing_transfers.list_paused_realms(), None),
@@ -110,9 +111,10 @@ pub(super) fn assemble_sequence(
             postponed.push((realm, slot, rejection));
             continue;
         }
-        // Only the ledger tells whether the put has remained the current value.
-        if let Action::MessageRedact(message) = &entry.get_event().action
-            && named_puts.contains(&message.post)
+        let erasure_key = is_disk_full.then(|| identify_repeatable_erasure(&entry)).flatten();
+        // Only the ledger tells whether a put has remained the current value, or an erasure has committed.
+        if matches!(&entry.get_event().action, Action::MessageRedact(it) if named_puts.contains(&it.post))
+            || erasure_key.as_ref().is_some_and(|key| erasure_keys.contains(key))
         {
             dependent_realms.insert((slot.get_batch_id(), realm));
             dependent_jobs.push(Job { item: entry, body, slot });
@@ -148,6 +150,7 @@ pub(super) fn assemble_sequence(
         {
             named_puts.insert(entry.get_event_id());
         }
+        erasure_keys.extend(erasure_key);
         slots.push((EventKey::from_entry(&entry), slot));
         entries.push((entry, body));
     }

@@ -2,7 +2,8 @@
 //!
 //! Every write through a [`Disk`] counts at once. A writer with unbounded input asks for room
 //! first, and each [`WriteClass`] stops at its own limit. What is above the last limit is left for
-//! the checkpoints and compactions that free space.
+//! the checkpoints and compactions that free space. Erasures and revocations ask for no room: each
+//! ends something that was admitted earlier, which bounds them.
 
 use std::io;
 use std::sync::Arc;
@@ -39,12 +40,8 @@ pub enum WriteClass {
     Content = 100,
     /// New commits of other stations.
     Mirror = 50,
-    /// Redactions and removals of authority.
-    Erasure = 35,
     /// What the leader has already accepted: log entries and snapshots.
     Replication = 25,
-    /// Valid removals of members, releases of realms, and log entries that cannot commit without this node.
-    Removal = 10,
     /// The output of a compaction, before its input is removed. Beyond its limit, only it can help.
     Compaction = 5,
 }
@@ -233,12 +230,14 @@ impl DiskBudget {
         self.used_bytes.load(Relaxed)
     }
 
+    /// Returns the use without the reservations of writes in progress.
     fn count_lasting_bytes(&self) -> u64 {
-        self.get_used_bytes().saturating_add(self.weigh_bytes(self.deferred_bytes.load(Relaxed)))
+        self.count_stored_bytes()
+            .saturating_add(self.weigh_bytes(self.deferred_bytes.load(Relaxed)))
     }
 
     fn count_committed_bytes(&self) -> u64 {
-        let byte_count = self.reserved_bytes.load(Relaxed) + self.buffered_bytes.load(Relaxed);
+        let byte_count = self.reserved_bytes.load(Relaxed);
         self.count_lasting_bytes().saturating_add(self.weigh_bytes(byte_count))
     }
 
@@ -261,15 +260,14 @@ impl DiskBudget {
     }
 
     /// Sets the room that removals, revocations and checkpoints may need at any time. Under a strict
-    /// budget, the classes before [`WriteClass::Erasure`] leave it free. Erasures may use it, since
-    /// they are what shrinks a state.
+    /// budget, the classes before [`WriteClass::Replication`] leave it free.
     pub fn set_standby_bytes(&self, byte_count: u64) {
         self.standby_bytes.store(byte_count, Relaxed);
     }
 
     /// Returns by how much the standby room lowers the limits of `class`.
     pub fn compute_standby_offset(&self, class: WriteClass) -> u64 {
-        let is_lowered = class as u64 > WriteClass::Erasure as u64 && self.is_strict();
+        let is_lowered = class as u64 > WriteClass::Replication as u64 && self.is_strict();
         let standby_bytes = if is_lowered { self.standby_bytes.load(Relaxed) } else { 0 };
         standby_bytes.saturating_sub(self.checkpoint_bytes.load(Relaxed))
     }
@@ -375,5 +373,22 @@ impl Disk {
     /// Returns the budget that all clones of this handle share.
     pub fn get_budget(&self) -> &Arc<DiskBudget> {
         &self.budget
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn budget_is_exhausted_if_buffered_bytes_leave_content_no_room() {
+        let budget = Arc::<DiskBudget>::default();
+        budget.update_usage(Some(100_000), || Ok((89_000, u64::MAX))).unwrap();
+        let mut buffer_room = budget.create_buffer_room();
+        for (byte_count, is_full) in [(1_000, false), (1_001, true), (0, false)] {
+            buffer_room.resize(byte_count);
+            assert_eq!(budget.has_room(WriteClass::Content, 1), !is_full);
+            assert_eq!(budget.is_exhausted(), is_full);
+        }
     }
 }

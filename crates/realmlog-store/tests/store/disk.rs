@@ -194,25 +194,12 @@ fn standby_room_lowers_the_warning_and_holds_a_checkpoint() {
 }
 
 #[test]
-fn standby_room_stops_content_but_not_erasures() {
+fn standby_room_stops_content_but_not_replication() {
     let disk = Disk::default();
     let budget = disk.get_budget();
     budget.update_usage(Some(16 << 20), || Ok((10 << 20, 1 << 30))).unwrap();
     budget.set_standby_bytes(8 << 20);
 
     assert!(!budget.has_room(WriteClass::Content, 1));
-    assert!(budget.has_room(WriteClass::Erasure, 1));
-}
-
-/// Known issue: erasures may use the standby room.
-#[test]
-#[should_panic = "the standby room exceeds the budget"]
-fn erasures_leave_the_standby_room_free() {
-    let (disk, standby_bytes) = (Disk::default(), 4 << 20);
-    let budget = disk.get_budget();
-    budget.update_usage(Some(16 << 20), || Ok((10 << 20, 1 << 30))).unwrap();
-    budget.set_standby_bytes(standby_bytes);
-
-    let peak_bytes = budget.get_class_limit(WriteClass::Erasure) + standby_bytes;
-    assert!(peak_bytes <= budget.get_limit_bytes(), "the standby room exceeds the budget");
+    assert!(budget.has_room(WriteClass::Replication, 1));
 }

@@ -176,7 +176,8 @@ async fn create_successor(
         Some(reference) => client.resolve_organization(reference).await?,
         None => client.credential().organization_id(),
     };
-    let is_ended = view.settings.closed || view.stop_reason.is_some();
+    let is_ended = view.settings.closed
+        || view.stop_reason.as_ref().is_some_and(|reason| reason.code != ErrorCode::ReplicaBehind);
     require!(
         is_ended
             || view.role != Role::Owner

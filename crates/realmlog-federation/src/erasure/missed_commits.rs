@@ -1,0 +1,327 @@
+//! Follows the realms whose commits the mirror refuses for lack of space, without storing them.
+//!
+//! The node reads the certified commits from the station, erases what they redact, and keeps the last
+//! head, which its clients need as a basis. It serves no body of such a realm meanwhile.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
+use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_ledger::RealmHead;
+use realmlog_protocol::{
+    Action, CertifiedRun, CircleId, Commit, CommitCertificate, Event, EvidenceObject, Hash,
+    Identity, OrganizationId, RealmId, RecordKey,
+};
+use realmlog_transport::Link;
+use tokio::time::Instant;
+
+use crate::RealmCondition;
+use crate::context::{Context, build_variant_error};
+use crate::error::{FederationError, Result};
+use crate::wire::{PageRequest, Request, Response, decode_page};
+use crate::workers::run_by_size;
+
+/// A mirror that is dropping history refuses commits for a moment, which is an ordinary lag.
+const MAX_BUDGET_PAUSE: Duration = Duration::from_secs(10);
+const PAGE_BYTES: u32 = 1 << 20;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(crate) struct MissedCommits {
+    realms: Mutex<HashMap<RealmId, PausedRealm>>,
+    /// The stations from which a task is reading.
+    scanning_stations: Mutex<HashSet<OrganizationId>>,
+}
+
+struct PausedRealm {
+    /// The hash of the mirror's head. The other fields start anew when it changes.
+    stored_hash: Hash,
+    paused_at: Instant,
+    /// The last commit that the station or a sibling has offered.
+    claimed_number: u64,
+    /// The last commit whose redactions have been carried out.
+    scanned_head: RealmHead,
+    /// The stored records that the scanned commits have written.
+    replaced_records: Arc<HashSet<(CircleId, RecordKey)>>,
+    /// The stored members whom the scanned commits have removed from the realm.
+    former_members: HashSet<Identity>,
+}
+
+impl PausedRealm {
+    fn new(head: RealmHead) -> Self {
+        Self {
+            stored_hash: head.commit_hash,
+            paused_at: Instant::now(),
+            claimed_number: head.number,
+            scanned_head: head,
+            replaced_records: Arc::default(),
+            former_members: HashSet::default(),
+        }
+    }
+}
+
+impl Context {
+    /// Notes that commit `number` of `realm` exists, if a lack of space is why it was refused.
+    pub fn record_refused_head(&self, realm: RealmId, number: u64) {
+        let head = self.ledgers.mirror.get_head(&realm);
+        let Some(head) = head.filter(|head| self.lacks_space(head)) else { return };
+        let mut realms = self.erasures.missed_commits.realms.lock();
+        let paused = realms.entry(realm).or_insert_with(|| PausedRealm::new(head));
+        if paused.stored_hash != head.commit_hash {
+            *paused = PausedRealm::new(head);
+        }
+        paused.claimed_number = paused.claimed_number.max(number);
+    }
+
+    fn lacks_space(&self, head: &RealmHead) -> bool {
+        self.is_paused_for_space(&head.realm) || self.is_paused_for_quota(head)
+    }
+
+    /// Returns the condition of a realm that has missed a commit for lack of disk space.
+    pub fn get_space_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
+        let realms = &self.erasures.missed_commits.realms;
+        let (number, paused_at) =
+            realms.lock().get(realm).map(|paused| (paused.claimed_number, paused.paused_at))?;
+        let applied_commit_count = self.get_next_number(realm);
+        let cause = if applied_commit_count > number || self.is_refused_by_policy(realm) {
+            return None;
+        } else if self.is_share_exhausted(realm) {
+            "its station has used its share of this node's disk_budget"
+        } else if paused_at.elapsed() >= MAX_BUDGET_PAUSE {
+            "this node's disk_budget is used up"
+        } else {
+            return None;
+        };
+        Some(RealmCondition::CatchingUp {
+            applied_commit_count,
+            target_commit_count: number.saturating_add(1),
+            events_per_second: 0.0,
+            seconds_left: None,
+            is_waiting_for_evidence: false,
+            last_error: Some(cause.to_owned()),
+        })
+    }
+
+    pub fn list_realms_without_space(&self) -> Vec<RealmId> {
+        let mut realms = Vec::from_iter(self.erasures.missed_commits.realms.lock().keys().copied());
+        realms.retain(|realm| self.get_space_condition(realm).is_some());
+        realms
+    }
+
+    /// Returns the newest certified head of a realm that has missed commits, unless those have removed `member`.
+    pub fn get_scanned_head(&self, realm: &RealmId, member: &Identity) -> Option<RealmHead> {
+        let realms = self.erasures.missed_commits.realms.lock();
+        let paused = realms.get(realm).filter(|paused| !paused.former_members.contains(member));
+        paused.map(|paused| paused.scanned_head)
+    }
+
+    /// Forgets the realms that advance again, and starts to read the commits that the others have missed.
+    pub fn follow_missed_commits(self: &Arc<Self>) {
+        let MissedCommits { realms, scanning_stations } = &self.erasures.missed_commits;
+        let describe = |it: &PausedRealm| (it.stored_hash, it.scanned_head, it.claimed_number);
+        let paused_realms = Vec::from_iter(realms.lock().values().map(describe));
+        let mut unscanned_realms = HashMap::<_, Vec<_>>::default();
+        for (stored_hash, scanned_head, claimed_number) in paused_realms {
+            let realm = scanned_head.realm;
+            let head = self.ledgers.mirror.get_head(&realm);
+            let Some(head) = head.filter(|it| it.number < claimed_number && self.lacks_space(it))
+            else {
+                realms.lock().remove(&realm);
+                continue;
+            };
+            if head.commit_hash != stored_hash {
+                self.record_refused_head(realm, claimed_number);
+            } else if self.get_space_condition(&realm).is_some() || self.is_paused_for_quota(&head)
+            {
+                if scanned_head.number < claimed_number {
+                    unscanned_realms.entry(scanned_head.station).or_default().push(realm);
+                }
+                // The siblings learn of commits only from their gateway.
+                if self.is_gateway() && scanned_head.number > head.number {
+                    self.announce_head_to_siblings(&scanned_head);
+                }
+            }
+        }
+        unscanned_realms.retain(|station, _| scanning_stations.lock().insert(*station));
+        for (station, realms) in unscanned_realms {
+            let context = self.clone();
+            self.spawn_task(async move {
+                context.scan_station(station, realms).await;
+                context.erasures.missed_commits.scanning_stations.lock().remove(&station);
+            });
+        }
+    }
+
+    /// Reads one page of each of `realms` in turn, for a limited time, so that the next call can include the
+    /// realms that have missed a commit meanwhile.
+    async fn scan_station(self: &Arc<Self>, station: OrganizationId, mut realms: Vec<RealmId>) {
+        let Some(link) = self.connect_to_first(&self.list_bulk_links(station)).await else {
+            return;
+        };
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        while !realms.is_empty() && Instant::now() < deadline {
+            for realm in std::mem::take(&mut realms) {
+                match self.scan_next_page(link, realm).await {
+                    Ok(true) => realms.push(realm),
+                    Ok(false) => {}
+                    Err(error) => tracing::debug!(%realm, %error, "cannot read missed commits"),
+                }
+            }
+        }
+    }
+
+    /// Returns `false` if `realm` has no unread commit.
+    async fn scan_next_page(self: &Arc<Self>, link: Link, realm: RealmId) -> Result<bool> {
+        let realms = &self.erasures.missed_commits.realms;
+        let position = realms.lock().get(&realm).map(|it| (it.scanned_head, it.claimed_number));
+        let Some((start, last_number)) = position.filter(|(head, last)| head.number < *last) else {
+            return Ok(false);
+        };
+        let (commits, end) = self.fetch_certified_commits(link, start, last_number).await?;
+        let context = self.clone();
+        let carry_out = move || context.carry_out_commits(start, &commits, end);
+        run_by_size(true, carry_out).await.ok_or(FederationError::ShuttingDown)??;
+        Ok(true)
+    }
+
+    /// Returns commits that follow `head` within its tenure, and the head after them.
+    async fn fetch_certified_commits(
+        self: &Arc<Self>,
+        link: Link,
+        mut head: RealmHead,
+        last_number: u64,
+    ) -> Result<(Vec<Commit>, RealmHead)> {
+        let (realm, station) = (head.realm, head.station);
+        let page = PageRequest {
+            realm,
+            first_number: head.number + 1,
+            last_number,
+            max_bytes: PAGE_BYTES,
+        };
+        let Response::History(bytes) =
+            self.call_peer(link, &Request::History(page), REQUEST_TIMEOUT).await?
+        else {
+            return Err(build_variant_error());
+        };
+        let hash_page = move || {
+            let page = decode_page(&bytes)
+                .map_err(|error| FederationError::InvalidResponse(error.to_string()))?;
+            let CertifiedRun { run, mut certificate } = page.certified;
+            let mut commits = Vec::new();
+            for commit in run.commits {
+                if head.station != station {
+                    let handoff = commit.handoff.as_ref().and_then(|it| it.get_certificate());
+                    certificate = handoff.ok_or_else(build_variant_error)?.clone();
+                    break;
+                }
+                head = advance_head(head, &commit);
+                commits.push(commit);
+            }
+            Ok::<_, FederationError>((commits, head, certificate))
+        };
+        let (commits, head, certificate) =
+            run_by_size(true, hash_page).await.ok_or(FederationError::ShuttingDown)??;
+        if commits.is_empty() || !self.is_certified_by(link, station, &head, &certificate).await? {
+            return Err(FederationError::InvalidResponse(format!(
+                "the page has no certificate of station {station} for commit {}",
+                head.number
+            )));
+        }
+        Ok((commits, head))
+    }
+
+    async fn is_certified_by(
+        self: &Arc<Self>,
+        link: Link,
+        station: OrganizationId,
+        head: &RealmHead,
+        certificate: &CommitCertificate,
+    ) -> Result<bool> {
+        self.resolve_certificates(link, head.realm, &[certificate.station_certificate], &[])
+            .await?;
+        let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
+        let key = verifier.verify_certificate(head.commit_hash, certificate);
+        Ok(key.is_ok_and(|key| key.organization == station && !self.key_epochs.is_retired(&key)))
+    }
+
+    /// Erases what `commits` redact, and moves the scanned head from `start` to `end`. Blocks.
+    fn carry_out_commits(
+        &self,
+        start: RealmHead,
+        commits: &[Commit],
+        end: RealmHead,
+    ) -> Result<()> {
+        let (realm, mirror) = (start.realm, &self.ledgers.mirror);
+        let (mut redactions, mut writes, mut former_members) = (Vec::new(), Vec::new(), Vec::new());
+        for entry in commits.iter().flat_map(|commit| &commit.entries) {
+            let event = &entry.event;
+            match event.action {
+                Action::MessageRedact(message) => redactions.push((event.circle, message)),
+                Action::RecordPut { key, .. } | Action::RecordDelete { key, .. } => {
+                    writes.push((event.circle, key))
+                }
+                _ => former_members.extend(self.find_former_member(event)?),
+            }
+        }
+        former_members.retain(|member| mirror.has_member(&realm, member));
+        if !writes.is_empty() {
+            mirror.read_state(&realm, |state| {
+                writes.retain(|(circle, key)| {
+                    state.get_circle(circle).is_some_and(|it| it.records.get(key).is_some())
+                })
+            });
+        }
+        let realms = &self.erasures.missed_commits.realms;
+        let is_at_start =
+            |paused: &PausedRealm| paused.scanned_head.commit_hash == start.commit_hash;
+        let replaced_records = match realms.lock().get_mut(&realm).filter(|it| is_at_start(it)) {
+            Some(paused) => {
+                Arc::make_mut(&mut paused.replaced_records).extend(writes);
+                paused.replaced_records.clone()
+            }
+            None => return Ok(()),
+        };
+        if !redactions.is_empty() {
+            let is_replaced = |circle, key| replaced_records.contains(&(circle, key));
+            mirror.erase_missed_redactions(&realm, &redactions, is_replaced)?;
+        }
+        if let Some(paused) = realms.lock().get_mut(&realm).filter(|it| is_at_start(it)) {
+            paused.former_members.extend(former_members);
+            paused.scanned_head = end;
+        }
+        Ok(())
+    }
+
+    /// Returns the person whom `event` removes from its realm, if this node has their grant.
+    fn find_former_member(&self, event: &Event) -> Result<Option<Identity>> {
+        Ok(match event.action {
+            _ if event.circle != event.realm.get_root_circle() => None,
+            Action::MemberRemove { member } => Some(member),
+            Action::MemberLeave => match self.ledgers.get_evidence(&event.evidence_id)? {
+                Some(EvidenceObject::Grant(part)) => Some(part.grant.get_identity()),
+                _ => None,
+            },
+            _ => None,
+        })
+    }
+}
+
+/// Returns the head after `commit`, which follows `head`.
+fn advance_head(head: RealmHead, commit: &Commit) -> RealmHead {
+    let number = head.number + 1;
+    let new_station = commit.entries.iter().find_map(|entry| match &entry.event.action {
+        Action::RealmTransfer(transfer) => Some(transfer.station),
+        _ => None,
+    });
+    RealmHead {
+        realm: head.realm,
+        station: new_station.unwrap_or(head.station),
+        number,
+        commit_hash: commit.compute_header(head.realm, number, head.commit_hash).compute_hash(),
+        state_digest: commit.state_digest,
+        timestamp: commit.timestamp,
+        event_count: head.event_count + commit.entries.len() as u64,
+    }
+}

@@ -1,0 +1,34 @@
+# A mirror without room kept redacted text, and its clients could not redact or leave
+
+**Found by** models acting as testers, and the third row by reading.
+
+| Case | How it showed |
+|---|---|
+| `deletion/paused_realm_serves_redacted_body` | Under `max_bytes_per_station`, redacted text stayed in the files |
+| `deletion/used_share_blocks_redaction` | With a used share, the node refused the head and the event that a client needs to sign |
+| `deletion/full_mirror_follows_redactions` | With its whole budget used, the node served redacted text. Its followers did not even learn that they had missed a commit |
+| `deletion/paused_closed_realm_keeps_redacted_body` | The same for a closed realm's list |
+
+**Cause.** A redaction and a current head arrived only in commits that were stored.
+
+**Fix.** The three pauses share one mechanism. The node reads the missed commits from the station with the history request of every release, hashes them onto its head and checks the certificate.
+It erases the bodies that they redact, and lists those like the redactions that a power loss has removed, so reads and scrubs explain them. A record's value is erased only once a missed commit has replaced it.
+The head of that scan is a valid basis for any length of pause. The gateway announces it to its siblings. A closed realm's redaction is stored if its message is, which bounds the list.
+
+**Rejected.**
+
+| Option | Why |
+|---|---|
+| Serve the stored head | It is a valid basis for 10 minutes, and precedes the client's position after its first write |
+| Go on storing commits without bodies | Unbounded |
+| Drop the realm's bodies | They may be the last copy, and the quota is no denial |
+| A request for a realm's redactions | Saves bandwidth, but released stations would not answer it |
+
+**Cost.** Each paused node downloads the realm's traffic without storing it, and again from its head after a restart.
+The scan trusts the station's certificate, since judging an entry needs the state and evidence that the node has no room for. A lying station can thus erase a paused mirror's bodies. Its retention could already erase the messages, but not the record values.
+
+**Open, and without a test.**
+
+- A client cannot look up an event in a missed commit, so the CLI cannot redact it there. After its first write in the pause, it names a circle other than the root by its id.
+- If the close is among the missed commits, the closed realm's later redactions reach the files only when the pause ends. So does a redaction that committed while its value was current, if a later page replaces that. Neither text is served.
+- Beyond 32,768 such bodies, the others read as `gone` and the scrub names them, until the realm has caught up.
