@@ -39,4 +39,4 @@ It would end `uncommitted_content_sends_no_backlog_to_a_full_follower` under a b
 | `disk/start_above_budget_keeps_growing` | It asks for a limit on the erasures of a node above its budget | A fixed reserve above the use at the start. A state that exceeds the budget could then never be deleted, so it was not built |
 | `disk/full_station_misses_partner_revocation` | Each revocation is an evidence object of about 170 bytes, in both ledgers | Store runs of grant ids, 32 bytes each and once: 0.96 MB here. Confirming the checkpoint without its log would fence the events, but a recovery gets revocations back from that log |
 | `transfer/full_former_station_keeps_realm` | The realm must exist twice | [Move its bodies piece by piece](message-expiry.md#transfers) |
-| `recovery_transfer/transferred_realm_stalls_adoption`, `disk/expired_grants_fill_budget` | Restored realms and control commits cannot be archived | Rule 5 |
+| `disk/expired_grants_fill_budget` | Control commits cannot be archived | Rule 5 |

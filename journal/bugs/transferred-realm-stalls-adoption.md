@@ -1,7 +1,9 @@
-# A recovery stalls on a realm that was transferred before it was archived
+# A recovery crawled beside a realm that was transferred before it was archived
 
 - **Found by:** a tester, a model, that reviewed another fix.
-- **How it shows:** A backup holds a realm of 75% of the budget. The realm is transferred, an archive is added, and 40 MiB are archived. A recovery from that backup reports full disks and does not end. Its advice, `--skip-archive`, would give up data. A larger `disk_budget` ends it.
-- **Cause,** inferred and not traced: the restored realm has no archived copy, and is released only after the recovery, so its spans leave no room for the adoption.
-- **Open.** No fix was tried.
-- **Test:** `tests/cases/recovery_transfer/transferred_realm_stalls_adoption.py`, expected to fail.
+- **How it showed:** A backup holds a realm of 75% of the budget. The realm is transferred, an archive is added, and 40 MiB are archived. A recovery from that backup reported full disks and seemed not to end.
+- **Cause:** The first guess, that the restored realm leaves no room at all, was wrong: sampling showed one volume of 1 MiB every 5 s. The realm keeps the use above the limit of history, so each attempt first waited 5 s for that.
+  It then imported until a proposal met the limit of content, failed before the release had caught up, and began again with that wait.
+- **Fix:** An adoption waits for the release when the next proposal does not fit, instead of failing.
+- **Test:** `recovery_transfer/transferred_realm_stalls_adoption`.
+- **Limit:** The restored realm is still released only after the recovery, so one volume must fit beside it below the limit of content.

@@ -291,6 +291,7 @@ impl Node {
         let mut salvage = EvidenceSalvage::new(adoption.begin_evidence_search());
         let (mut claims, mut uploads) = (Vec::new(), Vec::new());
         while let Some(mut volume) = adoption.read_next_volume().await? {
+            self.wait_for_content_room(0).await;
             if volume.checkpoint.is_none() {
                 self.mark_unknown_generations(&volume).await?;
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use realmlog_consensus::NodeIndex;
+use realmlog_consensus::{ConsensusError, NodeIndex};
 use realmlog_protocol::{Rejection, decode, encode, require};
 use realmlog_store::disk::WriteClass;
 use realmlog_transport::{Channel, Frame, Link, Priority, Session};
@@ -86,6 +86,17 @@ impl ImportPacer {
 }
 
 impl Node {
+    /// Waits for a limited time while the station releases the room for `byte_count` bytes of content.
+    /// A refusal would restart an import, which then waits for the limit of history again.
+    pub(super) async fn wait_for_content_room(&self, byte_count: usize) {
+        let (priority, start_time) = (realmlog_consensus::Priority::Normal, Instant::now());
+        while self.consensus.check_disk_space(priority, byte_count) == Err(ConsensusError::DiskFull)
+            && start_time.elapsed() < RELEASE_TIMEOUT
+        {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     pub(super) fn compute_import_page_bytes(&self) -> usize {
         let limit_bytes = self.ledgers.governed.get_disk_budget().get_limit_bytes();
         (limit_bytes / PAGE_BUDGET_DIVISOR).min(MAX_PAGE_BYTES) as usize

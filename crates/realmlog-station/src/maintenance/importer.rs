@@ -93,6 +93,7 @@ impl<'a> Importer<'a> {
         runs.iter_mut().for_each(|run| node.remove_expired_bodies(&run.run, &mut run.bodies));
         for runs in split_by_size(runs) {
             self.pacer.wait_for_space(node).await?;
+            node.wait_for_content_room(borsh::object_length(&runs).unwrap_or(0)).await;
             let command = Command::ImportArchivedRuns(runs);
             check_result(node.replicate_command(command, Priority::Normal).await.map(drop))?;
         }
