@@ -148,3 +148,29 @@ impl Deref for HashedSegment {
         &self.segment
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Hash;
+
+    #[test]
+    fn a_segment_and_each_range_of_it_have_the_ids_of_their_objects() {
+        let (organization, previous) = (OrganizationId(Hash([9; 32])), EvidenceId(Hash([8; 32])));
+        let grants = (0..7).map(|byte| GrantId(Hash([byte; 32]))).collect();
+        let log = HashedSegment::new(RevocationSegment {
+            organization,
+            first_count: 5,
+            previous,
+            grants,
+        });
+        assert!(log.list_objects().all(|(id, object)| id == object.compute_id()));
+        for end in 0..=7 {
+            for start in 0..=end {
+                let range = log.copy_range(start..end);
+                assert_eq!(HashedSegment::new(range.clone().into_segment()), range);
+            }
+            assert_eq!(log.count_known_entries(|id| log.get_ids()[..end].contains(id)), end);
+        }
+    }
+}

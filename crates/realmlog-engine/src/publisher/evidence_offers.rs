@@ -32,7 +32,7 @@ pub enum Urgency {
     Pooled,
 }
 
-/// An admitted event's evidence, and who receives that event. A zero id is ignored.
+/// An admitted event's evidence, and who receives that event. A zero id is the empty revocation log.
 pub struct EvidenceUse<'a> {
     pub audience: &'a Audience,
     pub ids: &'a [EvidenceId],
@@ -45,8 +45,11 @@ pub struct EvidenceOffers {
     peers: GenerationalCache<EvidenceId, IndexSet, OFFER_CAPACITY>,
     /// The recent offers, in order of time.
     log: VecDeque<(Instant, EvidenceId, IndexSet)>,
-    /// By peer index, the organization and the length of the last revocation log that was offered.
-    offered_logs: HashMap<usize, (OrganizationId, u64)>,
+    /// By peer index, the organization and the length of the last revocation log that was offered, or
+    /// `None` after an outage.
+    offered_logs: HashMap<usize, Option<(OrganizationId, u64)>>,
+    /// Whether a use has named the empty log. A peer that has been offered no log then has no entry.
+    has_seen_empty_log: bool,
 }
 
 impl EvidenceOffers {
@@ -58,7 +61,7 @@ impl EvidenceOffers {
     /// object pushes it again. A fetch would delay every later commit of that use's realm.
     pub fn withdraw_offers(&mut self, peer_index: usize, start_time: Instant) {
         let peer = IndexSet::from_iter([peer_index]);
-        self.offered_logs.remove(&peer_index);
+        self.offered_logs.entry(peer_index).and_modify(|offered| *offered = None);
         for (_, id, peers) in self.log.iter().rev().take_while(|(time, ..)| *time >= start_time) {
             if peers.contains(peer_index) {
                 self.peers.get(id).into_iter().for_each(|peers| peers.remove_all(&peer));
@@ -86,6 +89,7 @@ impl EvidenceOffers {
     ) -> EvidencePushes {
         let mut new_uses = Vec::new();
         for EvidenceUse { audience, ids } in uses {
+            self.has_seen_empty_log |= ids.last() == Some(&EvidenceId::ZERO);
             for id in ids.iter().filter(|id| **id != EvidenceId::ZERO) {
                 if !self.peers.get(id).is_some_and(|peers| peers.is_superset(&audience.indexes))
                     && is_station_reachable(audience)
@@ -172,14 +176,15 @@ impl EvidenceOffers {
 
     /// Returns how many entries, up to `last`, to push to a peer. Returns `None` if it has them.
     fn offer_revocations(&mut self, last: &RevocationEntry, peer_index: usize) -> Option<u64> {
-        let offered = self.offered_logs.get(&peer_index);
+        let empty_log = self.has_seen_empty_log.then_some((last.organization, 0));
+        let offered = self.offered_logs.get(&peer_index).copied().unwrap_or(empty_log);
         let offered = offered.filter(|(organization, _)| *organization == last.organization);
-        let entry_count = match offered.map(|(_, count)| last.count.saturating_sub(*count)) {
+        let entry_count = match offered.map(|(_, count)| last.count.saturating_sub(count)) {
             Some(0) => return None,
             Some(entry_count @ ..=MAX_PUSHED_REVOCATIONS) => entry_count,
             _ => last.count.min(PUSHED_SUFFIX_LENGTH),
         };
-        self.offered_logs.insert(peer_index, (last.organization, last.count));
+        self.offered_logs.insert(peer_index, Some((last.organization, last.count)));
         Some(entry_count)
     }
 }
@@ -356,5 +361,9 @@ mod tests {
         offers.withdraw_offers(0, now);
 
         assert_eq!(offer_log(&mut offers, 9_400, 0), [512]);
+
+        let uses = [EvidenceUse { audience: &build_audience(0, &[0]), ids: &log.ids[..1] }];
+        let _ = offers.offer_uses(uses.into_iter(), |_| true, |id| log.objects.get(id), now);
+        assert_eq!(offer_log(&mut offers, 4_000, 2), [4_000]);
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use realmlog_engine::publisher::MAX_PUSHED_REVOCATIONS;
 use realmlog_protocol::{EvidenceId, HashedSegment, OrganizationId};
 use realmlog_transport::Link;
 use tokio::sync::OwnedMutexGuard;
@@ -155,6 +156,10 @@ impl Context {
             self.charge_fetch(payer, first_id, chunk.grants.len() * REVOCATION_BYTES)?;
             if !self.store_revocations(&chunk)? {
                 return Err(FederationError::EvidenceUnavailable(first_id));
+            }
+            // Siblings fetch a long log at their own speed.
+            if segment.grants.len() as u64 <= MAX_PUSHED_REVOCATIONS && self.is_gateway() {
+                self.copy_revocations_to_siblings(chunk);
             }
         }
         Ok(())

@@ -235,6 +235,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn segments_are_restored_and_no_changed_or_truncated_payload_panics() {
+        let (organization, previous) = (Default::default(), EvidenceId::ZERO);
+        let grants = vec![GrantId(Hash([7; 32])); 3];
+        let segment = RevocationSegment { organization, first_count: 1, previous, grants };
+        let revocations = vec![(EvidenceId(Hash([1; 32])), segment)];
+        let proposal = Proposal { revocations: revocations.clone(), ..Proposal::default() };
+        let payload = proposal.encode_with_entries(&[]);
+
+        let (decoded, format, entries) = Proposal::decode(&payload).unwrap();
+        assert_eq!((decoded.revocations, format), (revocations, ProposalFormat::Compact));
+        assert!(!Proposal::has_only_entries(&payload));
+        for index in 0..payload.len() - entries.len() {
+            assert!(Proposal::decode(&payload[..index]).is_err());
+            for byte in 0..=u8::MAX {
+                let mut changed = payload.to_vec();
+                changed[index] = byte;
+                let _ = Proposal::decode(&changed);
+            }
+        }
+    }
+
+    #[test]
     fn a_command_never_counts_as_only_entries() {
         assert!(Proposal::has_only_entries(&Proposal::default().encode_with_entries(&[])));
         let control = Proposal::from(Command::Control(Vec::new()));

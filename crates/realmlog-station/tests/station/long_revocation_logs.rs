@@ -1,10 +1,14 @@
 //! A partner's revocation log reaches every replica in segments, and delays no other event.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use realmlog_core::testing::TestOrganization;
 use realmlog_ledger::EvidenceReader;
 use realmlog_protocol::*;
 use realmlog_station::StationConfig;
 use realmlog_store::disk::DiskFaults;
+use tokio::time::sleep;
 
 use crate::harness::*;
 use crate::lineages::Fixture;
@@ -57,22 +61,30 @@ async fn every_replica_stores_a_log_and_uses_segments_only_once_all_can_read_the
 #[tokio::test]
 async fn a_post_commits_while_a_partners_long_log_is_replicated() {
     let mut fixture = Fixture::start(1, StationConfig::default(), true).await;
-    let log = create_log(&mut fixture.first, 100_000);
+    let log = create_log(&mut fixture.first, 300_000);
+    let evidence = std::mem::take(&mut fixture.first.evidence);
     let node = fixture.cluster.wait_for_leader().await;
+    node.ledgers.mirror.get_evidence_cache().verify_and_insert(&evidence);
+    let mut batch = node.ledgers.mirror.begin_batch();
+    batch.put_evidence(&evidence).unwrap();
+    batch.finish().unwrap();
     node.disk.set_faults(DiskFaults { sync_delay_ms: 100, ..DiskFaults::default() });
-    let is_replicated = |id: &EvidenceId| node.ledgers.governed.has_evidence(id).unwrap();
 
-    let post_as_owner = async {
-        wait_for("the first entries", async || is_replicated(&log.get_ids()[0]).then_some(()))
-            .await;
-        expect_receipt(node.submit_event(&build_post(&fixture.owner, &fixture.head)).await);
-        assert!(!is_replicated(&log.get_last_id()), "the post has waited for the whole log");
+    // The posts are so close that some of both signers share a cycle.
+    let post_as_partner = async |index: u64| {
+        sleep(Duration::from_millis(5 * index)).await;
+        let submit_post = async || {
+            let outcome = fixture.submit_post(&fixture.first).await;
+            (!matches!(outcome, Outcome::Unknown(_))).then_some(outcome)
+        };
+        expect_receipt(wait_for("a final outcome", submit_post).await);
     };
-    let post_as_partner = wait_for("a final outcome", async || {
-        let outcome = fixture.submit_post(&fixture.first).await;
-        (!matches!(outcome, Outcome::Unknown(_))).then_some(outcome)
-    });
-    let (outcome, ()) = tokio::join!(post_as_partner, post_as_owner);
+    let post_as_owner = async |index: u64| {
+        sleep(Duration::from_millis(index)).await;
+        expect_receipt(node.submit_event(&build_post(&fixture.owner, &fixture.head)).await);
+        let is_replicated = node.ledgers.governed.has_evidence(&log.get_last_id()).unwrap();
+        assert!(!is_replicated, "post {index} has waited for the whole log");
+    };
 
-    expect_receipt(outcome);
+    tokio::join!(join_all((0..20).map(post_as_partner)), join_all((0..100).map(post_as_owner)));
 }
