@@ -10,7 +10,8 @@
 //! | Another cursor | The circle has been sent through that cursor |
 //! | None, in a tracked realm | Nothing of the circle has been sent |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -27,6 +28,25 @@ pub(super) const UNSENT: Cursor = Cursor { commit_number: 0, entry_index: 1 };
 /// One realm's markers, as the client has them once it has read all messages. Cursors are tokens.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(super) struct CircleMarkers(pub BTreeMap<RealmId, Cursor>);
+
+/// The markers that one realm's streams have selected last. Streams that read the same circles and keep
+/// up have equal ones.
+#[derive(Default)]
+pub(super) struct SharedMarkers(VecDeque<Weak<CircleMarkers>>);
+
+impl SharedMarkers {
+    const MAX_COUNT: usize = 32;
+
+    /// Returns another stream's copy of `markers`, if there is one.
+    pub fn share_markers(&mut self, markers: CircleMarkers) -> Arc<CircleMarkers> {
+        self.0.iter().filter_map(Weak::upgrade).find(|it| **it == markers).unwrap_or_else(|| {
+            let markers = Arc::new(markers);
+            self.0.truncate(Self::MAX_COUNT - 1);
+            self.0.push_front(Arc::downgrade(&markers));
+            markers
+        })
+    }
+}
 
 impl CircleMarkers {
     /// Returns the cursor with which a request's `after` continues.

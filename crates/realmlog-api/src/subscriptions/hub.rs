@@ -13,8 +13,10 @@ use realmlog_ledger::{AppliedBatch, LedgerKind, Ledgers};
 use realmlog_protocol::{Grant, RealmId, Rejection, require};
 use realmlog_station::{AuthorityView, Station};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit, broadcast, watch};
+use tokio::sync::{Notify, broadcast, watch};
 
+use super::catch_up::{CatchUpTurns, LateCount, LateMessages};
+use super::circle_markers::SharedMarkers;
 use super::limits::{Reservation, SubscriptionCounts};
 use super::messages::RecentMessages;
 use super::release_schedule::ReleaseSchedule;
@@ -22,8 +24,6 @@ use super::staleness::StationMonitor;
 use crate::NodeView;
 use crate::error::Result;
 
-/// The streams that may read a chunk of their backlog in one round of the scheduler.
-const MAX_CATCHING_UP_STREAMS: usize = 2;
 /// How long a read waits for its `min_commit`.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest time between barriers while a subscription is open. They detect a lost majority.
@@ -58,6 +58,9 @@ pub(super) struct Release {
 pub(super) struct Feed {
     pub release: watch::Sender<Option<Release>>,
     pub recent_messages: Mutex<RecentMessages>,
+    pub late_messages: Mutex<LateMessages>,
+    pub late_count: LateCount,
+    pub shared_markers: Mutex<SharedMarkers>,
     /// The streams that have begun to wait since the last release. A paused stream does not wait.
     pub waiting_stream_count: AtomicU32,
     /// Set by the first stream that finds the realm closed.
@@ -72,6 +75,9 @@ impl Feed {
         Arc::new(Self {
             release: watch::Sender::default(),
             recent_messages: Mutex::default(),
+            late_messages: Mutex::default(),
+            late_count: LateCount::default(),
+            shared_markers: Mutex::default(),
             waiting_stream_count: AtomicU32::new(0),
             is_closed: AtomicBool::new(false),
             commit_applied: Notify::new(),
@@ -97,6 +103,10 @@ impl Feed {
         if heartbeat.1.elapsed() >= EARLY_HEARTBEAT_INTERVAL {
             *heartbeat = (heartbeat.0 + 1, Instant::now());
             *self.recent_messages.lock() = RecentMessages::default();
+            // A thread of a lower priority can be rendering.
+            if let Some(mut messages) = self.late_messages.try_lock() {
+                *messages = LateMessages::default();
+            }
         }
         let stream_count = self.waiting_stream_count.swap(0, Ordering::Relaxed);
         self.release.send_replace(Some(Release {
@@ -117,7 +127,7 @@ pub(crate) struct Hub {
     /// Notified when the next release becomes due earlier.
     release_advanced: Notify,
     membership_changes: broadcast::Sender<RealmId>,
-    catch_up_permits: Semaphore,
+    pub(super) catch_up_turns: CatchUpTurns,
     /// The last result of [`Self::count_closed_redactions`], and its time.
     closed_redaction_total: Mutex<Option<(Instant, u64)>>,
     /// Ticks run where commits are applied and sockets are written, which saves two wake-ups each.
@@ -152,7 +162,7 @@ impl Hub {
             state: Mutex::default(),
             release_advanced: Notify::new(),
             membership_changes: broadcast::Sender::new(MAX_QUEUED_MEMBERSHIP_CHANGES),
-            catch_up_permits: Semaphore::new(MAX_CATCHING_UP_STREAMS),
+            catch_up_turns: CatchUpTurns::new(),
             closed_redaction_total: Mutex::default(),
             node_runtime: Handle::current(),
         });
@@ -270,13 +280,6 @@ impl Hub {
         self.station_monitor.get_stale_reason(realm, self.ledgers.get_head(realm)?.station)
     }
 
-    /// Waits behind the other streams that have a backlog, and then behind all runnable tasks.
-    pub(super) async fn wait_for_catch_up_turn(&self) -> Option<SemaphorePermit<'_>> {
-        let permit = self.catch_up_permits.acquire().await.ok();
-        tokio::task::yield_now().await;
-        permit
-    }
-
     fn register_reader(
         self: &Arc<Self>,
         state: &mut HubState,
@@ -338,7 +341,8 @@ impl Hub {
             }
             self.state.lock().schedule.start_release(now);
             let stream_count = self.release_commits().await;
-            self.state.lock().schedule.finish_release(stream_count, Instant::now());
+            let late_count = self.catch_up_turns.late_count.get_value();
+            self.state.lock().schedule.finish_release(stream_count, late_count, Instant::now());
         }
     }
 

@@ -153,6 +153,15 @@ impl RecentMessage {
 }
 
 impl RecentMessages {
+    /// Returns whether a chunk from `position` needs no new rendering.
+    pub fn has_position(&self, position: Cursor) -> bool {
+        (self.start..self.end).contains(&position)
+    }
+
+    pub fn get_end(&self) -> Cursor {
+        self.end
+    }
+
     /// Like [`render_chunk`]. Returns `None` if `start` is before the retained range, or if the
     /// first selected event or transaction needs a rendering of its own.
     pub fn copy_chunk(

@@ -3,15 +3,17 @@
 //! The [`Hub`] makes one read barrier per tick for all streams, and then releases the commits that
 //! had arrived before it. Nothing is queued per subscriber: a stream holds a cursor and reads the
 //! log when its connection can take more. Streams that are behind take turns, so that they delay
-//! neither the streams that keep up nor commits. A stream never passes an event whose body is in
+//! neither the streams that keep up nor commits, and share what they render. A stream never passes an event whose body is in
 //! transit.
 
 mod all_realms;
+mod catch_up;
 mod circle_markers;
 mod hub;
 mod idle_realms;
 mod limits;
 mod messages;
+mod readable_circles;
 mod release_schedule;
 mod staleness;
 mod start_marker;

@@ -13,6 +13,11 @@ use realmlog_ledger::LedgerKind;
 /// The pause after a release for each stream that it woke. With many subscribers, this lets events
 /// share a socket write and leaves CPU time for commits.
 const PAUSE_PER_WOKEN_STREAM: Duration = Duration::from_micros(5);
+/// A release pauses this much longer for each stream that is catching up, which the woken streams would
+/// otherwise leave no time.
+const PAUSE_PER_LATE_STREAM: Duration = Duration::from_micros(100);
+/// Bounds that longer pause, since a few woken streams take little time.
+const MAX_LATE_PAUSE_PER_WOKEN_STREAM: Duration = Duration::from_micros(25);
 /// A node is busy if it applies more than one realm's commits per this time.
 const COST_PER_CHANGED_REALM: Duration = Duration::from_millis(2);
 /// Just under a busy leader's tick, so that each tick's commits share one release.
@@ -82,8 +87,11 @@ impl ReleaseSchedule {
         (self.is_busy, self.pause_end, self.due_time) = (!delay.is_zero(), now + delay, None);
     }
 
-    pub fn finish_release(&mut self, woken_stream_count: u32, now: Instant) {
-        self.pause_end = self.pause_end.max(now + PAUSE_PER_WOKEN_STREAM * woken_stream_count);
+    pub fn finish_release(&mut self, woken_count: u32, late_count: u32, now: Instant) {
+        let late_pause =
+            (PAUSE_PER_LATE_STREAM * late_count).min(MAX_LATE_PAUSE_PER_WOKEN_STREAM * woken_count);
+        self.pause_end =
+            self.pause_end.max(now + PAUSE_PER_WOKEN_STREAM * woken_count + late_pause);
     }
 }
 
@@ -102,9 +110,23 @@ mod tests {
         assert!(schedule.record_batch(kind, run_count, true, now));
         assert_eq!(schedule.get_due_time(false), Some(now));
         schedule.start_release(now);
-        schedule.finish_release(0, now);
+        schedule.finish_release(0, 0, now);
         assert_eq!(schedule.get_due_time(false), None);
         (schedule, now)
+    }
+
+    #[test]
+    fn late_streams_lengthen_the_pause_only_as_far_as_woken_streams_compete() {
+        for (woken_count, late_count, expected_ms) in
+            [(0, 4_000, 0), (4_000, 10, 21), (2_000, 2_000, 60)]
+        {
+            let (mut schedule, start) = create_schedule(Mirror, 1);
+            schedule.finish_release(woken_count, late_count, start);
+            assert_eq!(
+                schedule.get_due_time(true),
+                Some(start + Duration::from_millis(expected_ms))
+            );
+        }
     }
 
     #[test]
@@ -132,7 +154,7 @@ mod tests {
         assert!(schedule.record_batch(Governed, 1, true, start + TICK_INTERVAL));
         assert_eq!(schedule.get_due_time(false), Some(start + MAX_RELEASE_INTERVAL));
 
-        schedule.finish_release(10_000, start);
+        schedule.finish_release(10_000, 0, start);
         assert_eq!(schedule.get_due_time(true), Some(start + 10_000 * PAUSE_PER_WOKEN_STREAM));
     }
 }

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use bytes::Bytes;
-use foldhash::HashSet;
 use realmlog_client::{EventQuery, Problem, Progress, StaleReason, StreamPosition};
 use realmlog_ledger::detect_pending_fetch;
 use realmlog_protocol::{CircleId, Cursor, Generation, RealmId, require};
@@ -18,7 +17,11 @@ use tokio::sync::watch;
 use self::backlog::Backlog;
 use super::hub::{FeedHandle, Release};
 use super::idle_realms::RealmCounts;
-use super::messages::{Chunk, MAX_CHUNK_EVENTS, render_chunk, render_events, render_message};
+use super::messages::{
+    Chunk, MAX_CHUNK_EVENTS, RecentMessages, render_chunk, render_events, render_message,
+};
+use super::readable_circles::ReadableCircles;
+use crate::ApiState;
 use crate::body_wait::BodyWait;
 use crate::closed_redactions::{RedactionPosition, is_redaction_cursor};
 use crate::error::{ApiError, Result};
@@ -26,10 +29,19 @@ use crate::read_pool::FETCH_POLL_INTERVAL;
 use crate::reader::{Reader, RealmSource, check_mirroring};
 use crate::scan::{find_cursor_before, find_start};
 use crate::views::Labels;
-use crate::{ApiState, access};
 
 /// A stream that has been behind for longer takes turns with the others that catch up.
 const MAX_LIVE_LAG: Duration = Duration::from_millis(100);
+
+/// Where a stream reads its next chunk, and so what that may cost.
+#[derive(Clone, Copy, PartialEq)]
+enum ReadMode {
+    /// On its connection's thread, since it keeps up.
+    Live,
+    /// There too, but only if another stream has rendered the chunk.
+    Copy,
+    Pool,
+}
 
 pub(super) struct Subscriber {
     api: Arc<ApiState>,
@@ -39,13 +51,13 @@ pub(super) struct Subscriber {
     generation: Generation,
     /// A reader with labels shares no rendering with others.
     labels: Arc<Labels>,
-    only_circle: Option<CircleId>,
     handle: FeedHandle,
     releases: watch::Receiver<Option<Release>>,
     release: Release,
-    /// The first commit that arrived after the stream opened. Earlier ones are read from the log,
-    /// because a shared rendering can predate a redaction.
+    /// The first commit that arrived after the stream opened. The live streams' rendering of
+    /// earlier ones can predate `open_time`.
     first_live_commit: u64,
+    open_time: Instant,
     position: Cursor,
     /// The end of the last message or of a release. In between, `position` can depend on the sizes of
     /// hidden events.
@@ -58,9 +70,7 @@ pub(super) struct Subscriber {
     last_current_time: Option<Instant>,
     /// Whether a release has ended the last wait, so that the stream need not yield.
     is_woken: bool,
-    readable_circles: HashSet<CircleId>,
-    /// The realm's last change of membership that `readable_circles` reflects.
-    authority_change: Option<u64>,
+    readable_circles: ReadableCircles,
     /// Set in the stream of all realms.
     backlog: Option<Backlog>,
     /// Set while the body of the event at `position` is in transit.
@@ -141,19 +151,18 @@ impl Subscriber {
             api: api.clone(),
             reader,
             realm,
-            only_circle: query.circle,
             handle,
             releases,
             release: Release { end_commit, redaction_count, authority, heartbeat_count },
             first_live_commit: end_commit,
+            open_time: Instant::now(),
             position,
             reported_position: position,
             redaction_cursor: after.filter(is_redaction_cursor),
             redaction_position: None,
             last_current_time: None,
             is_woken: false,
-            readable_circles: HashSet::default(),
-            authority_change: None,
+            readable_circles: ReadableCircles::new(query.circle),
             backlog: None,
             body_wait: None,
             has_read_redacted_body: false,
@@ -209,32 +218,49 @@ impl Subscriber {
             // A release ends the sleep, because it can carry a heartbeat or a revocation.
             let _ = tokio::time::timeout(wait.get_poll_interval(), self.releases.changed()).await;
         }
-        self.is_woken = !self.has_backlog() && !self.releases.has_changed().unwrap_or(false);
+        // A stream that has completed its release is live, also if the next one has arrived meanwhile.
+        let is_current = !self.has_backlog();
+        self.is_woken = is_current && !self.releases.has_changed().unwrap_or(false);
         if self.is_woken {
             self.handle.feed.waiting_stream_count.fetch_add(1, Ordering::Relaxed);
             #[expect(clippy::expect_used, reason = "no input drops the sender")]
             self.releases.changed().await.expect("the handle keeps the sender alive");
+        }
+        if is_current {
             self.last_current_time = Some(Instant::now());
         }
     }
 
-    /// Returns the next events. A stream that is behind reads them in its turn, on the read pool.
+    /// Returns the next events. A stream that is behind reads them in its turn, and renders on the
+    /// read pool what no other stream has.
     pub async fn read_messages(mut self: Box<Self>) -> (Box<Self>, Result<Vec<Bytes>>) {
-        let advance = |mut subscriber: Box<Self>| {
-            let output = detect_pending_fetch(|| subscriber.advance_position());
-            (subscriber, output)
+        let advance = |subscriber: &mut Self, mode| {
+            let (result, is_fetch_pending) =
+                detect_pending_fetch(|| subscriber.advance_position(mode));
+            result.transpose().map(|result| (result, is_fetch_pending))
         };
-        let (mut result, is_fetch_pending);
-        (self, (result, is_fetch_pending)) = if self.is_woken {
-            advance(self)
+        let mut output = None;
+        if self.is_woken {
+            output = advance(&mut self, ReadMode::Live);
         } else if self.last_current_time.is_some_and(|time| time.elapsed() < MAX_LIVE_LAG) {
             tokio::task::yield_now().await;
-            advance(self)
-        } else {
-            let api = self.api.clone();
-            let _permit = api.hub.wait_for_catch_up_turn().await;
-            api.read_pool.runtime.run_task(async move { advance(self) }).await
-        };
+            output = advance(&mut self, ReadMode::Live);
+        }
+        if output.is_none() {
+            let (api, feed) = (self.api.clone(), self.handle.feed.clone());
+            let turns = &api.hub.catch_up_turns;
+            let _turn = (feed.late_count.add_stream(), turns.wait_for_turn().await);
+            output = advance(&mut self, ReadMode::Copy);
+            if output.is_none() {
+                let _rendering_turn = turns.wait_for_rendering_turn().await;
+                let render = async move {
+                    let output = advance(&mut self, ReadMode::Pool);
+                    (self, output)
+                };
+                (self, output) = api.read_pool.runtime.run_task(render).await;
+            }
+        }
+        let (mut result, is_fetch_pending) = output.unwrap_or((Ok(Vec::new()), false));
         if result.is_err() && is_fetch_pending {
             tokio::time::sleep(FETCH_POLL_INTERVAL).await;
             return (self, Ok(Vec::new()));
@@ -245,26 +271,30 @@ impl Subscriber {
         (self, result)
     }
 
-    /// Checks access under the newest release, and returns the next messages that it covers.
-    fn advance_position(&mut self) -> Result<Vec<Bytes>> {
+    /// Checks access under the newest release, and returns the next messages that it covers. Returns
+    /// `None` if `mode` does not suffice, or if the memberships have changed during the read.
+    fn advance_position(&mut self, mode: ReadMode) -> Result<Option<Vec<Bytes>>> {
         self.accept_release();
         let api = self.api.clone();
         let source = self.check_access(&api)?;
         if self.has_circle_backlog() {
-            return self.advance_backlog(&source);
+            return self.advance_backlog(&source, mode);
         }
         if !self.has_unread_commits() {
-            return self.advance_redactions(&source);
+            return self.advance_redactions(&source, mode);
         }
         (self.redaction_cursor, self.redaction_position) = (None, None);
-        let Chunk {
+        let Some(Chunk {
             mut messages,
             last_cursor,
             skipped_count,
             next,
             is_waiting_for_body,
             has_redacted_body,
-        } = self.read_chunk(&source)?;
+        }) = self.read_chunk(&source, mode)?
+        else {
+            return Ok(None);
+        };
         self.has_read_redacted_body = has_redacted_body;
         let earlier_wait = self.body_wait.filter(|_| next == self.position);
         self.body_wait = is_waiting_for_body.then(|| earlier_wait.unwrap_or_else(BodyWait::start));
@@ -278,13 +308,19 @@ impl Subscriber {
         if last_cursor.is_some() {
             messages.extend(self.clear_start_floor());
         }
-        Ok(messages)
+        Ok(Some(messages))
     }
 
     /// Returns the next released redactions of a closed realm. Call it at the end of the log.
-    fn advance_redactions(&mut self, source: &RealmSource<'_>) -> Result<Vec<Bytes>> {
+    fn advance_redactions(
+        &mut self,
+        source: &RealmSource<'_>,
+        mode: ReadMode,
+    ) -> Result<Option<Vec<Bytes>>> {
         if !self.has_unread_redactions() {
-            return Ok(Vec::new());
+            return Ok(Some(Vec::new()));
+        } else if mode == ReadMode::Copy {
+            return Ok(None);
         }
         let (end_count, last_commit) = (self.release.redaction_count, self.release.end_commit - 1);
         let mut position = match self.redaction_position {
@@ -292,19 +328,22 @@ impl Subscriber {
             None => source.find_redaction_position(self.redaction_cursor, last_commit)?,
         };
         let first_count = position.count;
-        let is_selected = |circle: &CircleId| self.readable_circles.contains(circle);
-        let events = source.scan_redactions(
-            &mut position,
-            end_count,
-            MAX_CHUNK_EVENTS,
-            last_commit,
-            is_selected,
-        )?;
+        let events =
+            self.readable_circles.select_with(source, &self.reader.bundle, |is_selected| {
+                source.scan_redactions(
+                    &mut position,
+                    end_count,
+                    MAX_CHUNK_EVENTS,
+                    last_commit,
+                    is_selected,
+                )
+            })?;
+        let Some(events) = events else { return Ok(None) };
         let messages = render_events(source, events, &self.labels)?;
         self.reported_skipped_count += position.count - first_count - messages.len() as u64;
         self.redaction_position = Some(position);
         self.redaction_cursor = Some(position.to_cursor(last_commit));
-        Ok(messages)
+        Ok(Some(messages))
     }
 
     fn has_backlog(&self) -> bool {
@@ -345,31 +384,42 @@ impl Subscriber {
             if state.is_closed() {
                 self.handle.feed.is_closed.store(true, Ordering::Relaxed);
             }
-            let authority_change = Some(state.get_last_authority_change());
-            if self.authority_change != authority_change {
-                self.readable_circles =
-                    access::select_readable_circles(state, &self.reader.bundle, self.only_circle)?;
-                self.authority_change = authority_change;
-            }
-            Ok(())
+            self.readable_circles.update_access(state, &self.reader.bundle)
         });
         result.ok_or_else(|| ApiError::from_unknown_realm(&realm))??;
         Ok(source)
     }
 
-    fn read_chunk(&self, source: &RealmSource<'_>) -> Result<Chunk> {
-        let feed = &self.handle.feed;
+    fn read_chunk(&mut self, source: &RealmSource<'_>, mode: ReadMode) -> Result<Option<Chunk>> {
+        let (feed, open_time) = (&self.handle.feed, self.open_time);
         let (start, end_commit) = (self.position, self.release.end_commit);
-        let is_selected = |circle: &CircleId| self.readable_circles.contains(circle);
-        if feed.release.receiver_count() > 1
-            && self.labels.list_persons().next().is_none()
-            && start.commit_number >= self.first_live_commit
-            && let Some(chunk) =
-                feed.recent_messages.lock().copy_chunk(source, start, end_commit, is_selected)?
-        {
-            return Ok(chunk);
-        }
-        render_chunk(source, start, end_commit, &self.labels, is_selected)
+        let may_share =
+            feed.release.receiver_count() > 1 && self.labels.list_persons().next().is_none();
+        let read = |is_selected: &dyn Fn(&CircleId) -> bool| {
+            let copy = |messages: Option<&mut RecentMessages>| {
+                messages
+                    .map_or(Ok(None), |it| it.copy_chunk(source, start, end_commit, is_selected))
+            };
+            let mut chunk = None;
+            if may_share && start.commit_number >= self.first_live_commit {
+                let mut messages = feed.recent_messages.lock();
+                let may_copy = mode != ReadMode::Copy || messages.has_position(start);
+                chunk = copy(may_copy.then_some(&mut messages))?;
+            }
+            if may_share && chunk.is_none() {
+                if mode != ReadMode::Pool {
+                    let mut ranges = feed.late_messages.try_lock();
+                    chunk = copy(ranges.as_mut().and_then(|it| it.find_range(start, open_time)))?;
+                } else if feed.late_count.get_value() > 1 {
+                    chunk = copy(feed.late_messages.lock().open_range(start, open_time))?;
+                }
+            }
+            if chunk.is_some() || mode == ReadMode::Copy {
+                return Ok(chunk);
+            }
+            render_chunk(source, start, end_commit, &self.labels, is_selected).map(Some)
+        };
+        Ok(self.readable_circles.select_with(source, &self.reader.bundle, read)?.flatten())
     }
 
     /// Returns the tokens with which another stream continues this one.

@@ -3,16 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use realmlog_client::derive_marker_id;
 use realmlog_protocol::{CircleId, Cursor, EventId};
 
-use super::Subscriber;
+use super::{ReadMode, Subscriber};
 use crate::body_wait::BodyWait;
 use crate::error::Result;
 use crate::reader::RealmSource;
 use crate::scan::{find_cursor_before, find_start};
 use crate::subscriptions::circle_markers::{CircleMarkers, UNSENT};
 use crate::subscriptions::messages::{render_backlog_event, render_events, scan_chunk};
+
+/// With more markers, a stream selects its circles in a turn on the read pool.
+const MAX_LIVE_MARKERS: usize = 64;
 
 pub(super) struct Backlog {
     markers: Arc<CircleMarkers>,
@@ -42,7 +46,8 @@ impl Subscriber {
 
     pub(super) fn has_circle_backlog(&self) -> bool {
         self.backlog.as_ref().is_some_and(|backlog| {
-            backlog.authority_change != self.authority_change || !backlog.circles.is_empty()
+            backlog.authority_change != self.readable_circles.get_authority_change()
+                || !backlog.circles.is_empty()
         })
     }
 
@@ -54,30 +59,52 @@ impl Subscriber {
     }
 
     /// Returns the next `markers` and `backlog` messages. After an error, nothing has changed.
-    pub(super) fn advance_backlog(&mut self, source: &RealmSource<'_>) -> Result<Vec<Bytes>> {
-        let Some(mut backlog) = self.backlog.take() else { return Ok(Vec::new()) };
+    /// Returns `None` if it needs the read pool.
+    pub(super) fn advance_backlog(
+        &mut self,
+        source: &RealmSource<'_>,
+        mode: ReadMode,
+    ) -> Result<Option<Vec<Bytes>>> {
+        let is_cheap = |backlog: &mut Backlog| {
+            mode == ReadMode::Live && (1..=MAX_LIVE_MARKERS).contains(&backlog.markers.0.len())
+        };
+        let Some(mut backlog) = self.backlog.take_if(|it| mode == ReadMode::Pool || is_cheap(it))
+        else {
+            return Ok(None);
+        };
         let result = match backlog.circles.last() {
-            Some(&circle) if backlog.authority_change == self.authority_change => {
+            Some(&circle)
+                if backlog.authority_change == self.readable_circles.get_authority_change() =>
+            {
                 self.read_backlog(source, &mut backlog, circle)
             }
-            _ => Ok(Vec::from_iter(self.select_circles(&mut backlog))),
+            _ => self.readable_circles.list_circles(source, &self.reader.bundle).map(|circles| {
+                Vec::from_iter(circles.and_then(|it| self.select_circles(&mut backlog, &it)))
+            }),
         };
         self.backlog = Some(backlog);
-        result
+        result.map(Some)
     }
 
-    fn select_circles(&mut self, backlog: &mut Backlog) -> Option<Bytes> {
+    fn select_circles(
+        &mut self,
+        backlog: &mut Backlog,
+        readable_circles: &HashSet<CircleId>,
+    ) -> Option<Bytes> {
         let end = find_cursor_before(self.reported_position);
         let end = end.map(|cursor| self.generation.encode_cursor(cursor));
-        let (markers, circles) =
-            backlog.markers.select_circles(self.realm, &self.readable_circles, end);
+        let (markers, circles) = backlog.markers.select_circles(self.realm, readable_circles, end);
         let message = backlog.markers.render_change(&markers);
         if message.is_some() {
             // The hidden events after `reported_position` are scanned again with the new selection.
             (self.position, self.skipped_count, self.body_wait) = (self.reported_position, 0, None);
         }
         let position = backlog.position.filter(|_| backlog.circles.last() == circles.last());
-        let (markers, authority_change) = (Arc::new(markers), self.authority_change);
+        let markers = match markers.0.len() > MAX_LIVE_MARKERS {
+            true => self.handle.feed.shared_markers.lock().share_markers(markers),
+            false => Arc::new(markers),
+        };
+        let authority_change = self.readable_circles.get_authority_change();
         *backlog = Backlog { markers, authority_change, circles, position };
         message
     }
