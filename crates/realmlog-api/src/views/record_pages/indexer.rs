@@ -115,7 +115,8 @@ impl Indexer {
         prefix: &str,
         after: Option<&SortKey>,
     ) -> Result<IndexStatus> {
-        let range = self.ranges.select_range(prefix, after, self.get_scan_end());
+        let range =
+            self.ranges.select_range(prefix, after, self.read_position, self.get_scan_end());
         let scan_end = range.map(|range| range.scan_end);
         if scan_end.is_some_and(|end| end <= self.read_position) {
             return self.follow_log(source);
@@ -143,7 +144,8 @@ impl Indexer {
         prefix: &str,
         after: Option<&SortKey>,
     ) -> Option<(&'a mut KeyIndex, &'a BTreeMap<RecordKey, u64>)> {
-        let range = self.ranges.select_range(prefix, after, self.get_scan_end())?;
+        let range =
+            self.ranges.select_range(prefix, after, self.read_position, self.get_scan_end())?;
         range.has_served = range.scan_end <= self.read_position;
         range.has_served.then_some((&mut range.keys, &self.erased_versions))
     }

@@ -59,18 +59,23 @@ impl KeyRanges {
         self.0.values_mut().for_each(|range| range.keys.remove_key(key));
     }
 
-    /// Returns the range in which a listing of `prefix` continues after `after`. A new one is complete
-    /// at `scan_end`. Returns `None` while there is no room for it.
+    /// Returns the range in which a listing of `prefix` continues after `after`. The scan has read
+    /// up to `position`, and a new range is complete at `scan_end`. Returns `None` while there is no room for it.
     pub fn select_range(
         &mut self,
         prefix: &str,
         after: Option<&SortKey>,
+        position: ScanPosition,
         scan_end: ScanPosition,
     ) -> Option<&mut KeyRange> {
         let first_text = select_first_text(prefix, after);
         let earlier = self.0.range::<str, _>((Bound::Unbounded, Bound::Included(first_text)));
-        let covering =
-            earlier.filter(|(_, it)| it.keys.find_next_key(prefix, after) != NextKey::Uncovered);
+        // Another listing's incomplete range is likely to end before this one's keys, and waiting for
+        // that would cost a further scan.
+        let covering = earlier.filter(|(start, range)| {
+            (range.scan_end <= position || ***start == *first_text || self.0.len() == 1)
+                && range.keys.find_next_key(prefix, after) != NextKey::Uncovered
+        });
         let start = match covering.min_by_key(|(_, range)| range.scan_end) {
             Some((start, _)) => start.clone(),
             // Most circles fit in one range.
@@ -107,11 +112,15 @@ mod tests {
         for (prefix, round, expected_round) in
             [("0", 1, 1), ("8", 2, 2), ("5", 3, 3), ("00", 4, 1), ("80", 5, 2)]
         {
-            let range = ranges.select_range(prefix, None, (round, 0)).unwrap();
+            let range = ranges.select_range(prefix, None, (round - 1, 0), (round, 0)).unwrap();
             assert_eq!(range.scan_end.0, expected_round, "{prefix}");
             ranges.shrink_to(0);
             (0..10_000).for_each(|it| ranges.insert_scanned_key(&build_key(it), (round - 1, 0)));
         }
         assert!(ranges.count_bytes() < 4 * MIN_RANGE_BYTES);
+        for prefix in ["6", "7"] {
+            ranges.select_range(prefix, None, (5, 0), (6, 0)).unwrap();
+            assert!(ranges.0.contains_key(prefix));
+        }
     }
 }
