@@ -15,6 +15,10 @@ pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// While the indexes cannot shrink to the bound, this is the time between attempts.
 const BALANCE_INTERVAL: Duration = Duration::from_millis(100);
 
+type SharedIndex<V> = Arc<Mutex<V>>;
+/// The evicted slots, and the indexes above their share.
+type Reductions<K, V> = (Vec<Slot<V>>, Vec<(K, SharedIndex<V>)>);
+
 pub(super) trait ShrinkableIndex {
     /// Returns the size on the heap.
     fn count_bytes(&self) -> usize;
@@ -35,7 +39,7 @@ struct CacheState<K, V> {
 }
 
 struct Slot<V> {
-    index: Arc<Mutex<V>>,
+    index: SharedIndex<V>,
     byte_count: usize,
     last_use: Instant,
     /// The share that the index has not shrunk to, because it was locked.
@@ -43,7 +47,7 @@ struct Slot<V> {
 }
 
 impl<V> Slot<V> {
-    fn use_index(&mut self) -> Arc<Mutex<V>> {
+    fn use_index(&mut self) -> SharedIndex<V> {
         self.last_use = Instant::now();
         self.index.clone()
     }
@@ -59,14 +63,14 @@ impl<K: Clone + Ord, V: ShrinkableIndex> IndexCache<K, V> {
     }
 
     /// Returns the last key in `range` and its index.
-    pub fn find_last(&self, range: impl RangeBounds<K>) -> Option<(K, Arc<Mutex<V>>)> {
+    pub fn find_last(&self, range: impl RangeBounds<K>) -> Option<(K, SharedIndex<V>)> {
         let mut state = self.state.lock();
         let (key, slot) = state.slots.range_mut(range).next_back()?;
         Some((key.clone(), slot.use_index()))
     }
 
     /// Returns the index of `key`, which is `index` if there was none.
-    pub fn get_or_insert(&self, key: K, index: V) -> Arc<Mutex<V>> {
+    pub fn get_or_insert(&self, key: K, index: V) -> SharedIndex<V> {
         let CacheState { slots, byte_count, .. } = &mut *self.state.lock();
         let create_slot = || {
             *byte_count += Self::SLOT_BYTES;
@@ -106,8 +110,8 @@ impl<K: Clone + Ord, V: ShrinkableIndex> IndexCache<K, V> {
         }
     }
 
-    /// Above the bound, removes idle slots and gives the oversized ones a pending share. Returns both.
-    fn select_reductions(&self, now: Instant) -> (Vec<Slot<V>>, Vec<(K, Arc<Mutex<V>>)>) {
+    /// Above the bound, removes idle slots and gives the oversized ones a pending share.
+    fn select_reductions(&self, now: Instant) -> Reductions<K, V> {
         let CacheState { slots, byte_count, next_balance_time } = &mut *self.state.lock();
         if *byte_count <= self.max_bytes || now < *next_balance_time {
             return Default::default();

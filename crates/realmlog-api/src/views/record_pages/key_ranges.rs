@@ -118,7 +118,7 @@ mod tests {
             (0..10_000).for_each(|it| ranges.insert_scanned_key(&build_key(it), (round - 1, 0)));
         }
         assert!(ranges.count_bytes() < 4 * MIN_RANGE_BYTES);
-        for prefix in ["6", "7"] {
+        for prefix in ["65", "7"] {
             ranges.select_range(prefix, None, (5, 0), (6, 0)).unwrap();
             assert!(ranges.0.contains_key(prefix));
         }

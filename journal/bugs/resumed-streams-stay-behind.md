@@ -1,0 +1,16 @@
+# After a mass reconnection, most streams stayed behind
+
+**Found by** a model that tested the limits: 30 s after a disconnection of 2 s, 3,000 of 4,000 streams were late. The test is `overload/resumed_streams_never_catch_up`.
+
+**Cause.** Two late streams at a time rendered their own backlog, each behind a whole round of the live streams. One that had caught up was late again if a release had arrived during its turn.
+
+**Fix.**
+
+- Late streams of a realm share up to four rendered ranges. A stream uses only a range that began after it opened, so it shows no older display name than before. Turns are first in, first out, so a range serves the whole queue.
+- 64 streams at a time copy from such a range, and still only two render.
+- A stream that has completed its release is live.
+- The pause after a release grows by 100 µs per late stream, up to 25 µs per woken one.
+
+The four changes were not timed apart. Heartbeats outside the turn were not built, because a timeout would cost a stream its position in the queue.
+
+**Cost.** While thousands catch up, the live streams get their events later: by up to 100 ms for 4,000 of them.
