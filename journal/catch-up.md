@@ -28,7 +28,7 @@ The variants of one row ran at the same time on 32 cores, at load averages of 60
 | Workload | Catch-up, s | Delivery p99, ms | Its worst half second, ms |
 |---|---|---|---|
 | `heal-uplink.toml`, two pairs | 12.5, 12.1 to **7.0, 7.3** | 354, 338 to **210, 224** | 541, 446 to 545, 399 |
-| The same, one run of each alone | 12.4 to 7.3 | 391 to 227 | 606 to 545 |
+| The same, not at the same time | 12.4 to 7.3 | 391 to 227 | 606 to 545 |
 | The same without a limit on the links | 10.5 to **2.6** | 167 to 168 | 512 to 328 |
 | `heal-relays.toml`: 48 organizations; not at the same time | 10.7 to **7.4** | 2,933 to **487** | 3,703 to 1,036 |
 | 12 organizations, of which 4 lose power for 10 s; two pairs | 3.7, 2.9 to 4.2, 2.8 | 172, 176 to 175, 177 | 210, 438 to 283, 434 |
@@ -43,7 +43,7 @@ Each change by itself, from one run of `heal-uplink.toml` without it. The whole 
 | The early start of pulls | 7.7 | 254; 561 |
 | The offload of standing queues | 7.4 | 218; 717. In `burst-uplink.toml`, 10,747 |
 
-The last two changes of the design were measured only together: in `heal-relays.toml` they took the catch-up from 10.0 to 7.4 s, and the worst half second from 2,490 to 1,036 ms. The row before them was not measured by itself.
+The last two changes of the design were measured only together: in `heal-relays.toml` they took the catch-up from 10.0 to 7.4 s, and the worst half second from 2,490 to 1,036 ms. That build also had new work on admission and revocation logs. The row before them was not measured by itself.
 
 ## When CPU time is short
 
@@ -51,11 +51,12 @@ The last two changes of the design were measured only together: in `heal-relays.
 
 | Build | Catch-up, s | Delivery p99; worst half second, ms | The generator's longest delay, ms |
 |---|---|---|---|
-| The fixed spread | 10.5, 10.6 | 178, 207; 291, 481 | 81, 201 |
+| The fixed spread | 10.5, 10.6, 10.5 | 178, 207, 274; 291, 481, 672 | 81, 201, 120 |
 | Without the last two changes | 6.6 | 243; 1,884 | 116 |
-| All changes | 9.2, 10.9 | 479, 2,056; 1,073, 3,178 | 560, 2,573 |
+| All changes | 9.2, 10.9, 9.1 | 479, 2,056, 561; 1,073, 3,178, 1,507 | 560, 2,573, 779 |
 
-The last row ran beside other benchmarks or a build, and its generator was starved, so it bounds the product's latency only from above. Each node had a scheduling group of its own, in which a low thread priority yields to no other node.
+The second and third runs of the first and last rows were pairs, 15 s apart. The last row's generator was late too, so its own delay is a large part of those latencies. Three runs that each left out one change had generators 1.7 to 3.9 s late, and show nothing.
+The damage is in the first 2 s, when all pulls and all clients' repeats start together; which of the two matters more is not known. Each node had a scheduling group of its own, in which a low thread priority yields to no other node.
 
 ## Wrong guesses
 
