@@ -103,6 +103,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Paused subscribers](subscriber-isolation.md)
 - [What clients may hold](stalled-clients.md)
 - [Loading a state on first use](state-loading.md)
+- [States under a memory budget](state-budget.md)
 - [What a mirror may refuse, and when its list is complete](refusals-of-a-mirror.md)
 - [Secrets in errors](secrets-in-errors.md)
 - [The access server](access-server.md)

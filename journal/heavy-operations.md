@@ -10,4 +10,4 @@ A station applies the commits of all realms in one order, so any step whose time
 | Redacting a message with 200,000 edits | Reads hide the edits at once. The maintenance thread finds and erases them, from a queue that checkpoints save | A limit on edits, which would change verdicts |
 | Resolving a name among 17,000 realms | An index of names | |
 
-The limit on removals is a rule of intake, so no verdict changes. A 0.1 station, or a dishonest one, can still commit a large removal, and its members then stall while they apply it.
+The limit on removals is a rule of intake, so no verdict changes. A 0.1 station, or a dishonest one, can still commit a large removal. Its members [apply that on a copy of the state](bugs/large-removal-stalls-member.md).

@@ -25,6 +25,8 @@ Their effect on the main job's CPU is unknown: pairs with other changes gave 0.9
 
 ## Not built
 
+The first two were [built later](state-budget.md).
+
 | Option | Why not |
 |---|---|
 | Evicting the least recently used state above a budget | A state is loaded whole, in about 1.3 s per million records, while the realm's writer waits. A working set above the budget would stall every batch instead of failing |

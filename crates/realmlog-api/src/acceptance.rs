@@ -72,7 +72,7 @@ impl RealmSource<'_> {
     /// Returns whether the realm's name must not resolve for `bundle`, whose person is a member.
     pub fn is_pending(&self, bundle: &VerifiedBundle) -> Result<bool> {
         let (realm, identity) = (self.realm, bundle.get_identity());
-        let (is_listed, member_since) = self.read_state(|state| {
+        let (is_listed, member_since) = self.read_partial_state(|state| {
             let membership = state.find_membership(&realm.get_root_circle(), &identity)?;
             Ok((is_listed_in_scope(state, bundle), membership.get_join_number()))
         })?;
@@ -102,7 +102,7 @@ impl RealmSource<'_> {
             return Ok(false);
         };
         let root_circle = self.realm.get_root_circle();
-        let join_number = self.read_state(|state| {
+        let join_number = self.read_partial_state(|state| {
             Ok(state.find_membership(&root_circle, &person)?.get_join_number())
         })?;
         let header = self.ledger.read_commit_header(&self.realm, join_number);

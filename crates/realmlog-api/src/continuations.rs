@@ -415,7 +415,7 @@ impl Reader {
     /// Returns whether `realm` is closed, or the reader's person is no longer its member.
     async fn has_ended(&self, api: &Arc<ApiState>, realm: RealmId) -> Result<bool> {
         let is_closed = |source: &RealmSource<'_>| {
-            source.read_state(|state| {
+            source.read_partial_state(|state| {
                 access::check_realm(state, &self.bundle)?;
                 Ok(state.is_closed())
             })

@@ -43,7 +43,7 @@ impl From<LedgerError> for ApiError {
         if let LedgerError::UnverifiedAbsence = error {
             return Self(reject!(UnverifiedAbsence, "{error}"));
         }
-        if error.is_remote_failure() {
+        if error.is_remote_failure() || matches!(error, LedgerError::InsufficientMemory { .. }) {
             return Self(reject!(StorageUnavailable, "{error}"));
         }
         tracing::warn!(%error, "a read for a client failed");

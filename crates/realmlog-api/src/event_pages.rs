@@ -186,7 +186,7 @@ impl RealmSource<'_> {
     }
 
     fn has_readable_event(&self, commit_number: u64, bundle: &VerifiedBundle) -> Result<bool> {
-        let can_read_all = self.read_state(|state| {
+        let can_read_all = self.read_partial_state(|state| {
             Ok(state.list_circles().all(|(circle, _)| state.check_read(bundle, circle).is_ok()))
         })?;
         if can_read_all {
@@ -195,7 +195,7 @@ impl RealmSource<'_> {
         let stored = self.ledger.read_commit_without_bodies(&self.realm, commit_number)?;
         let entries = stored.iter().flat_map(|stored| &stored.entries);
         let circles = HashSet::from_iter(entries.map(|entry| entry.event.find_body_circle()));
-        self.read_state(|state| {
+        self.read_partial_state(|state| {
             Ok(circles.iter().any(|circle| state.check_read(bundle, circle).is_ok()))
         })
     }

@@ -90,6 +90,12 @@ impl<T: BorshSerialize> ReadResult for Json<Encoded<T>> {
     }
 }
 
+impl ReadResult for Vec<realmlog_protocol::CircleId> {
+    fn estimate_heap_bytes(&self) -> usize {
+        size_of_val(&self[..])
+    }
+}
+
 impl ReadResult for CommitStations {
     fn estimate_heap_bytes(&self) -> usize {
         size_of_val(&self.stations[..])

@@ -14,7 +14,7 @@ use crate::ApiState;
 use crate::body_wait::BodyWait;
 use crate::error::Result;
 use crate::read_memory::ReadMemory;
-use crate::reader::{Reader, RealmSource};
+use crate::reader::{Reader, RealmSource, detect_state_load, repeat_after_loads};
 use crate::side_runtime::SideRuntime;
 use crate::views::RealmResponse;
 
@@ -87,10 +87,17 @@ impl Reader {
             async move {
                 self.check_mirroring(state, &realm).await?;
                 let start = self.start_read(state, realm, query).await?;
-                let _unanswered = state.read_pool.unanswered_permits.acquire().await;
-                let query = start.query;
-                let read = move || read(&RealmSource::open(&api, realm)?, query);
-                let result = state.read_pool.run_blocking(read).await?;
+                let read_once = || {
+                    let (api, read, query) = (api.clone(), read.clone(), start.query);
+                    let read = move || read(&RealmSource::open(&api, realm)?, query);
+                    async {
+                        let permit = state.read_pool.unanswered_permits.acquire().await;
+                        let result =
+                            state.read_pool.run_blocking(|| detect_state_load(read)).await?;
+                        Ok(result.map(|result| (result, permit)))
+                    }
+                };
+                let (result, _unanswered) = repeat_after_loads(read_once).await?;
                 let page = self.finish_read(state, &start, result).await?;
                 page.map(|page| self.build_response(state, realm, page)).transpose()
             }

@@ -1,5 +1,7 @@
 //! Authenticates read tokens, and orders each read after a check of the reader's grants.
 
+mod state_loads;
+
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -15,6 +17,7 @@ use realmlog_protocol::{
 };
 use realmlog_station::AuthorityView;
 
+pub(crate) use self::state_loads::{detect_state_load, repeat_after_loads};
 use crate::denials::TokenSigner;
 use crate::error::{ApiError, Result};
 use crate::read_memory::ReadResult;
@@ -184,7 +187,14 @@ impl Reader {
         read: impl Fn(&RealmSource<'_>) -> Result<T>,
     ) -> Result<T> {
         let query = EventQuery { min_commit, ..EventQuery::default() };
-        let read = || repeat_while_fetching(|| read(&RealmSource::open(state, realm)?));
+        let read_once = || read(&RealmSource::open(state, realm)?);
+        let read = || {
+            repeat_after_loads(|| {
+                repeat_while_fetching(|| {
+                    detect_state_load(read_once).map_or_else(|load| Ok(Err(load)), |it| it.map(Ok))
+                })
+            })
+        };
         let measure = |result: &Result<T>| result.as_ref().map_or(0, T::estimate_heap_bytes);
         let attempt = || async {
             let start = self.start_read(state, realm, query).await?;
@@ -290,10 +300,28 @@ impl<'a> RealmSource<'a> {
         Ok(Self { api, ledger, realm })
     }
 
-    /// Runs `read` under the realm's lock, so `read` must not call the ledger.
+    /// Runs `read` under the realm's lock, so `read` must not call the ledger. Outside
+    /// [`Reader::read_realm`] and [`Reader::read_page`], it blocks while the state is loaded.
     pub fn read_state<T>(&self, read: impl FnOnce(&RealmState) -> Result<T>) -> Result<T> {
-        self.ledger
-            .read_state(&self.realm, read)
-            .ok_or_else(|| ApiError::from_unknown_realm(&self.realm))?
+        self.require_loaded_state()?;
+        self.ledger.read_state(&self.realm, read).ok_or_else(|| self.build_state_error())?
+    }
+
+    /// Call it before using the whole state through `ledger`. The read is repeated after a failure.
+    pub fn require_loaded_state(&self) -> Result<()> {
+        state_loads::require_loaded_state(self.ledger, self.realm)
+    }
+
+    /// Like [`Self::read_state`], for what [`Ledger::read_partial_state`] has.
+    pub fn read_partial_state<T>(&self, read: impl FnOnce(&RealmState) -> Result<T>) -> Result<T> {
+        self.ledger.read_partial_state(&self.realm, read).ok_or_else(|| self.build_state_error())?
+    }
+
+    /// A state that cannot be read is no evidence that its realm is unknown.
+    fn build_state_error(&self) -> ApiError {
+        match self.ledger.get_head(&self.realm) {
+            Some(_) => ApiError::from_lost_realm(&self.realm),
+            None => ApiError::from_unknown_realm(&self.realm),
+        }
     }
 }

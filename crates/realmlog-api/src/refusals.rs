@@ -44,7 +44,8 @@ impl Reader {
         self.authorize(state).await?;
         state.node.wait_for_catch_up(Some(realm)).await?;
         let source = RealmSource::open(state, realm)?;
-        let verdict = source.read_state(|state| Ok(state.check_realm_access(&self.bundle)))?;
+        let verdict =
+            source.read_partial_state(|state| Ok(state.check_realm_access(&self.bundle)))?;
         state.station.record_served(&[realm]).await?;
         Ok(verdict.map(drop)?)
     }
@@ -126,7 +127,7 @@ impl ApiState {
     /// if this node cannot confirm that it has them.
     async fn reach_current_commit(&self, realm: RealmId) -> Option<()> {
         let ledger = self.ledgers.select_ledger(&realm)?;
-        let (station, is_closed) = ledger.read_state(&realm, |state| {
+        let (station, is_closed) = ledger.read_partial_state(&realm, |state| {
             state.get_settings().map(|settings| (settings.station, settings.closed))
         })??;
         if is_closed {

@@ -36,7 +36,9 @@ impl Reader {
             let settings = state.get_settings().filter(|settings| !settings.closed);
             Ok(settings.map(|settings| settings.station))
         };
-        match RealmSource::open(state, realm).and_then(|source| source.read_state(read_station)) {
+        match RealmSource::open(state, realm)
+            .and_then(|source| source.read_partial_state(read_station))
+        {
             Ok(Some(station)) if state.node.check_realm(&realm).is_ok() => Ok(station),
             Err(error) if error.0.code.is_retryable() => Err(error),
             _ => Ok(state.organization),

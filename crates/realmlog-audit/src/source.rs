@@ -172,7 +172,7 @@ impl AuditSource<'_> {
 
     fn read_head_and_tenures(&self) -> Result<(Head, Vec<(u64, OrganizationId)>), Rejection> {
         let ledger = self.select_ledger()?;
-        let result = ledger.read_state(&self.realm, |state| {
+        let result = ledger.read_partial_state(&self.realm, |state| {
             Some((*state.get_head()?, state.list_tenures().to_vec()))
         });
         result.flatten().ok_or_else(|| self.reject_unknown_realm())

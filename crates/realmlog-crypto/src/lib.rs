@@ -19,8 +19,8 @@ pub use byte_array::ParseHexError;
 pub use hash::{Hash, append_tagged_hashes, hash_tagged, sha256};
 pub use keys::{KeyError, PublicKey, Signature, SigningKey, VerifyingKey};
 pub use merkle::{
-    HashPlan, HashSlot, MapLeaf, MapProof, MapProofStep, MerkleMap, MerklePath, MerkleTree,
-    MountainProof, MountainRange, PlanResults, PlannedRange,
+    HashPlan, HashSlot, MapBuilder, MapLeaf, MapProof, MapProofStep, MerkleMap, MerklePath,
+    MerkleTree, MountainProof, MountainRange, PlanResults, PlannedRange,
 };
 pub use prefetch::{prefetch_bytes, prefetch_value};
 pub use verify::{BatchItem, get_verifier_backend_name, verify_batch};

@@ -71,9 +71,10 @@ impl Context {
 
     fn has_other_digest(&self, head: &AnnouncedHead) -> bool {
         let Some(digest) = head.state_digest else { return false };
-        let summary = self.ledgers.mirror.read_state_with_history(&head.realm, |_, history| {
-            history.get_commit_summary(head.number)
-        });
+        let summary =
+            self.ledgers.mirror.read_partial_state_with_history(&head.realm, |_, history| {
+                history.get_commit_summary(head.number)
+            });
         matches!(summary, Ok(Ok(summary)) if summary.state_digest != digest)
     }
 }

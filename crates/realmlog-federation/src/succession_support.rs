@@ -77,8 +77,9 @@ impl Context {
     }
 
     fn has_later_rules(&self, realm: &RealmId) -> bool {
-        let read_settings =
-            |ledger: &Arc<Ledger>| ledger.read_state(realm, |state| state.get_settings().copied());
+        let read_settings = |ledger: &Arc<Ledger>| {
+            ledger.read_partial_state(realm, |state| state.get_settings().copied())
+        };
         let settings = self.ledgers.select_ledger(realm).and_then(read_settings).flatten();
         settings.is_some_and(|settings| settings.rules_version > 1)
     }

@@ -1,6 +1,8 @@
 //! Checking and storing certified commits. The runs of several realms are reduced together, so that
 //! their cache misses overlap and their hashes share the SHA-256 lanes.
 
+mod long_runs;
+
 use realmlog_core::{
     CommitError, EvidenceCache, Pending, RealmState, RunJob, RunOutcome, VerifiedCommit,
 };
@@ -47,6 +49,19 @@ impl LedgerBatch<'_> {
     /// Checks and applies each of `runs` up to its first commit that fails. After an error, any of
     /// them may have been applied.
     pub fn apply_runs(&mut self, mut runs: Vec<RunInput>) -> Result<Vec<ApplyOutcome>> {
+        let (ledger, mut outcomes) = (self.ledger, Vec::new());
+        while let Some(index) =
+            runs.iter().position(|run| ledger.is_long_run(&run.realm, &run.commits))
+        {
+            outcomes.extend(self.apply_short_runs(runs.drain(..index).collect())?);
+            outcomes.push(self.apply_long_run(runs.remove(0))?);
+        }
+        let mut last_outcomes = self.apply_short_runs(runs)?;
+        last_outcomes.splice(..0, outcomes);
+        Ok(last_outcomes)
+    }
+
+    fn apply_short_runs(&mut self, mut runs: Vec<RunInput>) -> Result<Vec<ApplyOutcome>> {
         let mut outcomes = Vec::with_capacity(runs.len());
         self.runs.reserve(runs.len());
         let describe = |run: &RunInput| (run.realm, run.commits.len().max(run.bodies.len()));

@@ -260,7 +260,9 @@ impl Content {
         {
             return Ok(false);
         }
-        Ok(!self.has_current_value(realm, entry)?)
+        // A current value is then fetched again after the compaction, which spares this lock a load.
+        Ok((realm.get_loaded_state().is_none() && realm.has_large_state())
+            || !self.has_current_value(realm, entry)?)
     }
 
     /// Indexes and accounts for the late-body record at `location`.

@@ -6,6 +6,7 @@
 use std::io::{BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -19,10 +20,12 @@ use crate::content::{Content, LedgerState};
 use crate::error::Result;
 use crate::failure::LedgerFailure;
 use crate::keys::{
-    CALLER_BLOB_KEY, LEDGER_STATE_KEY, REALM_STATE_NAMESPACE, REALM_SUMMARY_NAMESPACE,
+    CALLER_BLOB_KEY, LEDGER_STATE_KEY, PARTIAL_STATE_NAMESPACE, REALM_STATE_NAMESPACE,
+    REALM_SUMMARY_NAMESPACE,
 };
 use crate::ledger::{Ledger, Shared, remove_placeholder};
 use crate::realm::{Realm, ResidentState, SharedRealm, list_member_fingerprints};
+use crate::states::MAX_SMALL_STATE_BYTES;
 
 pub(crate) struct RealmSnapshot {
     summary: Vec<u8>,
@@ -137,6 +140,7 @@ impl Content {
     /// Fixes the content of a checkpoint. Without `caller_blob`, the previous blob stays.
     pub fn plan_checkpoint(&self, caller_blob: Option<Bytes>) -> CheckpointPlan {
         let _gate = self.write_gate.write();
+        self.states.is_checkpoint_awaited.store(false, Ordering::Relaxed);
         let changes = self.changes.lock();
         let (cursor, changed_ids) = (
             changes.cursor,
@@ -170,10 +174,13 @@ impl Content {
             for (realm, capture) in changed_realms {
                 self.write_realm_snapshot(writer, &realm, capture)?;
             }
-            for id in self.store.list_snapshot_ids(REALM_SUMMARY_NAMESPACE) {
-                if !plan.realm_ids.contains(&RealmId(Hash(id))) {
-                    writer.remove_value(&(REALM_SUMMARY_NAMESPACE, id));
-                    writer.remove_value(&(REALM_STATE_NAMESPACE, id));
+            for namespace in
+                [REALM_SUMMARY_NAMESPACE, REALM_STATE_NAMESPACE, PARTIAL_STATE_NAMESPACE]
+            {
+                for id in self.store.list_snapshot_ids(namespace) {
+                    if !plan.realm_ids.contains(&RealmId(Hash(id))) {
+                        writer.remove_value(&(namespace, id));
+                    }
                 }
             }
             if let Some(blob) = &plan.caller_blob {
@@ -214,11 +221,21 @@ impl Content {
         drop((capture, realm));
         writer.put_value((REALM_SUMMARY_NAMESPACE, id), &snapshot.summary)?;
         let Some(state) = snapshot.state else { return Ok(()) };
-        writer.stream_value((REALM_STATE_NAMESPACE, id), |output| {
-            let mut output = BufWriter::new(output);
-            state.write_encoding(&mut output)?;
-            output.flush()
-        })
+        let partial = state.copy_without_records();
+        let mut write_state = |namespace, state: StateSnapshot| {
+            writer.stream_value((namespace, id), |output| {
+                let mut output = BufWriter::new(output);
+                state.write_encoding(&mut output)?;
+                output.flush()
+            })?;
+            Ok::<_, StoreError>(writer.get_value_length(&(namespace, id)))
+        };
+        let is_large = write_state(REALM_STATE_NAMESPACE, state)? > Some(MAX_SMALL_STATE_BYTES);
+        match partial.filter(|_| is_large) {
+            Some(partial) => _ = write_state(PARTIAL_STATE_NAMESPACE, partial)?,
+            None => writer.remove_value(&(PARTIAL_STATE_NAMESPACE, id)),
+        }
+        Ok(())
     }
 
     fn apply_state_delta(&self, realm: &mut Realm) -> Result<(), StoreError> {
@@ -232,9 +249,10 @@ impl Content {
                 let summary = realm.summary.encode_with_members(&members);
                 RealmSnapshot { summary, state: Some(state.take_snapshot()) }
             }
-            ResidentState::Unloaded(members) => {
-                RealmSnapshot { summary: realm.summary.encode_with_members(members), state: None }
-            }
+            ResidentState::Unloaded(unloaded) => RealmSnapshot {
+                summary: realm.summary.encode_with_members(&unloaded.members),
+                state: None,
+            },
         }
     }
 }

@@ -62,6 +62,7 @@ impl LedgerBatch<'_> {
     pub fn store_closed_redaction(&mut self, entry: &Entry) -> Result<()> {
         self.needs_flush = true;
         let id = entry.event.realm;
+        self.ledger.shared.preload_written_state(&id)?;
         self.ledger.shared.write(|content| {
             let result = content.update_realm(&id, |realm| {
                 let reader = RealmReader::new(content, &realm.summary.view);

@@ -10,8 +10,7 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use foldhash::HashMap;
-use parking_lot::{Mutex, RecursiveRwLock, RecursiveRwLockWriteGuard, RwLock};
-use realmlog_core::{RealmState, StateDelta};
+use parking_lot::{Mutex, RecursiveRwLock, RwLock};
 use realmlog_protocol::RealmId;
 use realmlog_store::{IndexKey, Store, StoreError};
 
@@ -19,16 +18,17 @@ use crate::changes::ChangeLog;
 use crate::closed_redactions;
 use crate::copies::CopyEncoder;
 use crate::erasure::{DroppedRealm, ErasureQueue};
-use crate::error::{LedgerError, Result};
+use crate::error::Result;
 use crate::evidence::RecentIdSet;
 use crate::failure::LedgerFailure;
-use crate::keys::{Key, REALM_STATE_NAMESPACE};
+use crate::keys::Key;
 use crate::ledger::LedgerKind;
 use crate::mirror_damage::MirrorDamage;
 use crate::missing_bodies::MissingBodies;
-use crate::realm::{Realm, ResidentState, SharedRealm};
+use crate::realm::{Realm, SharedRealm};
 use crate::remote::{RemoteReads, forbid_remote_wait};
 use crate::retention::ExpiryCutoffs;
+use crate::states::StateAccount;
 
 /// The checkpointed state that belongs to no single realm.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -57,6 +57,7 @@ pub(crate) struct Content {
     /// Taken after a realm and before the others.
     pub copy_encoder: Mutex<CopyEncoder>,
     pub realms: RwLock<HashMap<RealmId, SharedRealm>>,
+    pub states: StateAccount,
     pub changes: Mutex<ChangeLog>,
     pub state: Mutex<LedgerState>,
     pub missing_bodies: Mutex<MissingBodies>,
@@ -109,46 +110,6 @@ impl Content {
         self.get_realm(id).map(|realm| read(&realm.read()))
     }
 
-    /// Calls `read` with the realm's lock held and its state at the head.
-    pub fn read_realm<R>(
-        &self,
-        id: &RealmId,
-        read: impl FnOnce(&Realm, &RealmState) -> R,
-    ) -> Result<R> {
-        self.read_loaded_realm(id, true, read)
-    }
-
-    /// Like [`Self::read_realm`], but only the state's settings, circles and members are current.
-    pub fn read_membership<R>(
-        &self,
-        id: &RealmId,
-        read: impl FnOnce(&Realm, &RealmState) -> R,
-    ) -> Result<R> {
-        self.read_loaded_realm(id, false, read)
-    }
-
-    fn read_loaded_realm<R>(
-        &self,
-        id: &RealmId,
-        needs_delta: bool,
-        read: impl FnOnce(&Realm, &RealmState) -> R,
-    ) -> Result<R> {
-        let shared = self.get_realm(id).ok_or(LedgerError::UnknownRealm(*id))?;
-        let (_scope, mut realm) = (forbid_remote_wait(), shared.read());
-        loop {
-            if let Some(state) = realm.get_loaded_state()
-                && !(needs_delta && realm.has_state_delta())
-            {
-                realm.is_in_use.store(true, Ordering::Relaxed);
-                return Ok(read(&realm, state));
-            }
-            drop(realm);
-            let mut exclusive = shared.write();
-            self.load_state(&mut exclusive)?;
-            realm = RecursiveRwLockWriteGuard::downgrade(exclusive);
-        }
-    }
-
     /// Calls `write` to add commits to a realm. An unknown realm starts empty, and is kept
     /// only if it gains a commit.
     pub fn extend_realm<R>(
@@ -164,7 +125,8 @@ impl Content {
         let shared =
             existing.unwrap_or_else(|| Arc::new(RecursiveRwLock::new(Realm::create_empty(*id))));
         let mut realm = shared.write();
-        realm.mark_in_use()?;
+        realm.check_not_dropped()?;
+        self.record_state_use(&realm);
         self.complete_captures(&mut realm);
         let previous_count = realm.get_commit_count();
         let result = write(&mut realm);
@@ -172,6 +134,7 @@ impl Content {
             if previous_count == 0 {
                 self.realms.write().insert(*id, Arc::clone(&shared));
             }
+            self.update_state_charge(&mut realm);
             self.changes.lock().record_change(&mut realm);
         }
         result
@@ -196,6 +159,7 @@ impl Content {
         let end_location = get_end_location();
         self.missing_bodies.lock().remove_realm(id);
         realm.is_dropped = true;
+        self.update_state_charge(&mut realm);
         self.set_early_redactions(&mut realm, None);
         self.remove_deferred_redactions(id);
         self.remove_remote_prefix(id);
@@ -208,39 +172,5 @@ impl Content {
         self.state.lock().erasures.dropped_realms.push(dropped_realm);
         self.realms.write().remove(id);
         self.remote.min_dropped_location.fetch_min(start_location, Ordering::AcqRel);
-    }
-
-    /// Returns the realm's state at its head.
-    pub fn load_state<'a>(&self, realm: &'a mut Realm) -> Result<&'a mut RealmState> {
-        realm.mark_in_use()?;
-        if realm.get_loaded_state().is_none() || realm.has_state_delta() {
-            self.update_state(realm)?;
-        }
-        match &mut realm.state {
-            ResidentState::Loaded(state) => Ok(state),
-            ResidentState::Unloaded(_) => unreachable!("the state was loaded above"),
-        }
-    }
-
-    /// Loads the realm's state from the last checkpoint unless it is in memory, and applies its
-    /// delta. A state that then has the wrong digest is discarded.
-    pub fn update_state(&self, realm: &mut Realm) -> Result<(), StoreError> {
-        let id = realm.get_head().realm;
-        if realm.get_loaded_state().is_none() {
-            let state =
-                self.store.decode_snapshot_value(&(REALM_STATE_NAMESPACE, *id.as_bytes()))?;
-            let build_error = || self.build_corruption_error(format!("realm {id} has no state"));
-            let state: Box<RealmState> = state.ok_or_else(build_error)?;
-            realm.summary.is_closed = Some(state.is_closed());
-            realm.state = ResidentState::Loaded(state);
-        }
-        if let ResidentState::Loaded(state) = &mut realm.state
-            && let Err(rejection) = state.apply_delta(&realm.state_delta)
-        {
-            realm.state = ResidentState::Unloaded(Vec::new());
-            return Err(self.build_corruption_error(rejection.to_string()));
-        }
-        realm.state_delta = StateDelta::default();
-        Ok(())
     }
 }

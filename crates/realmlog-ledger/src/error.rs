@@ -24,6 +24,17 @@ pub enum LedgerError {
         "this node has dropped old commits, and cannot verify the station's statement that they lack the event"
     )]
     UnverifiedAbsence,
+    /// The realm's state does not fit in memory beside those that are in use.
+    #[error(
+        "the state of realm {realm} needs about {} MiB, and this node's memory has no room for it",
+        byte_count >> 20
+    )]
+    InsufficientMemory {
+        /// The realm whose state was needed.
+        realm: RealmId,
+        /// The estimated memory of that state.
+        byte_count: usize,
+    },
     /// The check could not reach a verdict, for another reason than missing evidence.
     #[error(transparent)]
     Pending(Pending),

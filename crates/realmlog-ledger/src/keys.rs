@@ -7,6 +7,8 @@ pub(crate) const LEDGER_STATE_KEY: SnapshotKey = (0, [0; 32]);
 pub(crate) const CALLER_BLOB_KEY: SnapshotKey = (1, [0; 32]);
 pub(crate) const REALM_SUMMARY_NAMESPACE: u8 = 2;
 pub(crate) const REALM_STATE_NAMESPACE: u8 = 3;
+/// A large state without its records. Releases up to 0.3.0 neither read nor update it.
+pub(crate) const PARTIAL_STATE_NAMESPACE: u8 = 4;
 
 /// What a record can be looked up by.
 #[derive(Clone, Copy)]

@@ -16,6 +16,7 @@ use crate::failure::{DamageHandler, FailureHandler, LedgerFailure};
 use crate::maintenance::MaintenanceThread;
 use crate::retention::Retention;
 use crate::salvage::{DamagedMirror, prepare_damaged_directory};
+use crate::states::StateBudget;
 
 /// Which of a node's two ledgers this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +43,8 @@ pub struct LedgerOptions {
     pub mirror_checkpoint_interval: Duration,
     /// A realm's state leaves memory after being unused for between one and two such periods.
     pub idle_realm_timeout: Duration,
+    /// The memory for states, which all ledgers of a node share.
+    pub state_budget: Arc<StateBudget>,
     /// The period of the first [`crate::RetentionPolicy`], which bounds the bodies' disk use. Off
     /// by default, because it destroys data: turn it on where a retention policy requires it. See
     /// `journal/body-erasure.md`.
@@ -61,6 +64,7 @@ impl Default for LedgerOptions {
             mirror_checkpoint_bytes: 64 * 1024 * 1024,
             mirror_checkpoint_interval: Duration::from_secs(60),
             idle_realm_timeout: Duration::from_secs(300),
+            state_budget: Arc::default(),
             message_retention: None,
             span_bytes: 4 * DEFAULT_SEGMENT_BYTES,
             min_local_history: Duration::from_secs(15 * 60),
@@ -146,6 +150,7 @@ impl Ledger {
             damage_handler: RwLock::new(None),
             damaged_mirrors: Mutex::default(),
         });
+        shared.options.state_budget.add_ledger(&shared);
         Self {
             maintenance: MaintenanceThread::default(),
             shared,
@@ -248,6 +253,16 @@ impl Shared {
         let content = self.lock_content();
         let result = read(&content).map_err(Into::into);
         result.inspect_err(|error| self.handle_read_error(&content, error))
+    }
+
+    /// Runs `read`, and fails the ledger if it cannot load a state.
+    pub fn read_or_fail<T>(&self, read: impl FnOnce(&Content) -> Result<T>) -> Result<T> {
+        let content = self.lock_content();
+        read(&content).inspect_err(|error| {
+            if matches!(error, LedgerError::Store(_)) {
+                self.report_failure(&content, error);
+            }
+        })
     }
 
     /// Runs one `write`, which no checkpoint splits.

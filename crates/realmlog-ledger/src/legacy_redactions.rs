@@ -17,7 +17,7 @@ use realmlog_store::Result;
 use crate::commit_record::ChunkHeader;
 use crate::content::Content;
 use crate::realm_reader::{LocatedEntry, RealmReader};
-use crate::redactions::is_redaction_target;
+use crate::redactions::{is_record_put, is_redaction_target};
 use crate::side_record::SideRecord;
 use crate::{Ledger, LedgerKind};
 
@@ -173,6 +173,10 @@ impl Content {
             self.identify_message(event)?.map(|it| it.compute_message_id(id, event.circle));
         if !is_redaction_target(&event.action) || message_id != Some(redaction.message_id) {
             return Ok(());
+        }
+        if let Some(realm) = self.get_realm(&id).filter(|_| is_record_put(target)) {
+            // After an error, `redact_post` repeats the load and reports it.
+            let _ = self.preload_state(&realm);
         }
         let _gate = self.write_gate.read();
         let result = self.update_realm(&id, |realm| {

@@ -56,6 +56,7 @@ mod salvage;
 mod scrub;
 mod search;
 mod side_record;
+mod states;
 mod summary_queries;
 mod transfers;
 mod unarchived_redactions;
@@ -98,5 +99,6 @@ pub use salvage::{SalvagedPage, SalvagedRealm, get_damaged_mirrors_directory};
 pub use search::{
     EntryFilter, LogId, SearchIndex, SearchPage, SearchRange, SizedCache, map_in_parallel,
 };
+pub use states::{StateBudget, StateUse, mark_event_loop_thread};
 pub use summary_queries::RealmOrganizations;
 pub use transfers::{INCOMING_COPY_METADATA, TransferCommit};

@@ -12,7 +12,6 @@ use crate::content::Content;
 use crate::failure::build_interruption_error;
 use crate::ledger::{LedgerKind, Shared};
 use crate::priority::{ThreadPriority, lower_thread_priority};
-use crate::realm::{ResidentState, list_member_fingerprints};
 use crate::remote::ReleaseProgress;
 use crate::retention::ExpiryProgress;
 
@@ -121,6 +120,7 @@ impl Shared {
             if self.kind == LedgerKind::Mirror
                 && checkpoint.restart_if_due(
                     self.has_mirror_checkpoint_bytes()
+                        || self.lock_content().states.is_checkpoint_awaited.load(Ordering::Relaxed)
                         || (is_erasure_due && self.lock_content().is_erasure_awaiting_checkpoint()),
                 )
                 && (self.count_unsaved_record_bytes() > 0
@@ -139,8 +139,9 @@ impl Shared {
             }
             self.run_task("index merge", |content| content.store.merge_index_runs());
             if unloading.restart_if_due(false) {
-                self.lock_content().unload_idle_realms();
+                self.lock_content().unload_idle_realms(self.options.idle_realm_timeout);
             }
+            self.options.state_budget.unload_excess_states();
             if !has_released {
                 let is_awaited = self.disk.get_budget().is_room_awaited();
                 let interval = if is_awaited { AWAITED_RELEASE_INTERVAL } else { RELEASE_INTERVAL };
@@ -161,27 +162,6 @@ impl Shared {
             Err(error) if error.is_interruption() => {}
             Err(error) if error.is_disk_full() => tracing::debug!(name, "the disk is full"),
             Err(error) => tracing::warn!(name, %error, "a ledger maintenance task failed"),
-        }
-    }
-}
-
-impl Content {
-    /// Drops the checkpointed states that have not been used since the previous call.
-    fn unload_idle_realms(&self) {
-        let saved_sequence = self.changes.lock().saved_sequence;
-        for shared in self.list_realms() {
-            let mut realm = shared.write();
-            if !std::mem::take(realm.is_in_use.get_mut()) {
-                realm.recent_commits.clear();
-                if realm.change_sequence <= saved_sequence
-                    && let Some(state) = realm.get_loaded_state()
-                {
-                    let members = list_member_fingerprints(self.store.get_key_hasher(), state);
-                    realm.state = ResidentState::Unloaded(members);
-                }
-            }
-            let capacity = 2 * realm.recent_commits.len();
-            realm.recent_commits.shrink_to(capacity);
         }
     }
 }

@@ -222,7 +222,7 @@ impl Ledger {
             if !content.missing_bodies.lock().realms.contains_key(realm) {
                 return Ok(None);
             }
-            content.read_membership(realm, |stored, state| {
+            content.read_partial_state(realm, false, |stored, state| {
                 let mut plan = RepairPlan {
                     circles: HashSet::default(),
                     cursors: Vec::new(),

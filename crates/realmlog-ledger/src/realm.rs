@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +19,7 @@ use crate::error::{LedgerError, Result};
 use crate::keys::hash_identity;
 use crate::realm_reader::find_recent_index;
 use crate::redactions::{EarlyRedactions, create_redaction_version};
+use crate::states::{MAX_SMALL_STATE_BYTES, StateUsage};
 
 /// Commits within this much commit time of the head are summarized in memory, for rule V6.
 const RECENT_COMMIT_AGE_MS: u64 = 15_000;
@@ -118,8 +119,23 @@ pub(crate) struct RecentCommit {
 
 pub(crate) enum ResidentState {
     Loaded(Box<RealmState>),
-    /// The state is in the last checkpoint. Holds the sorted fingerprints of the members.
-    Unloaded(Vec<u64>),
+    /// The state is in the last checkpoint.
+    Unloaded(UnloadedState),
+}
+
+#[derive(Default)]
+pub(crate) struct UnloadedState {
+    /// The sorted fingerprints of the members.
+    pub members: Vec<u64>,
+    pub encoded_bytes: u64,
+    /// See [`RealmState::decode_without_records`]. A small state's is decoded when it is needed.
+    pub partial: Option<Box<RealmState>>,
+}
+
+impl UnloadedState {
+    pub fn is_large(&self) -> bool {
+        self.encoded_bytes > MAX_SMALL_STATE_BYTES
+    }
 }
 
 pub(crate) type SharedRealm = Arc<RecursiveRwLock<Realm>>;
@@ -137,8 +153,7 @@ pub(crate) struct Realm {
     pub change_index: usize,
     /// Checkpoints that have begun and must capture this realm before it changes.
     pub pending_captures: Vec<Weak<RealmCapture>>,
-    /// Set by each use of the state and cleared by maintenance, which unloads idle realms.
-    pub is_in_use: AtomicBool,
+    pub usage: StateUsage,
     pub is_dropped: bool,
     pub early_redactions: Option<EarlyRedactions>,
     /// See [`crate::Ledger::get_redaction_version`].
@@ -157,7 +172,7 @@ impl Realm {
             change_sequence: 0,
             change_index: 0,
             pending_captures: Vec::new(),
-            is_in_use: AtomicBool::new(false),
+            usage: StateUsage::default(),
             is_dropped: false,
             early_redactions: None,
             redaction_version: create_redaction_version(),
@@ -185,9 +200,7 @@ impl Realm {
         if self.get_head().event_count == 0 { 0 } else { self.get_head().number + 1 }
     }
 
-    /// Fails if the realm has been dropped.
-    pub fn mark_in_use(&mut self) -> Result<()> {
-        *self.is_in_use.get_mut() = true;
+    pub fn check_not_dropped(&self) -> Result<()> {
         if self.is_dropped { Err(LedgerError::UnknownRealm(self.get_head().realm)) } else { Ok(()) }
     }
 
@@ -208,6 +221,24 @@ impl Realm {
         match &self.state {
             ResidentState::Loaded(state) => Some(state),
             ResidentState::Unloaded(_) => None,
+        }
+    }
+
+    /// Like [`Self::get_loaded_state`], or else the partial state.
+    pub fn get_resident_state(&self) -> Option<&RealmState> {
+        match &self.state {
+            ResidentState::Loaded(state) => Some(state),
+            ResidentState::Unloaded(unloaded) => unloaded.partial.as_deref(),
+        }
+    }
+
+    /// For a loaded state, this is an estimate.
+    pub fn has_large_state(&self) -> bool {
+        match &self.state {
+            ResidentState::Loaded(state) => {
+                state.estimate_heap_bytes() as u64 > 4 * MAX_SMALL_STATE_BYTES
+            }
+            ResidentState::Unloaded(unloaded) => unloaded.is_large(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Locks several realms at once for writes that are cheaper in groups.
 //!
 //! A writer waits only for the first realm of a group, so it cannot deadlock. The group ends before
-//! a realm that is locked, unknown or already in the group.
+//! a realm that is locked, unknown, unloaded or already in the group.
 
 use realmlog_crypto::prefetch_value;
 use realmlog_protocol::RealmId;
@@ -26,6 +26,7 @@ impl Shared {
     ) -> Result<()> {
         while let Some(first) = items.first() {
             let (first_id, mut entry_count) = describe(first);
+            self.preload_written_state(&first_id)?;
             let group_length = self.write(|content| {
                 let others = content.find_realms(items[1..].iter().map_while(|item| {
                     let (id, count) = describe(item);
@@ -45,6 +46,14 @@ impl Shared {
             items = &mut items[group_length..];
         }
         Ok(())
+    }
+
+    /// Loads the state of realm `id` before the write takes any lock.
+    pub fn preload_written_state(&self, id: &RealmId) -> Result<()> {
+        let content = self.lock_content();
+        let result = content.get_realm(id).map_or(Ok(()), |realm| content.preload_state(&realm));
+        // The error has the consequences of a write's.
+        result.or_else(|error| self.write(|_| Err(error)))
     }
 }
 
@@ -67,8 +76,10 @@ impl Content {
     ) -> R {
         let mut guards = Vec::with_capacity(others.len());
         guards.extend(others.iter().map_while(|shared| {
-            let mut realm = shared.try_write()?;
-            realm.mark_in_use().ok()?;
+            let mut realm =
+                shared.try_write().filter(|realm| realm.get_loaded_state().is_some())?;
+            realm.check_not_dropped().ok()?;
+            realm.usage.copy_last_use(&first.usage);
             self.complete_captures(&mut realm);
             Some((realm.get_commit_count(), realm))
         }));
@@ -77,6 +88,7 @@ impl Content {
         let mut changes = self.changes.lock();
         for (previous_count, realm) in &mut guards {
             if realm.get_commit_count() > *previous_count {
+                self.update_state_charge(realm);
                 changes.record_change(realm);
             }
         }

@@ -30,19 +30,32 @@ impl Ledger {
     /// Calls `read` with the state of `realm`, which blocks the realm's writer meanwhile. `read`
     /// may read from the ledger, but not write to it.
     ///
+    /// It blocks while the state is loaded, so an event loop first awaits [`Ledger::prepare_state`].
     /// If the state cannot be loaded, the ledger fails and this returns `None`.
     pub fn read_state<R>(&self, realm: &RealmId, read: impl FnOnce(&RealmState) -> R) -> Option<R> {
-        self.read_or_fail(|content| content.read_realm(realm, |_, state| read(state)))
+        self.shared.read_or_fail(|content| content.read_realm(realm, |_, state| read(state))).ok()
     }
 
-    /// Like [`Ledger::read_state`] for a `read` of only settings, tenures, circles and members. The
-    /// rest of the state may lack the latest copied commits, which saves a follower their hashing.
+    /// Like [`Ledger::read_state`] for a `read` of only what [`RealmState::decode_without_records`]
+    /// keeps. It loads no large state.
+    pub fn read_partial_state<R>(
+        &self,
+        realm: &RealmId,
+        read: impl FnOnce(&RealmState) -> R,
+    ) -> Option<R> {
+        let read = |_: &Realm, state: &RealmState| read(state);
+        self.shared.read_or_fail(|content| content.read_partial_state(realm, true, read)).ok()
+    }
+
+    /// Like [`Ledger::read_partial_state`] for a `read` of only settings, tenures, circles and members.
+    /// The rest of the state may lack the latest copied commits, which saves a follower their hashing.
     pub fn read_membership<R>(
         &self,
         realm: &RealmId,
         read: impl FnOnce(&RealmState) -> R,
     ) -> Option<R> {
-        self.read_or_fail(|content| content.read_membership(realm, |_, state| read(state)))
+        let read = |_: &Realm, state: &RealmState| read(state);
+        self.shared.read_or_fail(|content| content.read_partial_state(realm, false, read)).ok()
     }
 
     /// Like [`Ledger::read_state`], with the history that a dry run of the check needs.
@@ -51,14 +64,17 @@ impl Ledger {
         realm: &RealmId,
         read: impl FnOnce(&RealmState, &LedgerHistory) -> R,
     ) -> Result<R> {
-        self.shared.read(|content| {
-            content.read_realm(realm, |realm, state| -> Result<R> {
-                let history =
-                    LedgerHistory::new(content, &realm.summary.view, &realm.recent_commits);
-                let value = read(state, &history);
-                Ok(history.into_result().map(|()| value)?)
-            })?
-        })
+        self.shared.read(|content| content.read_realm(realm, add_history(content, read))?)
+    }
+
+    /// Like [`Ledger::read_partial_state`], with the realm's history.
+    pub fn read_partial_state_with_history<R>(
+        &self,
+        realm: &RealmId,
+        read: impl FnOnce(&RealmState, &LedgerHistory) -> R,
+    ) -> Result<R> {
+        self.shared
+            .read(|content| content.read_partial_state(realm, true, add_history(content, read))?)
     }
 
     /// Proves the value or absence of `key` at the head of `realm`, and calls `read`, which must not
@@ -77,6 +93,7 @@ impl Ledger {
         let placeholder = CommitCertificate { station_certificate: EvidenceId::ZERO, batch };
         let (proof, value) = self.shared.read(|content| {
             let shared = content.get_realm(realm).ok_or(LedgerError::UnknownRealm(*realm))?;
+            content.preload_state(&shared)?;
             let mut exclusive = shared.write();
             let state = content.load_state(&mut exclusive)?;
             let proof = state.build_proof(key, placeholder);
@@ -153,7 +170,7 @@ impl Ledger {
             ResidentState::Loaded(state) => {
                 state.get_root_circle().map_or(0, |root| root.members.len())
             }
-            ResidentState::Unloaded(fingerprints) => fingerprints.len(),
+            ResidentState::Unloaded(unloaded) => unloaded.members.len(),
         };
         self.shared
             .lock_content()
@@ -226,15 +243,6 @@ impl Ledger {
         values.into_iter().flatten().collect()
     }
 
-    fn read_or_fail<R>(&self, read: impl FnOnce(&Content) -> Result<R>) -> Option<R> {
-        let content = self.shared.lock_content();
-        let result = read(&content);
-        if let Err(error @ LedgerError::Store(_)) = &result {
-            self.shared.report_failure(&content, error);
-        }
-        result.ok()
-    }
-
     fn filter_realms(&self, is_match: impl Fn(&Realm) -> bool) -> Vec<RealmId> {
         let realms = self.shared.lock_content().list_realms();
         let guards = realms.iter().map(|realm| realm.read());
@@ -245,12 +253,23 @@ impl Ledger {
     }
 }
 
+fn add_history<R>(
+    content: &Content,
+    read: impl FnOnce(&RealmState, &LedgerHistory) -> R,
+) -> impl FnOnce(&Realm, &RealmState) -> Result<R> {
+    move |realm, state| {
+        let history = LedgerHistory::new(content, &realm.summary.view, &realm.recent_commits);
+        let value = read(state, &history);
+        Ok(history.into_result().map(|()| value)?)
+    }
+}
+
 /// Does not load the realm's state. `fingerprint` is that of `identity`.
 fn has_member(realm: &Realm, identity: &Identity, fingerprint: u64) -> bool {
     match &realm.state {
         ResidentState::Loaded(state) => {
             state.get_root_circle().is_some_and(|circle| circle.members.contains_key(identity))
         }
-        ResidentState::Unloaded(members) => members.binary_search(&fingerprint).is_ok(),
+        ResidentState::Unloaded(unloaded) => unloaded.members.binary_search(&fingerprint).is_ok(),
     }
 }

@@ -19,8 +19,9 @@ use crate::evidence_closure::EvidenceReloader;
 use crate::keys::{LEDGER_STATE_KEY, REALM_SUMMARY_NAMESPACE};
 use crate::ledger::{LedgerKind, LedgerOptions};
 use crate::logged_commit::{LoggedChunk, LoggedCommit};
-use crate::realm::{Realm, ResidentState, SavedSummary};
+use crate::realm::{Realm, ResidentState, SavedSummary, UnloadedState};
 use crate::side_record::SideRecord;
+use crate::states::StateAccount;
 
 impl Content {
     pub fn open(
@@ -35,7 +36,10 @@ impl Content {
             LedgerKind::Mirror => Store::open_with_manifest_copy,
         };
         let store = open_store(directory, disk.clone(), options.segment_bytes)?;
-        let content = Self::load_checkpoint(store, kind)?;
+        let content = Self::load_checkpoint(store, kind, options)?;
+        for realm in content.list_realms() {
+            content.open_unloaded_state(&mut realm.write())?;
+        }
         content.load_remote_prefixes();
         content.load_early_redactions()?;
         content.queue_legacy_redactions();
@@ -59,14 +63,15 @@ impl Content {
     }
 
     /// Reads each realm's summary. States are loaded when they are first used.
-    fn load_checkpoint(store: Store, kind: LedgerKind) -> Result<Self> {
+    fn load_checkpoint(store: Store, kind: LedgerKind, options: &LedgerOptions) -> Result<Self> {
         let mut changes = ChangeLog::new();
         let mut realms = HashMap::default();
         for id in store.list_snapshot_ids(REALM_SUMMARY_NAMESPACE) {
             if let Some(SavedSummary { summary, members }) =
                 store.decode_snapshot_value(&(REALM_SUMMARY_NAMESPACE, id))?
             {
-                let mut realm = Realm::new(summary, ResidentState::Unloaded(members));
+                let unloaded = UnloadedState { members, ..UnloadedState::default() };
+                let mut realm = Realm::new(summary, ResidentState::Unloaded(unloaded));
                 changes.record_change(&mut realm);
                 realms.insert(RealmId(Hash(id)), Arc::new(RecursiveRwLock::new(realm)));
             }
@@ -79,6 +84,7 @@ impl Content {
             epoch: changes.cursor.epoch,
             copy_encoder: Mutex::default(),
             realms: RwLock::new(realms),
+            states: StateAccount::new(Arc::clone(&options.state_budget)),
             changes: Mutex::new(changes),
             missing_bodies: Mutex::default(),
             stored_evidence: Mutex::default(),

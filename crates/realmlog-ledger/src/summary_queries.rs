@@ -56,7 +56,7 @@ impl Ledger {
         })?
     }
 
-    /// Returns whether the log of `realm` holds a `realm.close`. It loads the state only if 0.3.0
+    /// Returns whether the log of `realm` holds a `realm.close`. It reads the state only if 0.3.0
     /// or an earlier release has saved the summary.
     pub fn is_closed(&self, realm: &RealmId) -> Option<bool> {
         let is_closed = self.read_summary(realm, |summary| summary.is_closed)?;

@@ -14,6 +14,7 @@ mod expiry;
 pub mod identity;
 mod leader_health;
 mod listener;
+mod memory_limit;
 mod metrics;
 mod move_digests;
 mod node;

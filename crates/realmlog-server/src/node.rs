@@ -11,7 +11,9 @@ use realmlog_consensus::{Clock, ConsensusConfig};
 use realmlog_core::EvidenceCache;
 use realmlog_engine::leader_health::Condition;
 use realmlog_federation::{Federation, FederationConfig};
-use realmlog_ledger::{DiskRevocationArchive, Ledger, LedgerKind, LedgerOptions, Ledgers};
+use realmlog_ledger::{
+    DiskRevocationArchive, Ledger, LedgerKind, LedgerOptions, Ledgers, StateBudget,
+};
 use realmlog_station::{Station, StationConfig, StationParts};
 use realmlog_store::disk::Disk;
 use realmlog_transport::{Transport, TransportConfig};
@@ -102,6 +104,7 @@ pub async fn run_node(
     display_names::register_handler(&node.transport, api.clone());
     leader_health::register_survey_handler(&node);
     tasks::spawn_tasks(&node);
+    realmlog_ledger::mark_event_loop_thread();
     node.transport.start(peer_listener);
     tokio::spawn(client_listener.serve(api));
     tracing::info!(
@@ -133,7 +136,8 @@ impl Node {
         // Opening a ledger changes its files, which a move has recorded.
         realmlog_consensus::check_unsealed(&consensus)?;
         let evidence = create_evidence_cache(&config, &disk)?;
-        let open = |name, kind| open_ledger(&config, name, kind, &evidence, &disk);
+        let state_budget = Arc::new(StateBudget::new(crate::memory_limit::read_memory_limit()));
+        let open = |name, kind| open_ledger(&config, name, kind, &evidence, &disk, &state_budget);
         let (governed, governed_corruption) = open(GOVERNED_DIRECTORY_NAME, LedgerKind::Governed)?;
         let ledgers =
             Ledgers { governed, mirror: open(MIRROR_DIRECTORY_NAME, LedgerKind::Mirror)?.0 };
@@ -285,10 +289,15 @@ fn open_ledger(
     kind: LedgerKind,
     evidence: &Arc<EvidenceCache>,
     disk: &Disk,
+    state_budget: &Arc<StateBudget>,
 ) -> Result<(Arc<Ledger>, Option<String>)> {
     let directory = config.data_directory.join(name);
     let message_retention = crate::retention::read_initial_period(config);
-    let mut options = LedgerOptions { message_retention, ..LedgerOptions::default() };
+    let mut options = LedgerOptions {
+        message_retention,
+        state_budget: state_budget.clone(),
+        ..LedgerOptions::default()
+    };
     config.storage.fit_ledger_options(&mut options);
     if let Some(seconds) = config.storage.checkpoint_interval_seconds {
         options.mirror_checkpoint_interval =

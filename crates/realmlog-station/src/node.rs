@@ -46,6 +46,7 @@ pub(crate) struct Node {
     pub auxiliary_workers: Workers,
     pub removal_pacer: RemovalPacer,
     pub revoked_signers: RevokedSigners,
+    pub sibling_states: crate::pipeline::SiblingStates,
     /// What the events of each other organization have added to a nearly full disk.
     pub disk_shares: DiskShares<OrganizationId>,
     /// Bounds the requests that this follower has handed to its leader.

@@ -109,6 +109,7 @@ impl Station {
             auxiliary_workers: Workers::new("station-aux", 2),
             removal_pacer: Default::default(),
             revoked_signers: Default::default(),
+            sibling_states: Default::default(),
             follower_budget: Budget::new(config.max_queued_bytes),
             control_limits: Default::default(),
             notices: Default::default(),
@@ -120,6 +121,7 @@ impl Station {
         });
         register_handlers(&node);
         let mut tasks = JoinSet::new();
+        crate::pipeline::register_state_handler(&node);
         tasks.spawn(run_sequencer(node.clone()));
         tasks.spawn(run_notice_sender(node.clone()));
         tasks.spawn(maintain_standby_room(node.clone()));

@@ -39,7 +39,7 @@ pub use prefetch::PrefetchList;
 pub use reader::{RecordDecoder, StoreReader, parse_reference_location};
 pub use record::{BodyLocation, RECORD_HEADER_BYTES, Record, RecordEncoder};
 pub use salvage::ScannedRecord;
-pub use snapshots::{SnapshotKey, SnapshotWriter};
+pub use snapshots::{SnapshotKey, SnapshotWriter, ValueReader};
 pub use spans::{KeptItems, Span};
 pub use store::{BodyLog, DEFAULT_SEGMENT_BYTES, LogEnds, Store};
 pub use template::{TemplateBuffer, TemplateDecoder, Templates};

@@ -75,6 +75,10 @@ impl Snapshots {
         self.catalog.values.range(keys).map(|((_, id), _)| *id).collect()
     }
 
+    pub fn get_value_length(&self, key: &SnapshotKey) -> Option<u64> {
+        self.catalog.values.get(key).map(|location| location.length)
+    }
+
     pub fn read_value(&self, key: &SnapshotKey) -> Result<Option<Vec<u8>>> {
         let blocks = self.catalog.values.get(key).map(|location| self.read_blocks(*location));
         blocks.map(|blocks| Ok(blocks.collect::<Result<Vec<_>>>()?.concat())).transpose()
@@ -82,13 +86,26 @@ impl Snapshots {
 
     /// Decodes the value of `key` without holding all of its encoding in memory.
     pub fn decode_value<T: BorshDeserialize>(&self, key: &SnapshotKey) -> Result<Option<T>> {
+        self.parse_value(key, T::deserialize_reader)
+    }
+
+    /// Like [`Self::decode_value`], with a `parse` that must consume the whole value.
+    pub fn parse_value<T>(
+        &self,
+        key: &SnapshotKey,
+        parse: impl FnOnce(&mut ValueReader) -> io::Result<T>,
+    ) -> Result<Option<T>> {
         let Some(&location) = self.catalog.values.get(key) else { return Ok(None) };
         // The decoder must not see a block before the checksum has covered it.
         if location.length > BLOCK_BYTES {
             self.verify_value(location)?;
         }
-        let mut reader = BlockReader::new(self.read_blocks(location));
-        let result = borsh::from_reader(&mut reader).map_err(|error| {
+        let mut reader = ValueReader::new(self.read_blocks(location));
+        let result = parse(&mut reader).and_then(|value| match reader.read(&mut [0])? {
+            0 => Ok(value),
+            _ => Err(io::Error::other("it has trailing bytes")),
+        });
+        let result = result.map_err(|error| {
             let reason = format!("a value in namespace {} is malformed: {error}", key.0);
             StoreError::corrupt(self.files[&location.file_number].get_path(), reason)
         });
@@ -128,19 +145,20 @@ impl Snapshots {
 }
 
 /// Reads consecutive blocks, and keeps the error that has ended them.
-struct BlockReader<Blocks> {
-    blocks: Blocks,
+pub struct ValueReader {
+    blocks: Box<dyn Iterator<Item = Result<Vec<u8>>>>,
     block: Cursor<Vec<u8>>,
     error: Option<StoreError>,
 }
 
-impl<Blocks> BlockReader<Blocks> {
-    fn new(blocks: Blocks) -> Self {
-        Self { blocks, block: Cursor::default(), error: None }
+impl ValueReader {
+    fn new(blocks: impl Iterator<Item = Result<Vec<u8>>> + 'static) -> Self {
+        Self { blocks: Box::new(blocks), block: Cursor::default(), error: None }
     }
 }
 
-impl<Blocks: Iterator<Item = Result<Vec<u8>>>> Read for BlockReader<Blocks> {
+impl Read for ValueReader {
+    #[inline]
     fn read(&mut self, output: &mut [u8]) -> io::Result<usize> {
         if self.block.position() == self.block.get_ref().len() as u64 {
             match self.blocks.next() {
@@ -237,6 +255,11 @@ impl SnapshotWriter {
         Ok(())
     }
 
+    /// Returns the length of the value that `key` has so far.
+    pub fn get_value_length(&self, key: &SnapshotKey) -> Option<u64> {
+        self.snapshots.get_value_length(key)
+    }
+
     /// Removes the value of `key`, if it has one.
     pub fn remove_value(&mut self, key: &SnapshotKey) {
         self.snapshots.catalog.values.remove(key);
@@ -252,7 +275,7 @@ impl SnapshotWriter {
         let mut moved_values = self.snapshots.catalog.values.clone();
         moved_values.retain(|_, location| compacted_numbers.contains(&location.file_number));
         for (key, location) in moved_values {
-            let mut reader = BlockReader::new(self.snapshots.read_blocks(location));
+            let mut reader = ValueReader::new(self.snapshots.read_blocks(location));
             let result = self.stream_value(key, |output| io::copy(&mut reader, output).map(drop));
             reader.error.map_or(result, Err)?;
         }

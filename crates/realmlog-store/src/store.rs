@@ -307,6 +307,20 @@ impl Store {
         self.get_snapshots().decode_value(key)
     }
 
+    /// Like [`Self::decode_snapshot_value`], with a `parse` that must consume the whole value.
+    pub fn parse_snapshot_value<T>(
+        &self,
+        key: &SnapshotKey,
+        parse: impl FnOnce(&mut crate::ValueReader) -> std::io::Result<T>,
+    ) -> Result<Option<T>> {
+        self.get_snapshots().parse_value(key, parse)
+    }
+
+    /// Returns the length of a snapshot value of the last checkpoint.
+    pub fn get_snapshot_value_length(&self, key: &SnapshotKey) -> Option<u64> {
+        self.get_snapshots().get_value_length(key)
+    }
+
     /// Lists the ids that have a snapshot value in `namespace`.
     pub fn list_snapshot_ids(&self, namespace: u8) -> Vec<[u8; 32]> {
         self.get_snapshots().list_ids(namespace)

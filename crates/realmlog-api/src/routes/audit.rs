@@ -28,7 +28,7 @@ async fn read_audit_page(
 ) -> Result<Json<Encoded<AuditPage>>> {
     let read = |source: &RealmSource<'_>| {
         let authorize = || {
-            source.read_state(|state| {
+            source.read_partial_state(|state| {
                 check_export(state, &reader.bundle)?;
                 Ok(select_readable_circles(state, &reader.bundle, None)?)
             })
@@ -60,7 +60,7 @@ async fn prove_event(
             let proof = query_source(source, |source| source.prove_event(&event_id, include_body))?;
             // Judged again at a head that is not before the proof's.
             let circle = proof.entry.event.get_body_circle(event_id);
-            source.read_state(|state| Ok(state.check_read(&reader.bundle, &circle)?))?;
+            source.read_partial_state(|state| Ok(state.check_read(&reader.bundle, &circle)?))?;
             Ok(proof)
         };
         // A proof can read more released commits than the cache holds, so a repeat would not progress.

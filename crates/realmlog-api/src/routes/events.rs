@@ -40,7 +40,7 @@ async fn list_events(
     PageRequest::new(query)?;
     let bundle = reader.bundle.clone();
     let read = move |source: &RealmSource<'_>, query: EventQuery| {
-        let (circles, head) = source.read_state(|state| {
+        let (circles, head) = source.read_partial_state(|state| {
             Ok((access::select_readable_circles(state, &bundle, query.circle)?, build_head(state)?))
         })?;
         let page = source.read_event_page(&PageRequest::new(query)?, &circles, head)?;
@@ -62,7 +62,7 @@ async fn get_event(
     let read = |source: &RealmSource<'_>, scanned_head: Option<Head>| {
         let initial_number = source.ledger.get_head(&realm).map(|head| head.number);
         let mut entry = source.read_event_as(&reader.bundle, event_id)?;
-        let head = source.read_state(|state| {
+        let head = source.read_partial_state(|state| {
             state.check_read(&reader.bundle, &entry.entry.event.get_body_circle(event_id))?;
             build_head(state)
         })?;

@@ -41,6 +41,7 @@ async fn explain_action(
     let judged_commit = Mutex::new(None);
     let read = |source: &RealmSource<'_>| {
         *judged_commit.lock() = None;
+        source.require_loaded_state()?;
         source.ledger.read_state_with_history(&request.realm, |state, history| {
             access::check_realm(state, bundle)?;
             let commit_number = build_head(state)?.commit_number;

@@ -1,8 +1,10 @@
 //! The holds that outlast their holder's membership of a circle or a realm.
 
 use axum::Json;
+use foldhash::HashSet;
 use realmlog_client::{CircleReference, ReadQuery, UnreadableHolds};
-use realmlog_core::{RealmState, RecordMap};
+use realmlog_core::RealmState;
+use realmlog_ledger::Ledger;
 use realmlog_protocol::{CircleId, GrantKind, Identity, Permission, RealmId, Timestamp, require};
 use utoipa_axum::routes;
 
@@ -26,21 +28,27 @@ async fn list_unreadable_holds(
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<UnreadableHolds>> {
     let (bundle, identity) = (&reader.bundle, reader.bundle.get_identity());
-    let copy_records = |state: &RealmState| {
+    let list_circles = |state: &RealmState| {
         access::check_realm(state, bundle)?;
         require!(bundle.grant.kind == GrantKind::Person, Forbidden, "only a person can list holds");
-        let mut copies = copy_unreadable_records(state, realm, &identity);
-        copies.retain(|(id, _)| state.check_scope(bundle, id, Permission::Read).is_ok());
-        Ok(copies)
+        let mut circles = list_foreign_circles(state, &identity);
+        circles.retain(|id| state.check_scope(bundle, id, Permission::Read).is_ok());
+        Ok(circles)
     };
-    let read = |source: &RealmSource<'_>| source.read_state(copy_records);
-    let copies = reader.read_realm(&state, realm, query.min_commit, read).await?;
-    if copies.is_empty() {
-        return Ok(Json(UnreadableHolds { circles: Vec::new() }));
+    let read = |source: &RealmSource<'_>| source.read_partial_state(list_circles);
+    let circles = reader.read_realm(&state, realm, query.min_commit, read).await?;
+    if circles.is_empty() {
+        return Ok(Json(UnreadableHolds { circles }));
     }
-    let time = reader.estimate_station_time(&state, realm).await?;
-    let scan = state.read_pool.run_blocking(move || list_held_circles(copies, &identity, time));
-    Ok(Json(UnreadableHolds { circles: scan.await? }))
+    let (time, api) = (reader.estimate_station_time(&state, realm).await?, state.clone());
+    let scan = move || {
+        select_held_circles(RealmSource::open(&api, realm)?.ledger, realm, circles, &identity, time)
+    };
+    let circles = state.read_pool.run_blocking(scan).await?;
+    let circles = circles.map_err(|error| error.adjust_for_known_realm(&realm))?;
+    // The scan can have seen later commits.
+    reader.read_realm(&state, realm, None, read).await?;
+    Ok(Json(UnreadableHolds { circles }))
 }
 
 /// Lists the circles in which the caller's person holds a record, in the open realms that they have
@@ -62,17 +70,17 @@ async fn list_former_realm_holds(
     let list_holds = move || {
         let mut references = Vec::new();
         for realm in ledgers.list_realms_of_organization(&identity.organization) {
-            let copy_records = |state: &RealmState| {
-                let root = state.get_circle(&realm.get_root_circle());
-                let has_left = root.is_some_and(|root| !root.members.contains_key(&identity));
-                (has_left && !state.is_closed())
-                    .then(|| copy_unreadable_records(state, realm, &identity))
+            let list_circles = |state: &RealmState| {
+                let has_left = state.get_membership(&realm.get_root_circle(), &identity).is_none();
+                (has_left && !state.is_closed()).then(|| list_foreign_circles(state, &identity))
             };
             // A state that cannot be read is no evidence that it has no hold.
-            let copies = (ledgers.select_ledger(&realm))
-                .and_then(|ledger| ledger.read_state(&realm, copy_records))
-                .ok_or_else(|| ApiError::from_lost_realm(&realm))?;
-            let circles = list_held_circles(copies.unwrap_or_default(), &identity, time);
+            let build_error = || ApiError::from_lost_realm(&realm);
+            let ledger = ledgers.select_ledger(&realm).ok_or_else(build_error)?;
+            let circles = ledger.read_membership(&realm, list_circles).ok_or_else(build_error)?;
+            let Some(circles) = circles else { continue };
+            let circles = select_held_circles(ledger, realm, circles, &identity, time)
+                .map_err(|error| error.adjust_for_known_realm(&realm))?;
             references.extend(circles.into_iter().map(|circle| CircleReference { realm, circle }));
         }
         Ok(Json(references))
@@ -80,32 +88,31 @@ async fn list_former_realm_holds(
     state.read_pool.run_blocking(list_holds).await?
 }
 
-/// Returns the records of each circle of which `person` is no member. A copy shares their memory,
-/// so that it is scanned without the realm's lock.
-fn copy_unreadable_records(
-    state: &RealmState,
-    realm: RealmId,
-    person: &Identity,
-) -> Vec<(CircleId, RecordMap)> {
-    let (mut copies, mut pending) = (Vec::new(), vec![realm.get_root_circle()]);
+/// Returns the circles of which `person` is no member, parents first.
+fn list_foreign_circles(state: &RealmState, person: &Identity) -> Vec<CircleId> {
+    let (mut circles, mut pending) = (Vec::new(), vec![state.get_realm().get_root_circle()]);
     while let Some(id) = pending.pop() {
         let Some(circle) = state.get_circle(&id) else { continue };
         pending.extend(&circle.children);
-        if !circle.records.is_empty() && !circle.members.contains_key(person) {
-            copies.push((id, circle.records.clone()));
-        }
+        circles.extend(Some(id).filter(|_| !circle.members.contains_key(person)));
     }
-    copies
+    circles
 }
 
-fn list_held_circles(
-    mut circles: Vec<(CircleId, RecordMap)>,
+/// Keeps those of `circles` in which `person` holds a record at `time`. Blocks.
+fn select_held_circles(
+    ledger: &Ledger,
+    realm: RealmId,
+    mut circles: Vec<CircleId>,
     person: &Identity,
     time: Timestamp,
-) -> Vec<CircleId> {
-    circles.retain(|(_, records)| {
-        let mut holds = records.iter().filter_map(|(_, record)| record.hold.as_ref());
-        holds.any(|hold| hold.holder.identity == *person && hold.until > time)
-    });
-    circles.into_iter().map(|(id, _)| id).collect()
+) -> Result<Vec<CircleId>> {
+    let mut held_circles = HashSet::default();
+    ledger.scan_records(&realm, |circle, record| {
+        if record.hold.as_ref().is_some_and(|it| it.holder.identity == *person && it.until > time) {
+            held_circles.insert(circle);
+        }
+    })?;
+    circles.retain(|circle| held_circles.contains(circle));
+    Ok(circles)
 }

@@ -90,7 +90,7 @@ async fn set_display_name(
     // A former member can still remove their name.
     if !name.text.is_empty() || state.count_name_changes(realm, identity)? == 0 {
         let check_member = |source: &RealmSource<'_>| {
-            source.read_state(|state| Ok(access::check_realm(state, &reader.bundle)?))
+            source.read_partial_state(|state| Ok(access::check_realm(state, &reader.bundle)?))
         };
         reader.read_realm(&state, realm, name.min_commit, check_member).await?;
     }

@@ -358,7 +358,7 @@ async fn get_continuation(
 
 fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result<RealmView> {
     let id = source.realm;
-    let (role, head, settings) = source.read_state(|state| {
+    let (role, head, settings) = source.read_partial_state(|state| {
         let settings = *state.get_settings().ok_or_else(|| ApiError::from_unknown_realm(&id))?;
         Ok((access::check_realm(state, bundle)?, build_head(state)?, settings))
     })?;
@@ -396,7 +396,7 @@ async fn get_head(
         build_head(state)
     };
     let read = |source: &RealmSource<'_>, scanned_head: Option<Head>| {
-        source.read_state(read_head).map(|head| scanned_head.unwrap_or(head))
+        source.read_partial_state(read_head).map(|head| scanned_head.unwrap_or(head))
     };
     let head = reader.read_for_signing(&state, realm, query.min_commit, read).await?;
     Ok(state.encode_response(&realm, head))
@@ -446,7 +446,7 @@ fn build_circle_list(
     source: &RealmSource<'_>,
     bundle: &VerifiedBundle,
 ) -> Result<(CircleList, bool)> {
-    let (head, visible_circles) = source.read_state(|state| {
+    let (head, visible_circles) = source.read_partial_state(|state| {
         access::check_realm(state, bundle)?;
         let describe = |id: CircleId| {
             let (parent, role) = (
@@ -505,7 +505,9 @@ async fn list_members(
         ))
     };
     let (head, mut members) = reader
-        .read_realm(&state, realm, query.min_commit, |source| source.read_state(read_members))
+        .read_realm(&state, realm, query.min_commit, |source| {
+            source.read_partial_state(read_members)
+        })
         .await?;
     members.sort_unstable_by_key(|(member, _)| *member);
     let build_view = |(member, membership): (Identity, Membership)| {

@@ -38,7 +38,7 @@ async fn list_commit_stations(
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<CommitStations>> {
     let read = |source: &RealmSource<'_>| {
-        let head = source.read_state(|state| {
+        let head = source.read_partial_state(|state| {
             access::check_realm(state, &reader.bundle)?;
             build_head(state)
         })?;
@@ -78,7 +78,7 @@ pub(super) async fn reach_station_head(
         access::check_realm(state, &reader.bundle)?;
         Ok((build_head(state)?, state.get_settings().is_some_and(|settings| settings.closed)))
     };
-    let read = |source: &RealmSource<'_>| source.read_state(read_head);
+    let read = |source: &RealmSource<'_>| source.read_partial_state(read_head);
     let (head, is_closed) = reader.read_realm(state, realm, min_commit, read).await?;
     let station = head.station;
     if is_closed || station == state.organization {

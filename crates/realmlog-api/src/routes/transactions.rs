@@ -1,7 +1,5 @@
 //! Submits a transaction in JSON, and finds the first use of an idempotency key.
 
-use std::sync::Arc;
-
 use axum::{Extension, Json};
 use realmlog_client::{
     IdempotencyKeyResponse, IdempotencySecret, IdempotentTransaction, LocalKeyUse,
@@ -21,7 +19,7 @@ use super::submissions::submit_all;
 use crate::error::{ApiError, Result};
 use crate::extract::{JsonBody, Path, Query, State};
 use crate::read_memory::{ReadResult, VIEW_BYTES};
-use crate::reader::{LiveReader, Reader, RealmSource};
+use crate::reader::{LiveReader, Reader, RealmSource, detect_state_load, repeat_after_loads};
 use crate::views::build_head;
 use crate::{ApiState, access};
 
@@ -133,12 +131,14 @@ async fn get_local_key_use(
 ) -> Result<Json<LocalKeyUse>> {
     let (time, actor) = (reader.authorize(&state).await?.get_time(), reader.bundle.get_actor());
     state.check_not_refetching(realm)?;
-    let api = Arc::clone(&state);
-    let read = move || {
-        let ledger = api.ledgers.select_ledger(&realm)?;
-        ledger.read_state(&realm, |it| it.find_idempotency_record(&actor, &key, time).is_some())
+    let read = || {
+        let Some(ledger) = state.ledgers.select_ledger(&realm) else { return Ok(false) };
+        RealmSource { api: &state, ledger, realm }
+            .read_state(|it| Ok(it.find_idempotency_record(&actor, &key, time).is_some()))
+            .map_err(|error| error.adjust_for_known_realm(&realm))
     };
-    Ok(Json(LocalKeyUse { is_used: state.read_pool.run_blocking(read).await? == Some(true) }))
+    let is_used = repeat_after_loads(|| async { Ok(detect_state_load(read)) }).await??;
+    Ok(Json(LocalKeyUse { is_used }))
 }
 
 /// The state's record of a key, and the signed headers of its transaction.

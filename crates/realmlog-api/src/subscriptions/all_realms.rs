@@ -391,7 +391,9 @@ impl AllRealmsStream {
         });
         require!(is_member == Some(true), NotRealmMember, "the reader is not in realm {realm}");
         let source = RealmSource::open(&self.api, realm)?;
-        source.read_state(|state| Ok(access::select_readable_circles(state, bundle, None)?))?;
+        source.read_partial_state(|state| {
+            Ok(access::select_readable_circles(state, bundle, None)?)
+        })?;
         let is_known = |entry: &RealmEntry| entry.is_listed || entry.last_progress.is_some();
         Ok(self.realms.get(&realm).is_some_and(is_known) || !source.is_pending(bundle)?)
     }

@@ -20,8 +20,8 @@ const MAX_PAGE_ENTRIES: usize = 1_024;
 impl RealmSource<'_> {
     /// Returns the predecessor whose name this realm claims.
     pub fn find_continued_realm(&self) -> Result<Option<RealmId>> {
-        let named =
-            self.read_state(|state| Ok(state.get_settings().and_then(|it| it.predecessor)))?;
+        let named = self
+            .read_partial_state(|state| Ok(state.get_settings().and_then(|it| it.predecessor)))?;
         let Some(named) = named else { return Ok(None) };
         let genesis = self.read_creation(self.realm.get_root_circle())?.entry.event;
         Ok(genesis.begins_continuation().then_some(named.realm))
@@ -76,7 +76,7 @@ impl RealmSource<'_> {
             };
             let Some(ledger) = api.ledgers.select_ledger(&realm) else { break };
             let source = RealmSource { api, ledger, realm };
-            let ids: Vec<CircleId> = source.read_state(|state| {
+            let ids: Vec<CircleId> = source.read_partial_state(|state| {
                 let circles = state.list_circles().filter(|it| it.1.members.contains_key(&person));
                 Ok(circles.map(|(id, _)| *id).collect())
             })?;

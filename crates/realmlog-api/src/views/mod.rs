@@ -98,10 +98,10 @@ impl RealmSource<'_> {
 
     /// Like [`Self::read_visible_event`], for an event that `bundle` may read.
     pub fn read_event_as(&self, bundle: &VerifiedBundle, event_id: EventId) -> Result<StoredEntry> {
-        self.read_state(|state| Ok(state.check_realm_access(bundle)?))?;
+        self.read_partial_state(|state| Ok(state.check_realm_access(bundle)?))?;
         self.read_visible_event(event_id, |stored| {
             let circle = stored.entry.event.get_body_circle(event_id);
-            self.read_state(|state| Ok(state.check_read(bundle, &circle).is_ok()))
+            self.read_partial_state(|state| Ok(state.check_read(bundle, &circle).is_ok()))
         })
     }
 

@@ -39,8 +39,8 @@ impl RealmSource<'_> {
         {
             return Ok(None);
         }
-        let predecessor =
-            self.read_state(|state| Ok(state.get_settings().and_then(|it| it.predecessor)))?;
+        let predecessor = self
+            .read_partial_state(|state| Ok(state.get_settings().and_then(|it| it.predecessor)))?;
         let cited_realm = predecessor.filter(|named| {
             position.commit_number <= named.commit_number.saturating_add(MAX_OMITTED_COMMITS)
         });
@@ -145,7 +145,7 @@ impl RealmSource<'_> {
 
     /// Returns the descriptors of `circle` and its ancestors, unless the node lacks one.
     fn read_descriptor_path(&self, circle: CircleId) -> Result<Option<Vec<Arc<CircleDescriptor>>>> {
-        let circles: Vec<CircleId> = self.read_state(|state| {
+        let circles: Vec<CircleId> = self.read_partial_state(|state| {
             Ok(std::iter::successors(Some(circle), |id| state.get_circle(id)?.parent).collect())
         })?;
         circles.into_iter().map(|id| Ok(self.get_descriptor(id)?.ok())).collect()
@@ -155,7 +155,7 @@ impl RealmSource<'_> {
     fn find_copier(&self, circle: CircleId) -> Result<(Identity, u64)> {
         let creation = self.read_creation(circle)?;
         let copier = self.api.get_author(&creation.entry.event.evidence_id)?.get_identity();
-        self.read_state(|state| {
+        self.read_partial_state(|state| {
             let members = state.get_circle(&circle).into_iter().flat_map(|it| &it.members);
             let others = members.filter(|(member, _)| **member != copier);
             let join_numbers = others.map(|(_, it)| it.get_join_number());

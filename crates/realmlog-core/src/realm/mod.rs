@@ -136,7 +136,13 @@ impl RealmState {
 
     #[inline]
     pub fn get_record(&self, circle: CircleId, key: RecordKey) -> Option<&Record> {
+        debug_assert!(!self.map.is_partial, "a partial state has no records");
         self.get_circle(&circle)?.records.get(&key)
+    }
+
+    /// Returns about the memory that the state occupies, in constant time.
+    pub fn estimate_heap_bytes(&self) -> usize {
+        size_of::<Self>() + self.map.estimate_heap_bytes()
     }
 
     /// Returns the circle that holds every member, or `None` before commit 0.

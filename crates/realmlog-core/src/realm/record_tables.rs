@@ -28,6 +28,10 @@ impl RecordTables {
         self.count_policies() + self.max_holds.len() + self.tasks.len() == 0
     }
 
+    pub fn copy_max_holds(&self) -> Box<Self> {
+        Box::new(Self { max_holds: self.max_holds.clone(), ..Self::default() })
+    }
+
     fn count_policies(&self) -> usize {
         self.protections.len() + self.reservations.len()
     }

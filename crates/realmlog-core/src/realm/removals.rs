@@ -13,20 +13,38 @@ pub struct RemovalWork {
     pub scanned_count: usize,
 }
 
+impl RemovalWork {
+    /// Returns the number of ended memberships that take as long.
+    pub fn compute_cost(self) -> usize {
+        const SCANNED_ITEMS_PER_MEMBERSHIP: usize = 256;
+        self.membership_count + self.scanned_count / SCANNED_ITEMS_PER_MEMBERSHIP
+    }
+}
+
 impl RealmState {
     /// Returns the work of `event`, which is none if `signer`'s role is too low for it.
     pub fn estimate_removal_work(&self, event: &Event, signer: &Identity) -> RemovalWork {
-        let has_role = |role: Role| {
-            self.get_membership(&event.circle, signer).is_some_and(|own| own.role >= role)
+        let required_role = match event.action {
+            Action::MemberRemove { .. } => Some(Role::Admin),
+            Action::OrganizationRemove { .. } => Some(Role::Owner),
+            _ => None,
         };
+        match self.get_membership(&event.circle, signer).map(|own| own.role) >= required_role {
+            true => self.estimate_permitted_removal_work(event, signer),
+            false => RemovalWork::default(),
+        }
+    }
+
+    /// Returns the work of `event` if `signer` has the role for it, which an earlier event can give.
+    pub fn estimate_permitted_removal_work(&self, event: &Event, signer: &Identity) -> RemovalWork {
         let estimate_member = |member| RemovalWork {
             membership_count: self.count_memberships(&event.circle, member),
             scanned_count: 0,
         };
         match &event.action {
             Action::MemberLeave => estimate_member(signer),
-            Action::MemberRemove { member } if has_role(Role::Admin) => estimate_member(member),
-            Action::OrganizationRemove { organization } if has_role(Role::Owner) => {
+            Action::MemberRemove { member } => estimate_member(member),
+            Action::OrganizationRemove { organization } => {
                 let scanned_count = self.get_root_circle().map_or(0, |root| root.members.len());
                 let mut work = RemovalWork { membership_count: 0, scanned_count };
                 for (_, circle) in self.list_circles() {
@@ -37,9 +55,7 @@ impl RealmState {
                 work
             }
             // Each of these reads and writes a fixed number of values. A new action must be classified here.
-            Action::MemberRemove { .. }
-            | Action::OrganizationRemove { .. }
-            | Action::RealmCreate(_)
+            Action::RealmCreate(_)
             | Action::RealmClose
             | Action::RealmUpgrade { .. }
             | Action::RealmTransfer(_)

@@ -2,10 +2,11 @@
 
 use std::io;
 
-use borsh::BorshSerialize;
-use realmlog_protocol::OrganizationId;
+use borsh::{BorshDeserialize, BorshSerialize};
+use realmlog_protocol::{CircleId, OrganizationId, Record};
 
-use super::{RealmState, state_map::MapSnapshot};
+use super::RealmState;
+use super::state_map::{MapSnapshot, StateMap};
 use crate::commit_log::CommitLog;
 
 /// The content of a [`RealmState`] at one commit.
@@ -26,9 +27,28 @@ impl RealmState {
             last_authority_change: self.last_authority_change,
         }
     }
+
+    /// Decodes a **partial** state: one with its head, settings, tenures, frontiers, circles, members
+    /// and maximum holds, which can only be read. `visit_record` gets each record.
+    pub fn decode_without_records(
+        reader: &mut impl io::Read,
+        visit_record: impl FnMut(CircleId, &Record),
+    ) -> io::Result<Self> {
+        let log = CommitLog::deserialize_reader(reader)?;
+        let map = StateMap::decode_without_records(reader, visit_record)?;
+        let (tenures, last_authority_change) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { log, map, tenures, last_authority_change })
+    }
 }
 
 impl StateSnapshot {
+    /// Returns a snapshot of only what [`RealmState::decode_without_records`] keeps, unless that is
+    /// most of the items.
+    pub fn copy_without_records(&self) -> Option<Self> {
+        let map = self.map.copy_without_records()?;
+        Some(Self { log: self.log.clone(), map, tenures: self.tenures.clone(), ..*self })
+    }
+
     /// Writes the Borsh encoding of the [`RealmState`].
     pub fn write_encoding(self, writer: &mut impl io::Write) -> io::Result<()> {
         self.log.serialize(writer)?;

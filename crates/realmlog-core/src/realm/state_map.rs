@@ -1,26 +1,17 @@
 //! A realm's authenticated key-value map, with typed indexes.
 
-use std::io;
+mod encoding;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_crypto::{HashPlan, HashSlot, MapLeaf, MapProof, MerkleMap, PlanResults};
+use realmlog_crypto::{HashPlan, HashSlot, MapProof, MerkleMap, PlanResults};
 use realmlog_protocol::{
-    CircleId, CircleRecord, Domain, Frontier, Generation, Identity, Membership, OrganizationId,
-    RealmSettings, Role, StateKey, StateValue,
+    CircleId, CircleRecord, Frontier, Generation, Hold, Identity, Membership, OrganizationId,
+    RealmSettings, Role, Selection, StateKey, StateValue,
 };
 
-use super::idempotency::{IdempotencyIndex, IdempotencyRecords};
+pub(super) use self::encoding::MapSnapshot;
+use super::idempotency::IdempotencyIndex;
 use super::{RecordMap, leaf_update::LeafUpdate, record_tables::RecordTables};
 use crate::table::{Table, prefetch_item};
-
-/// The items of a snapshot that are decoded before they are hashed together.
-const LOAD_GROUP_LENGTH: usize = 256;
-/// In a snapshot, it replaces the tag of `Some(settings)` if the generation follows them.
-const SETTINGS_AND_GENERATION_TAG: u8 = 2;
-/// Added to that tag if idempotency keys follow the circles.
-const HAS_IDEMPOTENCY_KEYS: u8 = 4;
-/// Added to that tag if the [`RecordTables`] come last.
-const HAS_RECORD_TABLES: u8 = 8;
 
 /// A circle and everything in it.
 #[derive(Clone, Debug)]
@@ -92,6 +83,10 @@ pub(super) struct StateMap {
     record_tables: Option<Box<RecordTables>>,
     /// Set when the settings change, or the root circle gains or loses an organization.
     pub has_organization_change: bool,
+    /// Whether the map lacks its hashes, records, policies, tasks and idempotency keys.
+    pub is_partial: bool,
+    /// The sum of [`estimate_indexed_bytes`] over all items.
+    indexed_bytes: usize,
 }
 
 impl StateMap {
@@ -128,7 +123,12 @@ impl StateMap {
         self.record_count
     }
 
+    pub fn estimate_heap_bytes(&self) -> usize {
+        self.indexed_bytes + self.merkle_map.estimate_heap_bytes()
+    }
+
     pub fn get_idempotency_index(&self) -> Option<&IdempotencyIndex> {
+        debug_assert!(!self.is_partial, "a partial state has no idempotency keys");
         self.idempotency_index.as_deref()
     }
 
@@ -173,6 +173,14 @@ impl StateMap {
         key: StateKey,
         value: Option<StateValue>,
     ) -> Option<StateValue> {
+        self.indexed_bytes += value.as_ref().map_or(0, estimate_indexed_bytes);
+        let previous = self.replace_item(key, value);
+        self.indexed_bytes -= previous.as_ref().map_or(0, estimate_indexed_bytes);
+        previous
+    }
+
+    #[inline]
+    fn replace_item(&mut self, key: StateKey, value: Option<StateValue>) -> Option<StateValue> {
         use {StateKey as Key, StateValue as Value};
         match (key, value) {
             (Key::Settings, Some(Value::Settings(settings))) => {
@@ -254,139 +262,20 @@ impl StateMap {
     }
 }
 
-/// A copy of a map's items, without its hashes.
-pub(super) struct MapSnapshot {
-    settings: Option<RealmSettings>,
-    generation: Option<Generation>,
-    frontiers: Vec<(OrganizationId, Frontier)>,
-    circles: Vec<CircleSnapshot>,
-    idempotency_records: Option<IdempotencyRecords>,
-    record_tables: Option<Box<RecordTables>>,
-}
-
-type CircleSnapshot = (CircleId, CircleRecord, Vec<(Identity, Membership)>, RecordMap);
-
-impl StateMap {
-    pub fn take_snapshot(&self) -> MapSnapshot {
-        let copy_circle = |(id, circle): (&CircleId, &Circle)| {
-            (*id, circle.to_record(), copy_items(&circle.members), circle.records.clone())
-        };
-        MapSnapshot {
-            settings: self.settings,
-            generation: self.generation,
-            frontiers: copy_items(&self.frontiers),
-            circles: self.circles.iter().map(copy_circle).collect(),
-            idempotency_records: (self.idempotency_index.as_ref())
-                .map(|index| index.records.clone())
-                .filter(|records| !records.is_empty()),
-            record_tables: self.record_tables.clone().filter(|tables| !tables.is_empty()),
-        }
-    }
-}
-
-fn copy_items<K: Copy, V: Copy>(table: &Table<K, V>) -> Vec<(K, V)> {
-    table.iter().map(|(key, value)| (*key, *value)).collect()
-}
-
-impl MapSnapshot {
-    /// Items are sorted by key, so equal states have equal encodings. Hashes are recomputed on load.
-    pub fn write_encoding(mut self, writer: &mut impl io::Write) -> io::Result<()> {
-        self.frontiers.sort_unstable_by_key(|(id, _)| *id);
-        self.circles.sort_unstable_by_key(|(id, record, ..)| (record.depth, *id));
-        for (_, _, members, _) in &mut self.circles {
-            members.sort_unstable_by_key(|(member, _)| *member);
-        }
-        let flags = u8::from(self.idempotency_records.is_some()) * HAS_IDEMPOTENCY_KEYS
-            + u8::from(self.record_tables.is_some()) * HAS_RECORD_TABLES;
-        match (self.settings, self.generation) {
-            (Some(settings), Some(generation)) => {
-                (SETTINGS_AND_GENERATION_TAG + flags, settings, generation).serialize(writer)?
+/// Returns about the memory of an item in the typed indexes.
+#[inline]
+fn estimate_indexed_bytes(value: &StateValue) -> usize {
+    match value {
+        StateValue::Record(record) => 96 + record.hold.as_ref().map_or(0, |_| size_of::<Hold>()),
+        StateValue::IdempotencyKey(_) | StateValue::Task(_) => 112,
+        StateValue::Protection(stored) | StateValue::Reservation(stored) => {
+            176 + match &stored.policy.writers {
+                Selection::Any => 0,
+                Selection::Only(writers) => size_of_val(&writers[..]),
             }
-            (Some(settings), None) => (1 + flags, settings).serialize(writer)?,
-            (None, _) => 0u8.serialize(writer)?,
         }
-        (self.frontiers, self.circles).serialize(writer)?;
-        self.idempotency_records.map_or(Ok(()), |records| records.serialize(writer))?;
-        self.record_tables.map_or(Ok(()), |tables| tables.serialize(writer))
-    }
-}
-
-impl BorshDeserialize for StateMap {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        use {StateKey as Key, StateValue as Value};
-        let mut loader = SnapshotLoader::default();
-        let first_byte = u8::deserialize_reader(reader)?;
-        let tag = first_byte & !(HAS_IDEMPOTENCY_KEYS | HAS_RECORD_TABLES);
-        if tag > SETTINGS_AND_GENERATION_TAG {
-            let message = format!("the settings have tag {tag}, expected 0 to 2");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        if tag > 0 {
-            let settings = RealmSettings::deserialize_reader(reader)?;
-            loader.add_item(Key::Settings, Value::Settings(settings));
-        }
-        if tag == SETTINGS_AND_GENERATION_TAG {
-            let generation = Generation::deserialize_reader(reader)?;
-            loader.add_item(Key::Generation, Value::Generation(generation));
-        }
-        loader.read_table(reader, Key::Frontier, Value::Frontier)?;
-        for _ in 0..u32::deserialize_reader(reader)? {
-            let (circle, record) = BorshDeserialize::deserialize_reader(reader)?;
-            loader.add_item(Key::Circle(circle), Value::Circle(record));
-            loader.read_table(reader, |member| Key::Member(circle, member), Value::Member)?;
-            loader.read_table(reader, |key| Key::Record(circle, key), Value::Record)?;
-        }
-        if first_byte & HAS_IDEMPOTENCY_KEYS != 0 {
-            let build_key = |(organization, hash)| Key::IdempotencyKey(organization, hash);
-            loader.read_table(reader, build_key, Value::IdempotencyKey)?;
-        }
-        if first_byte & HAS_RECORD_TABLES != 0 {
-            loader.read_table(reader, |(id, key)| Key::Protection(id, key), Value::Protection)?;
-            loader.read_table(reader, |(id, key)| Key::Reservation(id, key), Value::Reservation)?;
-            loader.read_table(reader, Key::MaxHold, Value::MaxHold)?;
-            loader.read_table(reader, |(id, key)| Key::Task(id, key), Value::Task)?;
-        }
-        loader.flush_items();
-        Ok(Self { merkle_map: MerkleMap::from_leaves(loader.leaves), ..loader.map })
-    }
-}
-
-#[derive(Default)]
-struct SnapshotLoader {
-    map: StateMap,
-    leaves: Vec<MapLeaf>,
-    unhashed_items: Vec<(StateKey, StateValue)>,
-}
-
-impl SnapshotLoader {
-    fn read_table<K: BorshDeserialize, V: BorshDeserialize>(
-        &mut self,
-        reader: &mut impl io::Read,
-        build_key: impl Fn(K) -> StateKey,
-        build_value: impl Fn(V) -> StateValue,
-    ) -> io::Result<()> {
-        for _ in 0..u32::deserialize_reader(reader)? {
-            let (key, value) = BorshDeserialize::deserialize_reader(reader)?;
-            self.add_item(build_key(key), build_value(value));
-        }
-        Ok(())
-    }
-
-    fn add_item(&mut self, key: StateKey, value: StateValue) {
-        self.unhashed_items.push((key, value));
-        if self.unhashed_items.len() == LOAD_GROUP_LENGTH {
-            self.flush_items();
-        }
-    }
-
-    fn flush_items(&mut self) {
-        let keys = Domain::StateKey.hash_batch(self.unhashed_items.iter().map(|(key, _)| key));
-        let values =
-            Domain::StateValue.hash_batch(self.unhashed_items.iter().map(|(_, value)| value));
-        self.leaves.extend(keys.into_iter().zip(values).map(|(key, value)| MapLeaf { key, value }));
-        for (key, value) in self.unhashed_items.drain(..) {
-            self.map.replace_indexed(key, Some(value));
-        }
+        StateValue::Circle(_) => 512,
+        _ => 192,
     }
 }
 

@@ -168,6 +168,13 @@ pub struct VerifiedCommit {
 }
 
 impl VerifiedCommit {
+    /// Returns whether an entry ends memberships.
+    #[inline]
+    pub fn has_removal(&self) -> bool {
+        self.has_authority_change()
+            && self.get_entries().iter().any(|entry| entry.get_event().action.is_removal())
+    }
+
     pub fn get_header(&self) -> &CommitHeader {
         &self.header
     }

@@ -3,13 +3,20 @@
 //!
 //! An update of a large map is bound by cache misses. The descent therefore reads only small
 //! `Branch` records, and prefetches the one cache line per branch that rehashing needs.
+//! A large map stores its smallest subtrees as [buckets](super::map_bucket).
 
 use std::mem;
 use std::ops::{Index, IndexMut};
 
+use super::map_bucket::{
+    MAX_BUCKET_LENGTH, extend_proof, find_first_differing_bit, hash_leaves, split_leaves,
+};
 use super::map_proof::{MapLeaf, MapProof, MapProofStep, get_bit};
 use super::node::{ImmediateHasher, NodeHasher, NodeKind};
 use crate::{Hash, HashPlan, HashSlot, PlanResults, prefetch_value};
+
+/// A map with fewer keys creates no buckets, because its updates matter more than its memory.
+const MIN_BUCKETED_LENGTH: usize = 1 << 14;
 
 /// An authenticated map from `Hash` to `Hash`.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +24,9 @@ pub struct MerkleMap {
     root: Option<NodeId>,
     root_hash: Hash,
     root_status: HashStatus,
+    length: usize,
+    /// `None` until the map has had [`MIN_BUCKETED_LENGTH`] keys.
+    buckets: Option<Box<Arena<Box<[MapLeaf]>>>>,
     leaves: Arena<MapLeaf>,
     branches: Arena<Branch>,
     /// Indexed like `branches`.
@@ -24,9 +34,24 @@ pub struct MerkleMap {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum NodeId {
-    Leaf(u32),
-    Branch(u32),
+struct NodeId {
+    arena: ArenaKind,
+    index: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum ArenaKind {
+    #[default]
+    Branches,
+    Leaves,
+    Buckets,
+}
+
+impl NodeId {
+    #[inline]
+    fn get_branch_index(self) -> Option<u32> {
+        (self.arena == ArenaKind::Branches).then_some(self.index)
+    }
 }
 
 /// Each array has the left child first.
@@ -35,7 +60,7 @@ struct Branch {
     /// The first bit in which the keys below this branch differ.
     bit_index: u8,
     child_indexes: [u32; 2],
-    is_leaf: [bool; 2],
+    child_arenas: [ArenaKind; 2],
     statuses: [HashStatus; 2],
 }
 
@@ -63,46 +88,43 @@ impl Branch {
 
     #[inline]
     fn get_child(&self, side: usize) -> NodeId {
-        let index = self.child_indexes[side];
-        if self.is_leaf[side] { NodeId::Leaf(index) } else { NodeId::Branch(index) }
+        NodeId { arena: self.child_arenas[side], index: self.child_indexes[side] }
     }
 
     fn set_child(&mut self, side: usize, child: NodeId) {
-        let (NodeId::Leaf(index) | NodeId::Branch(index)) = child;
-        self.child_indexes[side] = index;
-        self.is_leaf[side] = matches!(child, NodeId::Leaf(_));
+        (self.child_arenas[side], self.child_indexes[side]) = (child.arena, child.index);
         self.statuses[side] = HashStatus::Dirty;
     }
 }
 
 impl MerkleMap {
-    /// Builds a map of `leaves`, whose keys are distinct, faster than single insertions do.
-    pub fn from_leaves(mut leaves: Vec<MapLeaf>) -> Self {
-        /// Sorted keys share most of their paths, so hashing after this many repeats few nodes.
-        const GROUP_LENGTH: usize = 1024;
+    /// Returns an empty map with the layout and memory for `key_count` keys.
+    pub(super) fn with_capacity(key_count: usize) -> Self {
         // The spare slots keep the next insertions from copying the whole map.
-        let (leaf_count, capacity) = (leaves.len(), leaves.len() + leaves.len() / 8);
-        leaves.sort_unstable_by_key(|leaf| leaf.key);
-        leaves.shrink_to(capacity);
-        let mut map = Self::default();
-        map.leaves.slots = leaves;
+        let (mut map, mut capacity) = (Self::default(), key_count + key_count / 8);
+        if key_count >= MIN_BUCKETED_LENGTH {
+            capacity /= 5;
+            map.buckets.get_or_insert_default().slots.reserve_exact(capacity);
+        } else {
+            map.leaves.slots.reserve_exact(capacity);
+        }
         map.branches.slots.reserve_exact(capacity);
         map.child_hashes.reserve_exact(capacity);
-        for first_index in (0..leaf_count).step_by(GROUP_LENGTH) {
-            let group = first_index..leaf_count.min(first_index + GROUP_LENGTH);
-            for index in group.clone() {
-                map.link_leaf(map.leaves.slots[index], |_| index as u32);
-            }
-            let mut plan = HashPlan::with_capacity(2 * group.len());
-            map.plan_root(&mut plan);
-            map.finish_plan(&plan.evaluate());
-        }
         map
     }
 
     /// Returns the number of keys.
     pub fn len(&self) -> usize {
-        self.leaves.slots.len() - self.leaves.free_indexes.len()
+        self.length
+    }
+
+    /// Returns about the memory that the keys occupy.
+    pub fn estimate_heap_bytes(&self) -> usize {
+        let branch_count = self.branches.slots.len();
+        let bucket_count = self.buckets.as_ref().map_or(0, |buckets| buckets.slots.len());
+        self.length * size_of::<MapLeaf>()
+            + branch_count * size_of::<(Branch, [Hash; 2])>()
+            + bucket_count * size_of::<Box<[MapLeaf]>>()
     }
 
     /// Returns whether there are no keys.
@@ -112,51 +134,64 @@ impl MerkleMap {
 
     /// Returns the value of `key`.
     pub fn get(&self, key: &Hash) -> Option<&Hash> {
-        let leaf = &self.leaves[self.find_leaf(key, |_| {})?];
-        (leaf.key == *key).then_some(&leaf.value)
+        let leaves = self.get_leaves(self.find_terminal(key, |_| {})?);
+        leaves.iter().find(|leaf| leaf.key == *key).map(|leaf| &leaf.value)
     }
 
     /// Sets the value of `key`.
     pub fn insert(&mut self, key: Hash, value: Hash) {
         let leaf = MapLeaf { key, value };
-        self.link_leaf(leaf, |leaves| leaves.allocate(leaf));
-    }
-
-    /// Sets the value of `leaf.key`. If that key is new, `get_index` returns a slot that holds `leaf`.
-    fn link_leaf(&mut self, leaf: MapLeaf, get_index: impl FnOnce(&mut Arena<MapLeaf>) -> u32) {
-        let key = leaf.key;
         self.root_status = HashStatus::Dirty;
         let prefetch_hashes = |index| prefetch_value(&self.child_hashes[index as usize]);
-        let Some(nearest_index) = self.find_leaf(&key, prefetch_hashes) else {
-            self.root = Some(NodeId::Leaf(get_index(&mut self.leaves)));
+        let Some(terminal) = self.find_terminal(&key, prefetch_hashes) else {
+            (self.root, self.length) = (Some(self.create_subtree(&[leaf])), 1);
             return;
         };
-        let differing_bit = find_first_differing_bit(&key, &self.leaves[nearest_index].key);
+        let leaves = self.get_leaves_mut(terminal);
+        if let Some(existing) = leaves.iter_mut().find(|existing| existing.key == key) {
+            existing.value = value;
+            self.invalidate_path(&key, None);
+            return;
+        }
+        let differing_bit = find_first_differing_bit(&key, &leaves[0].key);
         let (parent, subtree) = self.invalidate_path(&key, differing_bit);
-        let Some(bit_index) = differing_bit else {
-            self.leaves[nearest_index] = leaf;
-            return;
+        let replacement = match differing_bit {
+            Some(bit_index) if self.buckets.is_none() || subtree.get_branch_index().is_some() => {
+                let mut children = [subtree; 2];
+                children[get_bit(&key, bit_index)] = self.create_subtree(&[leaf]);
+                self.create_branch(bit_index, children)
+            }
+            _ => {
+                let (leaves, mut merged) =
+                    (self.get_leaves(terminal), [leaf; MAX_BUCKET_LENGTH + 1]);
+                let (index, length) = (leaves.partition_point(|it| it.key < key), leaves.len() + 1);
+                merged[..index].copy_from_slice(&leaves[..index]);
+                merged[index + 1..length].copy_from_slice(&leaves[index..]);
+                self.free_terminal(terminal);
+                self.create_subtree(&merged[..length])
+            }
         };
-        let mut branch = Branch { bit_index, ..Branch::default() };
-        let side = branch.select_side(&key);
-        branch.set_child(side, NodeId::Leaf(get_index(&mut self.leaves)));
-        branch.set_child(1 - side, subtree);
-        let branch_index = self.branches.allocate(branch);
-        self.child_hashes.resize(self.branches.slots.len(), ChildHashes::default());
-        self.replace_child(parent, &key, NodeId::Branch(branch_index));
+        self.replace_child(parent, &key, replacement);
+        self.length += 1;
+        if self.length == MIN_BUCKETED_LENGTH {
+            self.buckets.get_or_insert_default();
+        }
     }
 
     /// Removes `key` and returns its value, if it was present.
     pub fn remove(&mut self, key: &Hash) -> Option<Hash> {
         let mut parent = None;
-        let leaf_index = self.find_leaf(key, |index| parent = Some(index))?;
-        let leaf = self.leaves[leaf_index];
-        if leaf.key != *key {
-            return None;
-        }
-        self.root_status = HashStatus::Dirty;
-        self.leaves.free_indexes.push(leaf_index);
-        if let Some(parent_index) = parent {
+        let terminal = self.find_terminal(key, |index| parent = Some(index))?;
+        let leaves = self.get_leaves(terminal);
+        let value = leaves.iter().find(|leaf| leaf.key == *key)?.value;
+        let others = Vec::from_iter(leaves.iter().filter(|leaf| leaf.key != *key).copied());
+        (self.root_status, self.length) = (HashStatus::Dirty, self.length - 1);
+        self.free_terminal(terminal);
+        if !others.is_empty() {
+            self.invalidate_path(key, None);
+            let replacement = self.create_subtree(&others);
+            self.replace_child(parent, key, replacement);
+        } else if let Some(parent_index) = parent {
             let branch = self.branches[parent_index];
             let (grandparent, _) = self.invalidate_path(key, Some(branch.bit_index));
             self.replace_child(grandparent, key, branch.get_child(1 - branch.select_side(key)));
@@ -164,7 +199,7 @@ impl MerkleMap {
         } else {
             self.root = None;
         }
-        Some(leaf.value)
+        Some(value)
     }
 
     /// Rehashes the changed branches and returns the root, or [`Hash::ZERO`] if the map is empty.
@@ -193,7 +228,7 @@ impl MerkleMap {
     /// Stores the hashes of the plan that [`Self::plan_root`] has extended.
     pub fn finish_plan(&mut self, results: &PlanResults) {
         if store_result(&mut self.root_status, &mut self.root_hash, results)
-            && let Some(NodeId::Branch(index)) = self.root
+            && let Some(index) = self.root.and_then(NodeId::get_branch_index)
         {
             self.store_results_below(index, results);
         }
@@ -203,13 +238,13 @@ impl MerkleMap {
     pub fn prove(&mut self, key: &Hash) -> MapProof {
         self.compute_root();
         let mut steps = Vec::new();
-        let leaf_index = self.find_leaf(key, |index| {
+        let terminal = self.find_terminal(key, |index| {
             let branch = &self.branches[index];
             let sibling = self.child_hashes[index as usize].0[1 - branch.select_side(key)];
             steps.push(MapProofStep { bit_index: branch.bit_index, sibling });
         });
+        let leaf = terminal.map(|node| extend_proof(self.get_leaves(node), key, &mut steps));
         steps.reverse();
-        let leaf = leaf_index.map(|index| self.leaves[index]);
         MapProof { other_leaf: leaf.filter(|leaf| leaf.key != *key), steps }
     }
 
@@ -221,16 +256,16 @@ impl MerkleMap {
             lookups.filter_map(|(map, key)| Some((map, key, map.root?))).collect();
         while !descents.is_empty() {
             for (map, _, node) in &descents {
-                match *node {
-                    NodeId::Leaf(index) => prefetch_value(&map.leaves[index]),
-                    NodeId::Branch(index) => {
+                match node.get_branch_index() {
+                    None => prefetch_value(map.get_leaves(*node)),
+                    Some(index) => {
                         prefetch_value(&map.branches[index]);
                         prefetch_value(&map.child_hashes[index as usize]);
                     }
                 }
             }
             descents.retain_mut(|(map, key, node)| {
-                let NodeId::Branch(index) = *node else { return false };
+                let Some(index) = node.get_branch_index() else { return false };
                 let branch = &map.branches[index];
                 *node = branch.get_child(branch.select_side(key));
                 true
@@ -238,27 +273,75 @@ impl MerkleMap {
         }
     }
 
-    /// Returns the index of the leaf at which a lookup of `key` ends, and calls `visit_branch`
+    /// Returns the leaf or bucket at which a lookup of `key` ends, and calls `visit_branch`
     /// with the index of each branch from the root to it.
-    fn find_leaf(&self, key: &Hash, mut visit_branch: impl FnMut(u32)) -> Option<u32> {
+    fn find_terminal(&self, key: &Hash, mut visit_branch: impl FnMut(u32)) -> Option<NodeId> {
         let mut node = self.root?;
-        loop {
-            match node {
-                NodeId::Leaf(index) => return Some(index),
-                NodeId::Branch(index) => {
-                    visit_branch(index);
-                    let branch = &self.branches[index];
-                    node = branch.get_child(branch.select_side(key));
-                }
+        while let Some(index) = node.get_branch_index() {
+            visit_branch(index);
+            let branch = &self.branches[index];
+            node = branch.get_child(branch.select_side(key));
+        }
+        Some(node)
+    }
+
+    /// Returns the sorted content of a leaf or bucket.
+    #[inline]
+    fn get_leaves(&self, terminal: NodeId) -> &[MapLeaf] {
+        match (terminal.arena, &self.buckets) {
+            (ArenaKind::Buckets, Some(buckets)) => &buckets[terminal.index],
+            _ => std::slice::from_ref(&self.leaves[terminal.index]),
+        }
+    }
+
+    #[inline]
+    fn get_leaves_mut(&mut self, terminal: NodeId) -> &mut [MapLeaf] {
+        match (terminal.arena, &mut self.buckets) {
+            (ArenaKind::Buckets, Some(buckets)) => &mut buckets[terminal.index],
+            _ => std::slice::from_mut(&mut self.leaves[terminal.index]),
+        }
+    }
+
+    fn free_terminal(&mut self, terminal: NodeId) {
+        match (terminal.arena, &mut self.buckets) {
+            (ArenaKind::Buckets, Some(buckets)) => {
+                buckets[terminal.index] = Box::default();
+                buckets.free_indexes.push(terminal.index);
+            }
+            _ => self.leaves.free_indexes.push(terminal.index),
+        }
+    }
+
+    /// Stores the sorted `leaves`, of which there is at least one.
+    fn create_subtree(&mut self, leaves: &[MapLeaf]) -> NodeId {
+        match (split_leaves(leaves), &mut self.buckets) {
+            (None, _) => {
+                NodeId { arena: ArenaKind::Leaves, index: self.leaves.allocate(leaves[0]) }
+            }
+            (_, Some(buckets)) if leaves.len() <= MAX_BUCKET_LENGTH => {
+                NodeId { arena: ArenaKind::Buckets, index: buckets.allocate(leaves.into()) }
+            }
+            (Some((bit_index, children)), _) => {
+                let children = children.map(|child| self.create_subtree(child));
+                self.create_branch(bit_index, children)
             }
         }
+    }
+
+    fn create_branch(&mut self, bit_index: u8, [left, right]: [NodeId; 2]) -> NodeId {
+        let mut branch = Branch { bit_index, ..Branch::default() };
+        branch.set_child(0, left);
+        branch.set_child(1, right);
+        let index = self.branches.allocate(branch);
+        self.child_hashes.resize(self.branches.slots.len(), ChildHashes::default());
+        NodeId { arena: ArenaKind::Branches, index }
     }
 
     /// Marks the path of `key` dirty in each branch that tests a bit before `end_bit` (`None`: any
     /// bit). Returns the index of the last such branch and the node after it.
     fn invalidate_path(&mut self, key: &Hash, end_bit: Option<u8>) -> (Option<u32>, NodeId) {
         let (mut parent, mut node) = (None, self.root.expect("the map is not empty"));
-        while let NodeId::Branch(index) = node {
+        while let Some(index) = node.get_branch_index() {
             let branch = &mut self.branches[index];
             if end_bit.is_some_and(|end_bit| branch.bit_index >= end_bit) {
                 break;
@@ -280,9 +363,8 @@ impl MerkleMap {
 
     /// Recurses through at most 256 branches, because `bit_index` increases along every path.
     fn compute_hash(&mut self, node: NodeId) -> Hash {
-        let index = match node {
-            NodeId::Leaf(index) => return self.leaves[index].hash_with(&mut ImmediateHasher),
-            NodeId::Branch(index) => index,
+        let Some(index) = node.get_branch_index() else {
+            return hash_leaves(self.get_leaves(node), &mut ImmediateHasher);
         };
         for side in 0..2 {
             if mem::take(&mut self.branches[index].statuses[side]) != HashStatus::Current {
@@ -295,9 +377,10 @@ impl MerkleMap {
     }
 
     fn plan_hash(&mut self, node: NodeId, plan: &mut HashPlan) -> HashSlot {
-        let index = match node {
-            NodeId::Leaf(index) => return self.leaves[index].hash_with(plan),
-            NodeId::Branch(index) => index,
+        let index = match node.arena {
+            ArenaKind::Branches => node.index,
+            ArenaKind::Leaves => return self.leaves[node.index].hash_with(plan),
+            ArenaKind::Buckets => return hash_leaves(self.get_leaves(node), plan),
         };
         // Usually one random side is dirty. Selecting it as an index avoids a mispredicted branch.
         let first_side = usize::from(self.branches[index].statuses[1] == HashStatus::Dirty);
@@ -329,7 +412,7 @@ impl MerkleMap {
             let (branch, hashes) =
                 (&mut self.branches[index], &mut self.child_hashes[index as usize]);
             if store_result(&mut branch.statuses[side], &mut hashes.0[side], results)
-                && let NodeId::Branch(child_index) = branch.get_child(side)
+                && let Some(child_index) = branch.get_child(side).get_branch_index()
             {
                 self.store_results_below(child_index, results);
             }
@@ -345,11 +428,6 @@ fn store_result(status: &mut HashStatus, hash: &mut Hash, results: &PlanResults)
         (*status, *hash) = (HashStatus::Current, results[HashSlot::decode(hash)]);
     }
     !was_current
-}
-
-fn find_first_differing_bit(left: &Hash, right: &Hash) -> Option<u8> {
-    let byte_index = (0..32).find(|&index| left.0[index] != right.0[index])?;
-    Some(8 * byte_index as u8 + (left.0[byte_index] ^ right.0[byte_index]).leading_zeros() as u8)
 }
 
 /// A vector with 32-bit indexes that reuses freed slots.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
-use realmlog_crypto::{Hash, MapLeaf, MapProof, MapProofStep, MerkleMap};
+use realmlog_crypto::{Hash, HashPlan, MapBuilder, MapLeaf, MapProof, MapProofStep, MerkleMap};
 
 use crate::{generate_hashes, hash_node, list_bit_flips};
 
@@ -33,6 +33,14 @@ fn build_map(keys: &[Hash]) -> MerkleMap {
     map
 }
 
+/// A map keeps its buckets once it has been large.
+fn create_empty_bucketed_map() -> MerkleMap {
+    let keys = generate_hashes(17_000);
+    let mut map = build_map(&keys);
+    keys.iter().for_each(|key| assert_eq!(map.remove(key), Some(VALUE)));
+    map
+}
+
 #[test]
 fn random_updates_match_the_reference() {
     let rng = &mut StdRng::seed_from_u64(1);
@@ -40,33 +48,49 @@ fn random_updates_match_the_reference() {
     let mut deep_keys = vec![Hash::ZERO; 257];
     (0..256).for_each(|bit| deep_keys[bit].0[bit / 8] = 1 << (bit % 8));
     for keys in [generate_hashes(3), generate_hashes(200), deep_keys] {
-        let (mut map, mut model) = (MerkleMap::default(), BTreeMap::new());
-        for _ in 0..1000 {
-            for _ in 0..rng.random_range(1..5) {
-                let (key, value) = (*keys.choose(rng).unwrap(), Hash(rng.random()));
-                if rng.random_bool(0.6) {
-                    map.insert(key, value);
-                    model.insert(key, value);
-                } else {
-                    assert_eq!(map.remove(&key), model.remove(&key));
+        for mut map in [MerkleMap::default(), create_empty_bucketed_map()] {
+            let mut model = BTreeMap::new();
+            for round in 0..1000 {
+                for _ in 0..rng.random_range(1..5) {
+                    let (key, value) = (*keys.choose(rng).unwrap(), Hash(rng.random()));
+                    if rng.random_bool(0.6) {
+                        map.insert(key, value);
+                        model.insert(key, value);
+                    } else {
+                        assert_eq!(map.remove(&key), model.remove(&key));
+                    }
                 }
+                let expected = compute_reference_root(&Vec::from_iter(&model));
+                if round % 2 == 0 {
+                    let mut plan = HashPlan::default();
+                    let slot = map.plan_root(&mut plan);
+                    let results = plan.evaluate();
+                    map.finish_plan(&results);
+                    assert_eq!(results[slot], expected);
+                }
+                let key = keys.choose(rng).unwrap();
+                assert_eq!(map.prove(key).compute_root(key, model.get(key)), Some(expected));
+                assert_eq!(
+                    (map.compute_root(), map.len(), map.get(key)),
+                    (expected, model.len(), model.get(key))
+                );
             }
-            let expected = compute_reference_root(&Vec::from_iter(&model));
-            let key = keys.choose(rng).unwrap();
-            assert_eq!(map.prove(key).compute_root(key, model.get(key)), Some(expected));
-            assert_eq!(
-                (map.compute_root(), map.len(), map.get(key)),
-                (expected, model.len(), model.get(key))
-            );
         }
     }
 }
 
 #[test]
+fn a_large_map_takes_under_100_bytes_per_key() {
+    let keys = generate_hashes(100_000);
+    assert!(build_map(&keys).estimate_heap_bytes() < 100 * keys.len());
+}
+
+#[test]
 fn a_bulk_load_equals_single_insertions() {
-    for keys in [0, 1, 2500].map(generate_hashes) {
-        let leaves = keys.iter().map(|&key| MapLeaf { key, value: VALUE }).collect();
-        let (mut map, mut expected) = (MerkleMap::from_leaves(leaves), build_map(&keys));
+    for keys in [0, 1, 2500, 17_000].map(generate_hashes) {
+        let mut builder = MapBuilder::default();
+        keys.iter().for_each(|&key| builder.add_leaf(MapLeaf { key, value: VALUE }));
+        let (mut map, mut expected) = (builder.build_map(), build_map(&keys));
         assert_eq!(map.compute_root(), expected.compute_root());
         assert!(keys.iter().all(|key| map.prove(key) == expected.prove(key)));
     }

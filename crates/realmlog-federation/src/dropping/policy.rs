@@ -96,9 +96,14 @@ impl Context {
     fn can_fetch_from_former_station(&self, head: &RealmHead) -> bool {
         let find_station = |state: &RealmState| state.find_station_at(head.number);
         head.station == self.organization
-            && self.ledgers.mirror.read_state(&head.realm, find_station).flatten().is_some_and(
-                |station| station != self.organization && self.can_supply_history(&station),
-            )
+            && self
+                .ledgers
+                .mirror
+                .read_partial_state(&head.realm, find_station)
+                .flatten()
+                .is_some_and(|station| {
+                    station != self.organization && self.can_supply_history(&station)
+                })
     }
 
     fn is_member(&self, realm: &RealmId) -> bool {

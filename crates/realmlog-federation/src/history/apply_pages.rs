@@ -70,6 +70,7 @@ impl Context {
         is_large: bool,
         write: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.prepare_mirror_state(realm).await?;
         let permit = match !is_large && self.catch_up.is_busy() {
             true => self.page_budgets.small_page_writers.acquire().await.ok(),
             false => None,
@@ -97,7 +98,8 @@ impl Context {
             };
             let next_room =
                 self.try_reserve_history_room(next_page.delivery.estimate_stored_bytes());
-            match next_room.filter(|_| self.intake.try_acquire_writer(realm)) {
+            let is_ready = !self.needs_state_preparation(&realm);
+            match next_room.filter(|_| is_ready && self.intake.try_acquire_writer(realm)) {
                 Some(next_room) => (page, room) = (next_page, next_room),
                 None => return Ok(Some(next_page)),
             }

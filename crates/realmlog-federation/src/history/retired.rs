@@ -137,7 +137,7 @@ impl History for DryRun {
         match commit_number.checked_sub(self.first_number) {
             Some(index) => self.window.get_commit_summary(index),
             None => (self.ledger)
-                .read_state_with_history(&self.realm, |_, history| {
+                .read_partial_state_with_history(&self.realm, |_, history| {
                     history.get_commit_summary(commit_number)
                 })
                 .map_err(|error| Pending::HistoryUnavailable(error.to_string()))?,

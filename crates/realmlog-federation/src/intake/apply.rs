@@ -243,7 +243,8 @@ impl Context {
     ) -> Result<()> {
         let (realm, number, run) =
             (delivery.get_realm(), delivery.get_last_number(), &delivery.run);
-        let station = self.ledgers.mirror.read_state(&realm, |state| state.find_station_at(number));
+        let station =
+            self.ledgers.mirror.read_partial_state(&realm, |state| state.find_station_at(number));
         let is_renewal = run.certifier.key_epoch > Default::default()
             && self.get_link_organization(delivery.origin.link) == run.certifier.organization;
         if station.flatten() == Some(run.certifier.organization)

@@ -82,6 +82,7 @@ impl Context {
             let realm = run.get_last_header().realm;
             has_room
                 && !busy_realms.contains(&realm)
+                && !self.needs_state_preparation(&realm)
                 && self.is_accepting_commits(&realm, link.into())
                 && run.genesis_station.is_none_or(|station| {
                     self.get_next_number(&realm) > 0 || self.admit_new_realm(realm, &station)

@@ -175,14 +175,23 @@ impl Context {
 
     /// Returns once `delivery` has been applied, refused or buffered behind a gap.
     pub async fn submit_delivery_in_order(self: &Arc<Self>, delivery: VerifiedDelivery) {
+        if let Err(error) = self.prepare_mirror_state(delivery.get_realm()).await {
+            return self.discard_unready_runs(vec![delivery], &error);
+        }
         self.intake.acquire_writer(delivery.get_realm()).await;
         let context = self.clone();
         run_by_size(delivery.is_large(), move || context.write_pulled_delivery(delivery)).await;
     }
 
-    /// The caller is the writer of the realm of `delivery`, and stops being it.
+    /// The caller is the writer of the realm of `delivery`, and stops being it. It has prepared the
+    /// realm's state, and left the event loop if `delivery` is large.
     pub fn write_pulled_delivery(self: &Arc<Self>, delivery: VerifiedDelivery) {
-        self.send_intake_input(Input::Pulled(delivery));
+        let mut actions = ActionStack::new();
+        self.collect_actions(Input::Pulled(delivery), &mut actions);
+        let Some(Action::Apply { realms, runs }) = actions.pop() else {
+            unreachable!("a pulled run is applied at once")
+        };
+        self.send_intake_input(Input::Applied { realms, early_runs: self.apply_deliveries(runs) });
         self.request_forwarding();
     }
 
@@ -214,7 +223,8 @@ impl Context {
     fn execute_action(self: &Arc<Self>, action: Action) -> Option<Input> {
         match action {
             Action::Verify(deliveries) => return Some(self.verify_pushed_runs(deliveries)),
-            Action::Apply { realms, runs } => {
+            Action::Apply { mut realms, mut runs } => {
+                self.defer_unready_realms(&mut realms, &mut runs);
                 return Some(Input::Applied { realms, early_runs: self.apply_deliveries(runs) });
             }
             Action::ClaimBufferedRun(range) => {

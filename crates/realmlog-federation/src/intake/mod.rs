@@ -8,6 +8,7 @@ mod apply;
 mod batches;
 mod copies;
 mod driver;
+mod state_waits;
 mod verify;
 
 use bytes::Bytes;
@@ -144,7 +145,11 @@ impl VerifiedDelivery {
 
     /// Returns whether applying this run is too much work for a thread of the runtime.
     pub fn is_large(&self) -> bool {
-        self.bodies.len() > MAX_INLINE_ENTRIES
+        self.bodies.len() > MAX_INLINE_ENTRIES || self.has_removal()
+    }
+
+    fn has_removal(&self) -> bool {
+        self.run.commits.iter().any(|commit| commit.has_removal())
     }
 
     pub fn get_first_number(&self) -> u64 {

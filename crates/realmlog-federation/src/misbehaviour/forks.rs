@@ -221,7 +221,7 @@ impl Context {
         self.load_local_evidence(&chain.certificate.station_certificate).ok()?;
         let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
         let certifier = verifier.verify_certificate(*hashes.last()?, &chain.certificate).ok()?;
-        let is_current_station = ledger.read_state(realm, |state| {
+        let is_current_station = ledger.read_partial_state(realm, |state| {
             let head_number = state.get_head()?.header.number;
             let (tenure_start, _) =
                 state.list_tenures().iter().rfind(|(start, _)| *start <= head_number)?;

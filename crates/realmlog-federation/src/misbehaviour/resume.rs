@@ -119,7 +119,7 @@ impl Context {
             .ledgers
             .select_ledger(&realm)
             .ok_or_else(|| reject!(UnknownRealm, "this node does not hold realm {realm}"))?;
-        let is_station = ledger.read_state(&realm, |state| {
+        let is_station = ledger.read_partial_state(&realm, |state| {
             let head_number = state.get_head().map_or(0, |head| head.header.number);
             [head_number, head_number + 1]
                 .map(|number| state.find_station_at(number))

@@ -171,7 +171,7 @@ impl Context {
     fn find_min_key_epoch(&self, realm: &RealmId) -> KeyEpoch {
         let read_frontier = |state: &RealmState| state.get_frontier(&self.organization).copied();
         let frontiers = [&self.ledgers.governed, &self.ledgers.mirror]
-            .map(|ledger| ledger.read_state(realm, read_frontier).flatten());
+            .map(|ledger| ledger.read_partial_state(realm, read_frontier).flatten());
         let keys = frontiers
             .iter()
             .flatten()

@@ -3,6 +3,7 @@
 //! Much of that is needed only for a time: heads, current record values and the basis window. So a
 //! mirror also compacts its packs again, in turn.
 
+use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
 use realmlog_core::CommitSummary;
@@ -399,9 +400,30 @@ impl SpanPlan<'_> {
         {
             return Ok(entry.position.commit_number == number);
         }
-        match self.content.read_realm(&id, |_, state| is_current_value(state, entry)) {
+        match self.has_current_value(&id, entry) {
             Err(LedgerError::Store(error)) => Err(error),
             result => Ok(result.unwrap_or(false)),
         }
+    }
+
+    /// Loads no state. A value that was not current at a scan never becomes current.
+    fn has_current_value(&self, id: &RealmId, entry: &LocatedEntry) -> crate::Result<bool> {
+        let mut scans = self.current_versions.borrow_mut();
+        let versions = match scans.entry(*id) {
+            Entry::Occupied(scan) => scan.into_mut(),
+            Entry::Vacant(_)
+                if self.content.inspect_realm(id, |it| it.get_loaded_state().is_some())
+                    != Some(false) =>
+            {
+                return self.content.read_realm(id, |_, state| is_current_value(state, entry));
+            }
+            Entry::Vacant(scan) => {
+                let mut versions = Vec::new();
+                self.content.scan_records(id, |_, record| versions.push(record.version))?;
+                versions.sort_unstable();
+                scan.insert(versions)
+            }
+        };
+        Ok(versions.binary_search(&entry.position.to_record_version()).is_ok())
     }
 }

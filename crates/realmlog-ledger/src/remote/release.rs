@@ -92,6 +92,8 @@ pub(super) struct SpanPlan<'a> {
     released_commits: BTreeMap<(RealmId, usize), Range<u64>>,
     /// The commits that a governed ledger keeps because their archived copies are damaged.
     unverifiable_commits: HashMap<RealmId, Vec<Range<u64>>>,
+    /// The sorted versions of the records of unloaded states.
+    pub current_versions: std::cell::RefCell<HashMap<RealmId, Vec<u64>>>,
 }
 
 impl Shared {
@@ -223,6 +225,7 @@ impl Shared {
             kept: KeptItems::default(),
             released_commits: BTreeMap::new(),
             unverifiable_commits: HashMap::default(),
+            current_versions: Default::default(),
         };
         // After the plan has read the saved prefixes.
         let is_confirmed = self.kind == LedgerKind::Mirror

@@ -192,7 +192,9 @@ impl<'a> Import<'a> {
             SideRecord::ClosedRedaction { entry, .. }
                 if self.is_imported(&entry.event.realm, 0, location)
                     && self.mirror.has_evidence(&entry.event.evidence_id)?
-                    && self.mirror.read_state(&entry.event.realm, |state| state.is_closed())
+                    && self
+                        .mirror
+                        .read_membership(&entry.event.realm, |state| state.is_closed())
                         == Some(true) =>
             {
                 self.batch.store_closed_redaction(&entry)?;

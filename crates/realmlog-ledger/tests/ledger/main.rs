@@ -17,3 +17,4 @@ mod reads;
 mod remote;
 mod revocations;
 mod search;
+mod states;

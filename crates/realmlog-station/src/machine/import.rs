@@ -80,8 +80,9 @@ impl Machine {
         if outcome.applied_count > 0 {
             // A recovered log can end in the tenure of another station.
             batch.set_own_station(&realm, &self.organization)?;
-            let needs_handoff =
-                self.ledger.read_state_with_history(&realm, |state, _| state.needs_handoff())?;
+            let needs_handoff = self
+                .ledger
+                .read_partial_state_with_history(&realm, |state, _| state.needs_handoff())?;
             let awaited_number = self.read_awaited_number(realm)?.unwrap_or(0);
             let mut state = self.shared.state.write();
             match certificate.filter(|_| needs_handoff) {

@@ -41,7 +41,7 @@ impl Machine {
                     };
                     let find =
                         |state: &RealmState| find_unmanaged_circle(state, &signer, is_removed);
-                    match self.ledger.read_state(realm, find).flatten() {
+                    match self.ledger.read_partial_state(realm, find).flatten() {
                         Some(circle) => {
                             *verdict = Err(reject!(
                                 LastOwner,

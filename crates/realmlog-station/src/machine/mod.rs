@@ -223,6 +223,14 @@ impl Machine {
         Ok(uncached_ids.try_for_each(|id| self.load_evidence(id))?)
     }
 
+    /// Only the proposer of entries knows their realms without decoding them.
+    fn may_load_state(&self, proposal: &CommittedProposal<ProposalContext>) -> bool {
+        match proposal.context.as_ref().map(|context| &context.entries.groups[..]) {
+            None | Some([]) => self.ledger.has_large_unloaded_state(),
+            Some(groups) => self.ledger.has_unloaded_state(groups.iter().map(|group| group.realm)),
+        }
+    }
+
     fn apply_proposals(
         &self,
         proposals: Vec<CommittedProposal<ProposalContext>>,
@@ -426,7 +434,9 @@ impl StateMachine for Machine {
             true => self.shared.scale_inline_limit(MAX_INLINE_BYTES),
             false => MAX_INLINE_BYTES,
         };
-        let (machine, is_long) = (self.clone(), byte_count > max_inline_bytes);
+        let is_long =
+            byte_count > max_inline_bytes || proposals.iter().any(|it| self.may_load_state(it));
+        let machine = self.clone();
         self.worker.run_job(is_long, move || machine.apply_proposals(proposals, is_long)).await
     }
 
@@ -438,7 +448,9 @@ impl StateMachine for Machine {
     }
 
     fn is_checkpoint_urgent(&self) -> bool {
-        self.ledger.is_erasure_awaiting_checkpoint() || self.ledger.is_release_awaiting_checkpoint()
+        self.ledger.is_unloading_awaiting_checkpoint()
+            || self.ledger.is_erasure_awaiting_checkpoint()
+            || self.ledger.is_release_awaiting_checkpoint()
     }
 
     fn get_item_store(&self) -> Option<Arc<dyn realmlog_consensus::ItemStore>> {

@@ -145,7 +145,7 @@ impl Node {
         let has_no_transfer = entitlement.is_none()
             && health.is_leader()
             && governed.get_last_visible_commit(&realm, caller).is_some()
-            && governed.read_state(&realm, is_in_previous_tenure) == Some(true);
+            && governed.read_partial_state(&realm, is_in_previous_tenure) == Some(true);
         Ok(if has_no_transfer { SourceResponse::NoTransfer } else { SourceResponse::Unknown })
     }
 

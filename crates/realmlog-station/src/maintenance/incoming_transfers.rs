@@ -198,7 +198,7 @@ impl Node {
                 settings.is_some_and(|it| it.station == *caller && it.tenure + 1 == tenure)
             };
             require!(
-                self.ledgers.mirror.read_state(&realm, is_callers_tenure) == Some(true),
+                self.ledgers.mirror.read_partial_state(&realm, is_callers_tenure) == Some(true),
                 ReplicaBehind,
                 "its mirror has not reached the present tenure of realm {realm}"
             );

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_consensus::Priority;
 use realmlog_core::VerifiedEntry;
-use realmlog_ledger::{LedgerError, RealmHead};
+use realmlog_ledger::{LedgerError, RealmHead, StateUse};
 use realmlog_protocol::{
     ErrorCode, Hash, OrganizationId, RealmId, Rejection, Transfer, decode, encode, reject, require,
 };
@@ -442,6 +442,7 @@ impl Node {
         let (event, governed) = (entry.get_event(), &self.ledgers.governed);
         let realm = event.realm;
         let time = self.wait_for_barrier().await?;
+        governed.prepare_state(realm, StateUse::Access).await.map_err(convert_ledger_error)?;
         self.require_leadership()?;
         let verdict = governed.read_state_with_history(&realm, |state, history| {
             let station = state.get_settings().map(|settings| settings.station);

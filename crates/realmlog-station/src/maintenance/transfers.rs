@@ -193,7 +193,7 @@ impl Node {
     /// Returns whether the mirror of the realm of `mirror_head` ends in a transfer to this station.
     pub(super) fn is_incoming_transfer(&self, mirror_head: &RealmHead) -> bool {
         mirror_head.station == self.organization
-            && self.ledgers.mirror.read_state(&mirror_head.realm, RealmState::needs_handoff)
+            && self.ledgers.mirror.read_partial_state(&mirror_head.realm, RealmState::needs_handoff)
                 == Some(true)
     }
 
@@ -203,7 +203,7 @@ impl Node {
         mirror_head: &RealmHead,
     ) -> Option<OrganizationId> {
         let find_station = |state: &RealmState| state.find_station_at(mirror_head.number);
-        self.ledgers.mirror.read_state(&mirror_head.realm, find_station)?
+        self.ledgers.mirror.read_partial_state(&mirror_head.realm, find_station)?
     }
 
     /// Returns whether `realm` is imported through its transfer to this station, and still closed.
@@ -297,7 +297,7 @@ impl Node {
             Some(settings.tenure + u32::from(!is_pending))
         };
         let ledger = self.ledgers.select_ledger(&realm);
-        let tenure = ledger.and_then(|ledger| ledger.read_state(&realm, read_tenure)?);
+        let tenure = ledger.and_then(|ledger| ledger.read_partial_state(&realm, read_tenure)?);
         let tenure = tenure.ok_or_else(|| {
             reject!(UnknownRealm, "this organization has no member in realm {realm}")
         })?;

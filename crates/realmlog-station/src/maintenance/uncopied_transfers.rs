@@ -110,7 +110,7 @@ impl Node {
         let tenure = self
             .ledgers
             .governed
-            .read_state(&realm, |state| Some(state.get_settings()?.tenure + 1))??;
+            .read_partial_state(&realm, |state| Some(state.get_settings()?.tenure + 1))??;
         let (link, request) = (Link::Organization(next_station), encode(&(realm, tenure)));
         let response =
             self.transport.call(link, TRANSFER_SPACE_CHANNEL, &request, CALL_TIMEOUT).await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use realmlog_engine::sequencer::{Job, Request, Work};
-use realmlog_ledger::detect_pending_fetch;
+use realmlog_ledger::{StateUse, detect_pending_fetch};
 use realmlog_protocol::{Action, Event};
 use tokio::time::sleep;
 
@@ -62,6 +62,7 @@ fn is_target_pending(node: &Node, job: &Job<Work>) -> bool {
     let ledger = &node.ledgers.governed;
     job.slot.get_age(read_clock()) < MAX_REQUEST_AGE
         && ledger.count_remote_commits(&event.realm) > 0
+        && !ledger.needs_state_preparation(&event.realm, StateUse::Access)
         && detect_pending_fetch(|| {
             ledger.check_redaction_target(&event.realm, event.circle, message)
         })

@@ -20,7 +20,7 @@ pub(super) fn refuse_former_member(
     if head.station == node.organization || head.number < basis_number {
         return None;
     }
-    let is_former_member = mirror.read_state(realm, |state| {
+    let is_former_member = mirror.read_partial_state(realm, |state| {
         state.find_station_at(basis_number) == Some(node.organization)
             && state.list_organizations().all(|member| *member != organization)
     })?;
@@ -31,6 +31,7 @@ pub(super) fn refuse_former_member(
 
 /// Returns whether this organization ordered the mirror's commit `number`, and so may sign it.
 pub(super) fn is_own_commit(node: &Node, realm: &RealmId, number: u64) -> bool {
-    let station = node.ledgers.mirror.read_state(realm, |state| state.find_station_at(number));
+    let station =
+        node.ledgers.mirror.read_partial_state(realm, |state| state.find_station_at(number));
     station.flatten() == Some(node.organization)
 }

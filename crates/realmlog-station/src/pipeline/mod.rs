@@ -24,6 +24,7 @@ mod revoked_signers;
 mod rules_versions;
 mod sequencing;
 mod stage_output;
+mod state_waits;
 mod transfers;
 mod verification;
 pub(crate) mod wire;
@@ -38,6 +39,7 @@ pub use reply::encode_outcomes;
 pub(crate) use reply::{OutcomeHandler, Reply};
 pub(crate) use revoked_signers::RevokedSigners;
 pub(crate) use rules_versions::check_receiver;
+pub(crate) use state_waits::{SiblingStates, register_state_handler};
 
 use crate::replication::DeferredCommand;
 

@@ -176,7 +176,7 @@ fn judge_absent_event(
     if let Err(incomplete) = node.read_state().check_realm_complete(ledger, &realm) {
         return Outcome::Unknown(incomplete);
     }
-    let station_and_expiry = ledger.read_state_with_history(&realm, |state, history| {
+    let station_and_expiry = ledger.read_partial_state_with_history(&realm, |state, history| {
         (
             state.get_settings().map(|settings| settings.station),
             state.find_expiry(&key.basis, key.not_after, time, history),

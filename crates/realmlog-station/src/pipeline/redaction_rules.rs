@@ -184,7 +184,7 @@ impl RedactionRules {
 /// depend on the redaction's target, so it leaves the refusal to the realm's rules.
 fn judge_outsider(node: &Node, entry: &VerifiedEntry) -> Option<Result<(), Rejection>> {
     let (event, bundle) = (entry.get_event(), entry.get_bundle());
-    node.ledgers.select_ledger(&event.realm)?.read_state(&event.realm, |state| {
+    node.ledgers.select_ledger(&event.realm)?.read_partial_state(&event.realm, |state| {
         state
             .find_membership(&event.circle, &bundle.get_identity())
             .and_then(|_| state.check_scope(bundle, &event.circle, event.action.get_permission()))

@@ -19,8 +19,6 @@ const MEMBERSHIP_INTERVAL: Duration = Duration::from_micros(25);
 /// Like [`MAX_BURST_MEMBERSHIPS`], for one person in all realms. The largest request of
 /// `member.leave` events in realms of two circles fits.
 const MAX_PERSON_BURST_MEMBERSHIPS: u32 = 8192;
-/// Scanning this many members or circles counts as ending one membership.
-const SCANNED_ITEMS_PER_MEMBERSHIP: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Account {
@@ -38,16 +36,16 @@ impl RemovalPacer {
         &self,
         realm: RealmId,
         signer: Identity,
-        RemovalWork { membership_count: count, scanned_count }: RemovalWork,
+        work: RemovalWork,
         now: Instant,
     ) -> Result<(), Rejection> {
+        let (count, cost) = (work.membership_count, work.compute_cost());
         require!(
             count <= MAX_EVENT_MEMBERSHIPS,
             LimitExceeded,
             "one event may end {MAX_EVENT_MEMBERSHIPS} memberships, not {count}; first remove members \
              one by one, as `realmlog realm remove-organization` does"
         );
-        let cost = count + scanned_count / SCANNED_ITEMS_PER_MEMBERSHIP;
         if cost == 0 {
             return Ok(());
         }

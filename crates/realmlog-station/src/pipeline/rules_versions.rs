@@ -67,12 +67,12 @@ fn check_default_max_hold(node: &Node, entry: &VerifiedEntry) -> Result<(), Reje
     if event.action.get_hold_end() <= Some(time.saturating_add(DEFAULT_MAX_HOLD_MILLISECONDS)) {
         return Ok(());
     }
-    // A transaction raises the version without an authority change, so the whole state must be current.
+    // A transaction raises the version without an authority change, so the delta must be applied.
     let check = |state: &RealmState| {
         state.check_realm_access(entry.get_bundle()).ok()?;
         (state.get_settings()?.rules_version == 1).then(|| state.check_max_hold(event, time))
     };
-    node.ledgers.governed.read_state(&event.realm, check).flatten().unwrap_or(Ok(()))
+    node.ledgers.governed.read_partial_state(&event.realm, check).flatten().unwrap_or(Ok(()))
 }
 
 fn has_support(node: &Node, organization: &OrganizationId) -> bool {

@@ -20,6 +20,7 @@ use super::receipts::{WaitingEvents, discard_outdated_receipts};
 use super::redaction_rules::{ProposedMessages, RedactionRules};
 use super::rules_versions::check_rules_support;
 use super::stage_output::{StageOutput, Step};
+use super::state_waits::defer_unready_realms;
 use super::transfers::HeldTransfers;
 use crate::machine::{Applied, Command, EntryWithBody, Proposal, list_entry_evidence};
 use crate::maintenance::TransferPermit;
@@ -46,8 +47,11 @@ pub(super) fn assemble_sequence(
     let Ordering { draft, begins_with_transfer, permit } = ordering;
     let Draft { jobs: mut ready_jobs, ordered_batches, token } = draft;
     discard_outdated_receipts(node, &mut ready_jobs.lookups, output);
+    refuse_overtaken_events(node, &mut ready_jobs, &ordered_batches, &mut output.answers);
+    if permit.is_none() {
+        defer_unready_realms(node, &mut ready_jobs.entries, output);
+    }
     let answers = &mut output.answers;
-    refuse_overtaken_events(node, &mut ready_jobs, &ordered_batches, answers);
     let ReadyJobs { entries: mut jobs, mut lookups, .. } = ready_jobs;
     let priority = enforce_disk_limits(node, &mut jobs, &mut lookups, answers);
     let is_disk_full = priority != Priority::Normal;

@@ -156,7 +156,8 @@ impl Node {
         };
         wait_until_ok(|| {
             let ledger = self.ledgers.select_ledger(realm);
-            if ledger.and_then(|ledger| ledger.read_state(realm, is_transferred_here)) != Some(true)
+            if ledger.and_then(|ledger| ledger.read_partial_state(realm, is_transferred_here))
+                != Some(true)
             {
                 self.check_floor(realm)?;
             }

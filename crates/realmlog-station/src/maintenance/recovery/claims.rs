@@ -279,7 +279,9 @@ impl Node {
             return Ok(());
         }
         let read_frontier = |state: &RealmState| state.get_frontier(&self.organization).copied();
-        if let Some(frontier) = self.ledgers.mirror.read_state(&realm, read_frontier).flatten() {
+        if let Some(frontier) =
+            self.ledgers.mirror.read_partial_state(&realm, read_frontier).flatten()
+        {
             self.recover_checkpoint(&frontier.checkpoint).await?;
         }
         if claim.is_takeover || opening.is_none_or(|it| it.find_claim(&claim.commit).is_none()) {

@@ -65,7 +65,8 @@ impl Node {
         let governed = &self.ledgers.governed;
         let read_frontier = |state: &RealmState| state.get_frontier(organization).copied();
         let realms = governed.list_realms_of_organization(organization).into_iter();
-        let frontiers = realms.filter_map(|realm| governed.read_state(&realm, read_frontier)?);
+        let frontiers =
+            realms.filter_map(|realm| governed.read_partial_state(&realm, read_frontier)?);
         let frontiers = frontiers.filter(|frontier| frontier.key_epoch == key_epoch);
         let ids = BTreeSet::from_iter(frontiers.map(|it| it.checkpoint.station_certificate));
         ids.into_iter().take(MAX_CERTIFICATE_COUNT).collect()

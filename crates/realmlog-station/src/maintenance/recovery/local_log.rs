@@ -103,7 +103,8 @@ impl Node {
     fn find_admission_epoch(&self, ledger: &Ledger, realm: &RealmId) -> KeyEpoch {
         let read_frontier = |state: &RealmState| state.get_frontier(&self.organization).copied();
         let find_key = || {
-            let id = ledger.read_state(realm, read_frontier)??.checkpoint.station_certificate;
+            let id =
+                ledger.read_partial_state(realm, read_frontier)??.checkpoint.station_certificate;
             self.load_evidence(&id).ok()?;
             self.evidence.find_station(&id)
         };
