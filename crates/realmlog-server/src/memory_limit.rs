@@ -5,12 +5,16 @@ use std::path::Path;
 
 use rustix::process::{Resource, getrlimit};
 
+/// Resource limits also count the stacks and allocator regions that are reserved and not used.
+const RESERVED_ADDRESS_BYTES: u64 = 320 << 20;
+
 /// Returns the lowest of the machine's memory, the limits of the process's control group and its
 /// ancestors, and its resource limits.
 pub(crate) fn read_memory_limit() -> usize {
     let read_file = |path: &str| fs::read_to_string(path).unwrap_or_default();
     let limits = [Resource::Data, Resource::As].into_iter().filter_map(|it| getrlimit(it).current);
     let limits = limits
+        .map(|limit| limit - (limit / 2).min(RESERVED_ADDRESS_BYTES))
         .chain(parse_total_memory(&read_file("/proc/meminfo")))
         .chain(list_group_limits(Path::new("/sys/fs/cgroup"), &read_file("/proc/self/cgroup")));
     limits.min().and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)

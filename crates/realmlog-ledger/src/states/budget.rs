@@ -14,6 +14,11 @@ use crate::realm::Realm;
 
 const DEFAULT_TARGET_BYTES: usize = 512 << 20;
 
+/// Returns what a busy node's queues, indexes and caches leave of `memory_limit`.
+pub(super) fn subtract_buffer_bytes(memory_limit: usize) -> usize {
+    memory_limit - (memory_limit / 2).min(256 << 20)
+}
+
 /// The memory that the states of one node's ledgers share.
 #[derive(Debug)]
 pub struct StateBudget {
@@ -40,7 +45,7 @@ impl StateBudget {
     /// Returns the budget of a process that may use `memory_limit` bytes.
     pub fn new(memory_limit: usize) -> Self {
         Self {
-            target_bytes: DEFAULT_TARGET_BYTES.min(memory_limit / 8 * 3),
+            target_bytes: DEFAULT_TARGET_BYTES.min(subtract_buffer_bytes(memory_limit) / 2),
             memory_limit,
             used_bytes: AtomicUsize::new(0),
             start_time: Instant::now(),
@@ -184,7 +189,7 @@ impl Content {
     /// Counts a copy of the realm's state and the log of its changes, unless the memory lacks room.
     pub fn reserve_state_copy(&self, realm: &Realm) -> Result<Reservation<'_>> {
         let (budget, byte_count) = (&self.states.budget, 2 * realm.usage.get_byte_count());
-        match budget.get_used_bytes() + byte_count <= budget.memory_limit / 8 * 7 {
+        match budget.get_used_bytes() + byte_count <= budget.memory_limit / 4 * 3 {
             true => Ok(budget.reserve_bytes(byte_count)),
             false => {
                 Err(LedgerError::InsufficientMemory { realm: realm.get_head().realm, byte_count })

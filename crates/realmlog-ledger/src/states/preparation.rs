@@ -8,7 +8,7 @@ use realmlog_protocol::{RealmId, Timestamp};
 use realmlog_store::StoreError;
 use tokio::time::{Instant, sleep};
 
-use super::budget::StateBudget;
+use super::budget::{StateBudget, subtract_buffer_bytes};
 use super::loading::estimate_loaded_bytes;
 use super::unloading::MIN_IDLE_TIME;
 use crate::content::Content;
@@ -37,10 +37,13 @@ impl Content {
     /// Returns the memory of all states up to which a large one of this ledger may be used. Another
     /// station's realms stop before the own ones, and growth before access.
     fn get_memory_limit(&self, state_use: StateUse) -> usize {
-        let sixteenth_count = 12
-            - usize::from(self.kind == LedgerKind::Mirror)
-            - usize::from(state_use == StateUse::Growth);
-        self.states.budget.memory_limit / 16 * sixteenth_count
+        let (limit, mirror_share) =
+            (self.states.budget.memory_limit, usize::from(self.kind == LedgerKind::Mirror));
+        match state_use {
+            StateUse::Access => limit / 16 * (12 - mirror_share),
+            // A checkpoint of a changing state needs up to half of its memory again.
+            StateUse::Growth => subtract_buffer_bytes(limit) / 16 * (11 - mirror_share),
+        }
     }
 
     fn needs_preparation(&self, realm: &Realm, state_use: StateUse) -> bool {

@@ -95,7 +95,7 @@ async fn a_load_replaces_the_state_of_another_ledger_after_its_checkpoint() {
     assert_eq!([&first, &second].map(|it| it.count_loaded_states()), [1, 0]);
 
     let [first_realm, second_realm] = fixtures.each_ref().map(|fixture| fixture.realm.id);
-    second.prepare_state(second_realm, StateUse::Growth).await.unwrap();
+    second.prepare_state(second_realm, StateUse::Access).await.unwrap();
     assert_eq!([&first, &second].map(|it| it.count_loaded_states()), [0, 1]);
     assert_eq!(first.read_state(&first_realm, count_records), Some(RECORD_COUNT));
     drop((first, second));
