@@ -29,6 +29,7 @@ impl Context {
     pub(super) async fn apply_page(self: &Arc<Self>, page: VerifiedDelivery) -> Result<()> {
         self.check_page_keys(&page)?;
         let _room = self.reserve_page_room(&page).await?;
+        self.prepare_mirror_state(page.get_realm(), page.get_state_use()).await?;
         let context = self.clone();
         self.run_as_writer(page.get_realm(), page.is_large(), move || context.write_page(page))
             .await
@@ -44,6 +45,7 @@ impl Context {
             let (context, realm, is_large) =
                 (self.clone(), page.delivery.get_realm(), page.delivery.is_large());
             let room = self.reserve_page_room(&page.delivery).await?;
+            self.prepare_mirror_state(realm, page.delivery.get_state_use()).await?;
             let write_pages =
                 move || context.write_ready_pages(page, room, &mut pages).map(|next| (next, pages));
             (next_page, pages) = self.run_as_writer(realm, is_large, write_pages).await?;
@@ -70,7 +72,6 @@ impl Context {
         is_large: bool,
         write: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.prepare_mirror_state(realm).await?;
         let permit = match !is_large && self.catch_up.is_busy() {
             true => self.page_budgets.small_page_writers.acquire().await.ok(),
             false => None,
@@ -98,7 +99,7 @@ impl Context {
             };
             let next_room =
                 self.try_reserve_history_room(next_page.delivery.estimate_stored_bytes());
-            let is_ready = !self.needs_state_preparation(&realm);
+            let is_ready = !self.needs_state_preparation(&next_page.delivery);
             match next_room.filter(|_| is_ready && self.intake.try_acquire_writer(realm)) {
                 Some(next_room) => (page, room) = (next_page, next_room),
                 None => return Ok(Some(next_page)),

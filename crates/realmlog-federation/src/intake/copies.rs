@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use realmlog_ledger::{CopiedRun, CopyDecoder, CopyFrame};
+use realmlog_ledger::{CopiedRun, CopyDecoder, CopyFrame, StateUse};
 use realmlog_protocol::CommitHeader;
 use realmlog_transport::{Link, Session};
 
@@ -82,7 +82,7 @@ impl Context {
             let realm = run.get_last_header().realm;
             has_room
                 && !busy_realms.contains(&realm)
-                && !self.needs_state_preparation(&realm)
+                && !self.ledgers.mirror.needs_state_preparation(&realm, StateUse::Growth)
                 && self.is_accepting_commits(&realm, link.into())
                 && run.genesis_station.is_none_or(|station| {
                     self.get_next_number(&realm) > 0 || self.admit_new_realm(realm, &station)

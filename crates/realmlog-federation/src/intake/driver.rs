@@ -175,7 +175,9 @@ impl Context {
 
     /// Returns once `delivery` has been applied, refused or buffered behind a gap.
     pub async fn submit_delivery_in_order(self: &Arc<Self>, delivery: VerifiedDelivery) {
-        if let Err(error) = self.prepare_mirror_state(delivery.get_realm()).await {
+        if let Err(error) =
+            self.prepare_mirror_state(delivery.get_realm(), delivery.get_state_use()).await
+        {
             return self.discard_unready_runs(vec![delivery], &error);
         }
         self.intake.acquire_writer(delivery.get_realm()).await;

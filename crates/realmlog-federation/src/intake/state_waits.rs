@@ -13,15 +13,27 @@ use crate::context::Context;
 use crate::error::{FederationError, Result};
 use crate::workers::run_by_size;
 
+impl VerifiedDelivery {
+    pub fn get_state_use(&self) -> StateUse {
+        let entries = self.run.commits.iter().flat_map(|commit| commit.get_entries());
+        entries
+            .map(|entry| StateUse::from_event(entry.get_event()))
+            .max()
+            .unwrap_or(StateUse::Access)
+    }
+}
+
 impl Context {
-    /// Returns whether a writer of `realm` must first await [`Self::prepare_mirror_state`].
-    pub fn needs_state_preparation(&self, realm: &RealmId) -> bool {
-        self.ledgers.mirror.needs_state_preparation(realm, StateUse::Growth)
+    /// Returns whether the writer of `run` must first await [`Self::prepare_mirror_state`].
+    pub fn needs_state_preparation(&self, run: &VerifiedDelivery) -> bool {
+        let mirror = &self.ledgers.mirror;
+        mirror.may_need_state_preparation()
+            && mirror.needs_state_preparation(&run.get_realm(), run.get_state_use())
     }
 
-    pub async fn prepare_mirror_state(&self, realm: RealmId) -> Result<()> {
-        if self.needs_state_preparation(&realm) {
-            self.ledgers.mirror.prepare_state(realm, StateUse::Growth).await?;
+    pub async fn prepare_mirror_state(&self, realm: RealmId, state_use: StateUse) -> Result<()> {
+        if self.ledgers.mirror.needs_state_preparation(&realm, state_use) {
+            self.ledgers.mirror.prepare_state(realm, state_use).await?;
         }
         Ok(())
     }
@@ -46,7 +58,8 @@ impl Context {
             }
         }
         if mirror.may_need_state_preparation() {
-            slow_realms.extend(realms.iter().filter(|realm| self.needs_state_preparation(realm)));
+            let unready_runs = runs.iter().filter(|run| self.needs_state_preparation(run));
+            slow_realms.extend(unready_runs.map(VerifiedDelivery::get_realm));
         }
         for realm in realms.extract_if(.., |realm| slow_realms.contains(realm)) {
             let runs = Vec::from_iter(runs.extract_if(.., |run| run.get_realm() == realm));
@@ -67,7 +80,10 @@ impl Context {
     }
 
     async fn apply_when_ready(self: Arc<Self>, realm: RealmId, mut runs: Vec<VerifiedDelivery>) {
-        if let Err(error) = self.prepare_mirror_state(realm).await {
+        let state_use = runs.iter().map(VerifiedDelivery::get_state_use).max();
+        if let Err(error) =
+            self.prepare_mirror_state(realm, state_use.unwrap_or(StateUse::Access)).await
+        {
             self.discard_unready_runs(std::mem::take(&mut runs), &error);
         }
         let apply = move || {

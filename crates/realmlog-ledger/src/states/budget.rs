@@ -12,7 +12,8 @@ use crate::error::{LedgerError, Result};
 use crate::ledger::Shared;
 use crate::realm::Realm;
 
-const DEFAULT_TARGET_BYTES: usize = 512 << 20;
+/// With the search indexes and the buffers at their bounds, a node then stays within 1 GiB.
+const DEFAULT_TARGET_BYTES: usize = 384 << 20;
 
 /// Returns what a busy node's queues, indexes and caches leave of `memory_limit`.
 pub(super) fn subtract_buffer_bytes(memory_limit: usize) -> usize {

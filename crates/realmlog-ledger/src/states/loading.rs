@@ -12,7 +12,7 @@ use super::unloading::{MIN_IDLE_TIME, RELOAD_WINDOW};
 use crate::content::Content;
 use crate::error::{LedgerError, Result};
 use crate::keys::{PARTIAL_STATE_NAMESPACE, REALM_STATE_NAMESPACE};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, LedgerKind};
 use crate::realm::{Realm, RealmHead, ResidentState, SharedRealm, UnloadedState};
 use crate::remote::forbid_remote_wait;
 
@@ -153,6 +153,13 @@ impl Content {
         let _reservation = budget.reserve_bytes(byte_count);
         if budget.is_above_target() && !IS_EVENT_LOOP.get() {
             budget.unload_states(0, MIN_IDLE_TIME);
+        }
+        // Only the own station's log must be applied at any cost.
+        if self.kind == LedgerKind::Mirror
+            && self.get_encoded_bytes(&id) > MAX_SMALL_STATE_BYTES
+            && budget.get_used_bytes() > budget.memory_limit / 8 * 7
+        {
+            return Err(LedgerError::InsufficientMemory { realm: id, byte_count });
         }
         let state = self.decode_state(&id);
         let mut realm = shared.write();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use realmlog_protocol::{RealmId, Timestamp};
+use realmlog_protocol::{Action, Event, RealmId, Timestamp};
 use realmlog_store::StoreError;
 use tokio::time::{Instant, sleep};
 
@@ -27,10 +27,22 @@ const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Why a caller needs a state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum StateUse {
-    /// To read it, or to remove items.
+    /// To read it, or to apply events that add no item.
     Access,
     /// To apply commits that can add items.
     Growth,
+}
+
+impl StateUse {
+    /// Returns the use of applying `event`.
+    pub fn from_event(event: &Event) -> Self {
+        let has_key = event.transaction.as_ref().is_some_and(|link| link.idempotency.is_some());
+        let is_message = matches!(event.action, Action::MessagePost | Action::MessageEdit(_));
+        match (is_message || event.action.is_erasure()) && !has_key {
+            true => Self::Access,
+            false => Self::Growth,
+        }
+    }
 }
 
 impl Content {

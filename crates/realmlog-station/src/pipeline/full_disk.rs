@@ -83,7 +83,7 @@ fn is_erasure(node: &Node, job: &Job<VerifiedEntry>) -> bool {
     let is_reader = |member| {
         let read_role =
             |state: &RealmState| Some(state.get_membership(&event.circle, member)?.role);
-        node.ledgers.governed.read_state(&event.realm, read_role) == Some(Some(Role::Reader))
+        node.ledgers.governed.read_membership(&event.realm, read_role) == Some(Some(Role::Reader))
     };
     // An invalid event gets the verdict of the realm's rules, which reveals no role to an outsider.
     let is_ineffective = matches!(&event.action, Action::MemberSetRole { member, .. }

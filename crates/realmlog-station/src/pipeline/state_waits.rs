@@ -44,7 +44,8 @@ pub(super) fn defer_unready_realms(
         return;
     }
     let get_key = |job: &Job<VerifiedEntry>| (job.slot.get_batch_id(), job.item.get_event().realm);
-    let growing_jobs = jobs.iter().filter(|job| !job.item.get_event().action.is_erasure());
+    let growing_jobs =
+        jobs.iter().filter(|job| StateUse::from_event(job.item.get_event()) == StateUse::Growth);
     let growing_keys = HashSet::from_iter(growing_jobs.map(get_key));
     let requested_realms =
         HashSet::from_iter(jobs.iter().map(|job| (job.slot.get_sender(), get_key(job).1)));
