@@ -22,15 +22,19 @@ The larger runs had 4 GiB of `RLIMIT_DATA`. A realm holds 4.2 million records, a
 | Scenario | Before | After |
 |---|---|---|
 | 32 queues behind 400,000 records | None after 120 s | 3 s |
-| 320 queues behind 4 million | Not run | 27 s, and 39 MiB more. In a second run, at load 119, the calls timed out at 30 s and the next ones succeeded within 5 s |
+| 320 queues behind 4 million | Not run | 27 and 28 s, and up to 39 MiB more. In a third run, at load 119, the calls timed out at 30 s and the next ones succeeded within 5 s |
 | A free task behind 400,000 excluded ones | None after 90 s | 5.3 s |
 | Behind 1 million, beside 32 other queues | Not run | 9.9 s, and 17 MiB more. The next claim took under 0.1 s |
+| Behind 1 million held tasks, beside 32 other queues | Not run | 10.7 s, and 113 MiB more. A task that was released then, also a dropped one, was claimed within 0.1 s |
 | Two listings among 2 million records | Over 8 times one listing | 6.0 and 5.8 s, against 6.0 and 5.7 s alone |
 
 ## What failed
 
 - **A scan per range.** Ranges no longer evicted each other, but 20 listings among 4 million records read every body 20 times. 18 of them timed out.
-- **One scan, with listings waiting for any range that might cover them.** An incomplete range seems to cover all later keys, so listings learned one after
-  another that they needed their own. 17 of 20 finished, within 138 s at load 70 to 116. A listing now opens its own range at once if the circle has several.
+- **One scan, with listings waiting for any range that might cover them.** An incomplete range seems to cover all later keys, so listings can learn one after
+  another that they need their own. 17 of 20 finished, and 3 timed out. A listing now opens its own range at once if the circle has several. That gain is not measured.
+- **Timing listings through the CLI.** `record list` of 20,000 records takes 10 s where HTTP takes 1 s, and four processes of one credential take 40 s, also before
+  this change. The probable cause is its file of seen versions. So the times of the listings above are mostly the client's, and the last run of 20 exceeded its limit
+  of 200 s. Twenty listings among 4 million records remain to be measured over HTTP.
 
 **Still slow.** The first use reads every older body, and requests that wait for it occupy the four read threads. Only an index on disk would remove that.

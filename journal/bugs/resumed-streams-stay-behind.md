@@ -13,4 +13,6 @@
 
 The four changes were not timed apart. Heartbeats outside the turn were not built, because a timeout would cost a stream its position in the queue.
 
+**Measured** with the case's load, on two CPUs of a machine with a load average of about 90: all 4,000 streams were within 1 s of the head 5 s and 9 s after the reconnection, in two runs. In the slower run, up to 1,364 were over 1 s behind again in three later samples. With 16,000 streams, half of the client processes had a connection reset or closed, and the script does not resume. The cause is unknown; the bound on unsent responses is a candidate.
+
 **Cost.** While thousands catch up, the live streams get their events later: by up to 100 ms for 4,000 of them.
