@@ -21,19 +21,28 @@ and the mirror must survive that ledger's replacement. Both ledgers keep the old
 
 ## Measurements
 
-All runs shared a 32-core machine at a load average of 50 to 175, and got 4 to 14 cores. The build had no LTO. **Latencies therefore follow the other load, and only CPU time, bytes and counts compare.**
+All runs shared a 32-core machine at a load average of 21 to 175, and got 4 to 14 cores. The build had no LTO. **Latencies therefore follow the other load, and only CPU time, bytes and counts compare.**
 One run each; none had a violation. Extra CPU time is that of the 13 s from the rotation, above the rate of the 7 s before, by `perf`. It includes the clients' retries.
 
 | Workload | Version | Extra CPU, s | Of it hashing | Memory growth per node, MiB | Appended per node, MB | Objects served to fetches | Delivery p99, s (load average) |
 |---|---|---|---|---|---|---|---|
 | 100 organizations of one node | 8f410c18 | 37.5 | 7.4 | 41.5 | 20.1 | 4,772,238 | 7.6 (58) |
 | | Segments | 21.6 | 2.5 | 14.5 | 10.6 | 6,931 | 6.3 (167) |
+| | And the first revocations pushed whole | 15.4 | 2.1 | 11.3 | 10.8 | 149 | 0.51 (21) |
 | 24 organizations of three nodes | 8f410c18 | 22.8 | 4.6 | 37.4 | 25.2 | 1,430,239 | 11.1 (175) |
 | | Segments | Starved before the rotation | 1.6 | 20.2 | 18.9 | 298,828 | 7.7 (66) |
 | | And the first revocations pushed whole | 13.3 | 1.9 | 16.0 | 19.5 | 946 | 1.9 (83) |
 
-The last row also had the discarded patch below and a nice value of -10. It was still held to about 6 cores during the rotation, and its busiest leader used 0.4.
-A further run of segments with 100 organizations had a p99 of 5 s before its rotation began, and is not comparable.
+Both rows with whole pushes also had the discarded patch below and a nice value of -10. The one with three nodes was still held to about 6 cores during the rotation.
+The one at a load average of 21 is the only calm run. Its worst half second had a p99 of 0.94 s, and its slowest revocation was enforced in 680 ms. 6391ee76 had 1.7 to 3.9 s and 0.7 to 2.2 s in earlier runs.
+Two further runs with 100 organizations, one of segments and one of 8f410c18, had a p99 of 5 s or more before their rotation began, and are not comparable.
+
+| Other benchmark | 8f410c18 | Segments |
+|---|---|---|
+| `bench revocation --queued-events 500000`: commit; enforcement, ms | 32; 110 | 125; 195, and 27; 93 |
+| `bench evidence --servers 60`: all applied; servers' CPU time, s | 7.5; 30.6 | 3.9; 24.8, at a nice value of -10 |
+
+**Cost.** A segment has one index key per 32 bytes, so a ledger also begins a checkpoint at a million keys in memory. Finding an entry in the middle of a record hashes that record.
 
 ## What failed
 

@@ -83,9 +83,10 @@ impl Schedule {
 }
 
 impl Shared {
-    /// Returns whether a mirror has appended enough records for a checkpoint.
+    /// Returns whether a mirror has appended enough records or index keys for a checkpoint.
     pub fn has_mirror_checkpoint_bytes(&self) -> bool {
         self.count_unsaved_record_bytes() >= self.options.mirror_checkpoint_bytes
+            || self.lock_content().store.has_excess_unsaved_keys()
     }
 
     fn count_unsaved_record_bytes(&self) -> u64 {

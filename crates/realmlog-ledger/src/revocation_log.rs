@@ -32,6 +32,12 @@ impl Ledger {
     pub fn has_revocation_segments(&self) -> bool {
         self.shared.has_revocation_segments.load(Ordering::Relaxed)
     }
+
+    /// Returns whether the index has so many keys in memory that a checkpoint is due. A segment has
+    /// one key per 32 bytes, so a bound on bytes does not bound them enough.
+    pub fn has_excess_unsaved_keys(&self) -> bool {
+        self.shared.lock_content().store.has_excess_unsaved_keys()
+    }
 }
 
 impl LedgerBatch<'_> {

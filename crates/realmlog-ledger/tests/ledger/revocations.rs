@@ -8,7 +8,7 @@ use realmlog_ledger::*;
 use realmlog_protocol::*;
 use realmlog_store::disk::Disk;
 
-use crate::fixture::{TestLedger, flip_bit};
+use crate::fixture::{TestLedger, flip_bit, wait_until};
 
 fn list_grants(indexes: std::ops::Range<u32>) -> Vec<GrantId> {
     indexes.map(|index| GrantId(Domain::Grant.hash(&index))).collect()
@@ -109,6 +109,17 @@ fn a_segment_is_stored_once_in_32_bytes_per_entry_and_only_after_its_predecessor
     ledger.flush().unwrap();
     let lengths = ledger.list_files(".records").into_iter().map(|it| it.metadata().unwrap().len());
     assert!((32 * 10_000..34 * 10_000).contains(&lengths.sum::<u64>()));
+}
+
+#[test]
+fn a_mirror_writes_its_index_before_a_long_log_has_filled_its_checkpoint_bytes() {
+    let ledger = TestLedger::new(LedgerKind::Mirror, |options| options.segment_bytes = 16 << 20);
+    ledger.enable_revocation_segments();
+
+    ledger.write_batch(|batch| batch.put_revocations(&build_log(0..1_100_000)));
+
+    wait_until("an index file", || !ledger.list_files(".index").is_empty());
+    assert!(!ledger.has_excess_unsaved_keys());
 }
 
 #[test]

@@ -449,6 +449,7 @@ impl StateMachine for Machine {
 
     fn is_checkpoint_urgent(&self) -> bool {
         self.ledger.is_unloading_awaiting_checkpoint()
+            || self.ledger.has_excess_unsaved_keys()
             || self.ledger.is_erasure_awaiting_checkpoint()
             || self.ledger.is_release_awaiting_checkpoint()
     }

@@ -7,7 +7,15 @@ use super::{IndexEntry, IndexKey, SEQUENCE_GROUP_SIZE};
 use crate::error::Result;
 use crate::store::Store;
 
+/// Their memtable has 32 MB. Only revocation segments have this many keys in a checkpoint's bytes.
+const MAX_UNSAVED_KEYS: usize = 1 << 20;
+
 impl Store {
+    /// Returns whether the index has so many keys in memory that a checkpoint is due.
+    pub fn has_excess_unsaved_keys(&self) -> bool {
+        self.state.lock().memtable.count_keys() >= MAX_UNSAVED_KEYS
+    }
+
     /// Calls `confirm` with each location of `key` that is not below `min_location`, newest first,
     /// until it returns a value. Index levels wholly below `min_location` are not read, so a
     /// search among recent records stays in memory.
