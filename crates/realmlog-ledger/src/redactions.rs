@@ -1,7 +1,7 @@
 //! Redactions: which bodies they cover, in whichever order a message's events commit.
 //!
 //! A body is redacted once the log has a redaction that names its circle, author and post, unless
-//! it is a mutable record's current value. That depends neither on batching nor on which commits are local.
+//! it is the current value of a record that any writer may replace. That depends neither on batching nor on which commits are local.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -147,7 +147,11 @@ impl Ledger {
             Ok(Some(is_post_expected || !reader.has_edit(circle, message)?))
         })?;
         let is_current = target.filter(is_record_put).and_then(|put| {
-            self.read_state(realm, |state| !state.is_closed() && is_replaceable_value(state, &put))
+            self.read_state(realm, |state| {
+                let event = &put.stored.entry.event;
+                let has_writer = matches!(event.action, Action::RecordPut { key, .. } if state.has_admitted_writer(event.circle, key));
+                !state.is_closed() && is_current_value(state, &put) && has_writer
+            })
         });
         Ok(if is_misdirected == Some(true) {
             Err(reject!(
@@ -185,12 +189,12 @@ pub(crate) fn is_current_value(state: &RealmState, entry: &LocatedEntry) -> bool
     record.is_some_and(|record| record.version == entry.position.to_record_version())
 }
 
-/// Returns whether `entry` is a current value that must be replaced before it is erased. A value is
-/// immutable from its own commit or never, so the answer is the same in every later state that has it.
+/// Returns whether `entry` is a current value that must be replaced before it is erased. A value's writers
+/// are restricted from its own commit or never, so the answer is the same in every later state that has it.
 pub(crate) fn is_replaceable_value(state: &RealmState, entry: &LocatedEntry) -> bool {
     let event = &entry.stored.entry.event;
     is_current_value(state, entry)
-        && !matches!(event.action, Action::RecordPut { key, .. } if state.is_immutable(event.circle, key))
+        && !matches!(event.action, Action::RecordPut { key, .. } if state.has_restricted_writers(event.circle, key))
 }
 
 impl RealmReader<'_> {
@@ -456,7 +460,7 @@ impl Content {
     }
 
     /// Covers `post`, whose event id is `id`, with the redaction at `location`: now, or once it is
-    /// no longer a mutable record's current value.
+    /// no longer a value for which [`is_replaceable_value`] holds.
     pub fn redact_post(
         &self,
         realm: &mut Realm,

@@ -2,8 +2,8 @@
 
 use realmlog_protocol::limits::{DEFAULT_MAX_HOLD_MILLISECONDS, MAX_POLICIES};
 use realmlog_protocol::{
-    Actor, CircleId, Event, Identity, RecordKey, Rejection, StoredPolicy, Timestamp, reject,
-    require,
+    Actor, AgentId, CircleId, Event, Identity, RecordKey, Rejection, Role, Selection, StoredPolicy,
+    Timestamp, reject, require,
 };
 
 use super::{Candidate, RealmState, RecordTable};
@@ -41,6 +41,26 @@ impl RealmState {
     pub fn is_immutable(&self, circle: CircleId, key: RecordKey) -> bool {
         let policies = [self.get_reservation(circle, key), self.get_protection(circle, key)];
         policies.into_iter().flatten().any(|stored| stored.policy.is_immutable)
+    }
+
+    /// Returns whether a policy can keep every member from replacing the record. That stays the same for as
+    /// long as a value is current.
+    pub fn has_restricted_writers(&self, circle: CircleId, key: RecordKey) -> bool {
+        let policies = [self.get_reservation(circle, key), self.get_protection(circle, key)];
+        let mut policies = policies.into_iter().flatten().map(|stored| &stored.policy);
+        policies.any(|policy| policy.is_immutable || policy.writers != Selection::Any)
+    }
+
+    /// Returns whether the record's policies admit a member who may write in `circle`.
+    pub fn has_admitted_writer(&self, circle: CircleId, key: RecordKey) -> bool {
+        let policies = [self.get_reservation(circle, key), self.get_protection(circle, key)];
+        let is_admitted = |identity| {
+            let actor = Actor { identity, agent: AgentId::ZERO };
+            policies.iter().flatten().all(|stored| stored.policy.has_writer(&actor))
+        };
+        let mut members = self.get_circle(&circle).into_iter().flat_map(|it| it.members.iter());
+        !self.is_immutable(circle, key)
+            && members.any(|(id, membership)| membership.role >= Role::Writer && is_admitted(*id))
     }
 
     /// Checks that the record's reservation and protection let `actor` put, delete or claim it.

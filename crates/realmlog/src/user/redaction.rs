@@ -1,8 +1,10 @@
 //! Redacting messages and record values, in open and in closed realms.
 
 use anyhow::Result;
-use realmlog_client::{BodyStatus, Client, Committed, Draft, EventQuery, EventView};
-use realmlog_protocol::{Action, CircleId, MessageReference, Permission, RealmId};
+use realmlog_client::{BodyStatus, Client, ClientError, Committed, Draft, EventQuery, EventView};
+use realmlog_protocol::{
+    Action, CircleId, ErrorCode, MessageReference, Permission, RealmId, Selection,
+};
 
 /// Redacts `events` and returns the commits. A closed realm makes none, so there this returns once
 /// the bodies read as redacted.
@@ -27,7 +29,7 @@ pub async fn redact_events(
     Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
 }
 
-/// Redacts every write of `key` that has a body, except a mutable current value in an open realm.
+/// Redacts every write of `key` that has a body, except a current value that a member can replace.
 /// Returns their number.
 pub async fn erase_record_values(
     client: &Client,
@@ -53,12 +55,24 @@ pub async fn erase_record_values(
             writes.extend(page.events.into_iter().filter(is_erasable));
         }
     }
-    if !client.get_realm(realm).await?.settings.closed {
-        let record = client.get_record(realm, circle, key).await?;
-        let current =
-            record.filter(|record| !record.is_immutable()).and_then(|record| record.event_id);
-        writes.retain(|event| Some(event.event_id) != current);
+    let mut restricted_value = None;
+    if !client.get_realm(realm).await?.settings.closed
+        && let Some(record) = client.get_record(realm, circle, key).await?
+        && !record.is_immutable()
+    {
+        let current = writes.extract_if(.., |event| Some(event.event_id) == record.event_id).next();
+        let mut policies = record.protection.iter().chain(&record.reservation);
+        restricted_value =
+            current.filter(|_| policies.any(|it| it.policy.writers != Selection::Any));
     }
     redact_events(client, realm, &writes).await?;
-    Ok(writes.len())
+    let Some(current) = restricted_value else { return Ok(writes.len()) };
+    // The station refuses this while the policies admit a member.
+    let is_kept = |error: &ClientError| {
+        matches!(error.code(), ErrorCode::InvalidRequest | ErrorCode::InsufficientRole)
+    };
+    match redact_events(client, realm, &[current]).await {
+        Err(error) if error.downcast_ref().is_some_and(is_kept) => Ok(writes.len()),
+        result => result.map(|_| writes.len() + 1),
+    }
 }
