@@ -18,6 +18,6 @@
 
 **Rejected.** Having `claim_record` read the record again: it leaves the race, and costs every claim a request.
 
-**What remains.** An extension that commits between the read and the put of `retry_task` is lost, if both use one credential. Its hold had ended, so its work could run twice anyway.
+An extension that commits between the read and the put of `retry_task` is [kept by the station](../checked-commits.md).
 
 **Cost.** A node asks each station for its time once per second while workers claim, and listing dead tasks needs the station. A worker with `timeout` 0 can wait 1 s for another's proposal. A worker cannot put its own claimed task with a hold. The claim of an agent that cannot be renewed stays until its hold ends, and the offboarding reports it.

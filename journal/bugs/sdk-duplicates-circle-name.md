@@ -12,4 +12,4 @@
 
 **Test.** `clients/sdk_duplicates_circle_name`.
 
-**What remains.** Concurrent calls can still both succeed, as can calls through a node of release 0.2.0.
+**What remains.** Calls through a node of release 0.2.0 can still both succeed. The station [separates concurrent calls](../checked-commits.md).

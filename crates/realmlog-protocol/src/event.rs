@@ -73,7 +73,24 @@ impl Signable for Event {
 
 pub type SignedEvent = Signed<Event>;
 
+/// Starts the nonce of an event that names a checked commit.
+const CHECKED_COMMIT_PREFIX: [u8; 4] = *b"chck";
+
+/// Returns the nonce of an event whose signer has checked its realm at the commit with the plain `number`.
+/// The station refuses the event if a later commit has changed the result. No member checks that.
+pub fn encode_checked_commit(number: u64) -> [u8; 8] {
+    (u64::from(u32::from_be_bytes(CHECKED_COMMIT_PREFIX)) << 32 | u64::from(number as u32))
+        .to_be_bytes()
+}
+
 impl Event {
+    /// Returns the low 32 bits of the number that [`encode_checked_commit`] has put in the nonce.
+    #[inline]
+    pub fn get_checked_commit(&self) -> Option<u32> {
+        let number = self.nonce.strip_prefix(&CHECKED_COMMIT_PREFIX)?;
+        number.try_into().ok().map(u32::from_be_bytes)
+    }
+
     pub fn compute_id(&self) -> EventId {
         EventId(self.compute_hash())
     }

@@ -201,12 +201,17 @@ export class Circle {
   async createCircle(name: string): Promise<Circle> {
     const descriptor = createDescriptor(name);
     // The check must cover the circles of other clients.
-    await this.#session.getStationHead();
+    const head = await this.#session.getStationHead();
     const views = await this.#session.listCircles();
     if (views.some((view) => view.parent === this.id && view.name === name)) {
       throw new RealmlogError("invalid_request", `circle "${name}" already exists`);
     }
-    const committed = await this.sendAction({ type: "circle.create" }, descriptor);
+    const committed = await this.#writer.commitDraft({
+      circle: this.id,
+      action: { type: "circle.create" },
+      content: descriptor,
+      checkedCommit: head.commit_number,
+    });
     return new Circle(this.#writer, committed.event_id);
   }
 
@@ -345,13 +350,13 @@ export class Circle {
 
   /** Makes a dead task the newest of its queue. Returns false if `record` is outdated. */
   async retryTask(record: RealmRecord): Promise<boolean> {
-    // A worker can extend its ended hold, and the station lets that worker's actor write.
-    await this.#session.getStationHead();
+    // A worker can extend its ended hold, and a station of 0.3.0 lets that worker's actor write.
+    const head = await this.#session.getStationHead();
     const holdEnd = (await this.getRecord(record.key))?.hold_until ?? 0;
     if (holdEnd > (await this.#session.getRealmTime())) return false;
-    return (
-      (await this.#replaceRecord(record.key, record.version, record.value ?? record.text)) !== null
-    );
+    const { key, version } = record;
+    const value = record.value ?? record.text;
+    return (await this.#replaceRecord(key, version, value, undefined, head.commit_number)) !== null;
   }
 
   /** Deletes a record. */
@@ -379,11 +384,15 @@ export class Circle {
     expected: number,
     value: Content,
     holdMs?: number,
+    checkedCommit?: number,
   ): Promise<RealmRecord | null> {
+    checkRecordKey(key);
     const holdUntil =
       holdMs === undefined ? null : (await this.#session.getRealmTime()) + Math.round(holdMs);
     try {
-      const { version } = await this.putRecord(key, value, { expected, holdUntil });
+      const content = encodeContent(value);
+      const options = { expected, holdUntil };
+      const { version } = await this.#writeRecord(key, content, options, checkedCommit);
       return createRecord(key, Buffer.from(value), version, holdUntil);
     } catch (error) {
       const code = error instanceof RealmlogError && error.code;
@@ -475,6 +484,7 @@ export class Circle {
     key: string,
     value: Buffer | null,
     options: PutOptions = {},
+    checkedCommit?: number,
   ): Promise<Committed> {
     const { seenVersions } = this.#session;
     const record = this.id + key;
@@ -485,7 +495,8 @@ export class Circle {
       expected,
     });
     const body = encode(RECORD_BODY, { key, value: value ?? Buffer.alloc(0) });
-    const committed = await this.sendAction(action, body);
+    const draft = { circle: this.id, action, content: body, checkedCommit };
+    const committed = await this.#writer.commitDraft(draft);
     seenVersions.observeWrite(record, options.holdUntil != null);
     return committed;
   }

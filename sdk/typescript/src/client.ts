@@ -230,10 +230,10 @@ export class Client {
     if (new Set(circles.map((circle) => circle.realmId)).size !== 1) {
       throw new RealmlogError("invalid_request", "circles must be of exactly one realm");
     }
-    const { session } = this.#getWriter(circles[0].realmId);
-    const getCircle = (circleId: string) => this.getCircle(session.realmId, circleId);
+    const writer = this.#getWriter(circles[0].realmId);
+    const getCircle = (circleId: string) => this.getCircle(writer.session.realmId, circleId);
     const listedIds = circles.map((circle) => circle.id);
-    return inviteMember(session, getCircle, listedIds, member, options);
+    return inviteMember(writer, getCircle, listedIds, member, options);
   }
 
   /** Creates an agent or sub-agent. It never has more rights than this client. */

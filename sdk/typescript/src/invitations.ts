@@ -4,6 +4,9 @@ import type { Circle } from "./circle.js";
 import { RealmlogError, UnknownOutcomeError } from "./errors.js";
 import type { Identity, Role } from "./protocol.js";
 import type { CircleView, RealmSession } from "./session.js";
+import type { Draft } from "./submission.js";
+import type { Head } from "./types.js";
+import type { Writer } from "./writer.js";
 
 const CONTENT_TYPES = ["message.post", "message.edit", "record.put"];
 
@@ -14,27 +17,24 @@ export interface InvitationOptions {
   ancestorRole?: Role;
 }
 
-interface Addition {
-  circle: Circle;
-  role: Role;
-}
-
 interface ActionPage {
+  head: Head;
   events: { action: { type: string } }[];
   cursor: string;
   has_more: boolean;
 }
 
-/** A circle that the signer cannot read counts as holding content. */
-async function mayHoldContent(session: RealmSession, view: CircleView): Promise<boolean> {
-  if (!view.readable) return true;
+/** Returns a recent commit's number, or nothing if the circle has content or is unreadable. */
+async function findEmptyCommit(session: RealmSession, view: CircleView) {
+  if (!view.readable) return undefined;
   for (let after: string | undefined; ;) {
     const page: ActionPage = await session.fetchJson<ActionPage>("/events", {
       circle: view.id,
       after,
     });
     const hasContent = page.events.some((event) => CONTENT_TYPES.includes(event.action.type));
-    if (hasContent || !page.has_more) return hasContent;
+    if (hasContent) return undefined;
+    if (!page.has_more) return page.head.commit_number;
     after = page.cursor;
   }
 }
@@ -44,9 +44,9 @@ function formatPath(views: CircleView[], view: CircleView): string {
   return (parent ? `${formatPath(views, parent)}/` : "") + (view.name ?? view.id);
 }
 
-/** Adds `member` in one commit, so that their streams pass over none of these circles. */
-async function commitAdditions(member: Identity, additions: Addition[]): Promise<string[]> {
-  const writes = additions.map(({ circle, role }) => circle.addMember(member, role));
+/** Adds a member in one commit, so that their streams pass over none of these circles. */
+async function commitAdditions(writer: Writer, additions: Draft[]): Promise<string[]> {
+  const writes = additions.map((draft) => writer.commitDraft(draft));
   const results = await Promise.allSettled(writes);
   const errors = results.map((result) => (result.status === "rejected" ? result.reason : null));
   const unknownOutcome = errors.find((error) => error instanceof UnknownOutcomeError);
@@ -54,10 +54,10 @@ async function commitAdditions(member: Identity, additions: Addition[]): Promise
   const addedIds = [];
   for (const [index, error] of errors.entries()) {
     if (error === null) {
-      addedIds.push(additions[index].circle.id);
+      addedIds.push(additions[index].circle);
     } else if (index > 0 && error.code === "not_parent_member") {
       // Other writes have filled the parent's batch, and this one has arrived first.
-      addedIds.push(...(await commitAdditions(member, [additions[index]])));
+      addedIds.push(...(await commitAdditions(writer, [additions[index]])));
     } else if (error.code !== "already_member") {
       throw error;
     }
@@ -66,12 +66,13 @@ async function commitAdditions(member: Identity, additions: Addition[]): Promise
 }
 
 export async function inviteMember(
-  session: RealmSession,
+  writer: Writer,
   getCircle: (circleId: string) => Circle,
   listedIds: string[],
   member: Identity,
   { role: listedRole = "writer", ancestorRole = "reader" }: InvitationOptions,
 ): Promise<string[]> {
+  const { session } = writer;
   await session.getStationHead();
   const views = await session.listCircles();
   const unknownId = listedIds.find((id) => !views.some((view) => view.id === id));
@@ -79,23 +80,25 @@ export async function inviteMember(
     throw new RealmlogError("not_found", `circle ${unknownId} is not visible to this credential`);
   }
   const requiredIds = new Set<string | null>(listedIds);
-  const additions: Addition[] = [];
-  const batches: Addition[][] = [];
+  const additions: Draft[] = [];
+  const batches: Draft[][] = [];
   const exposedPaths: string[] = [];
   for (const view of [...views].reverse()) {
     if (!requiredIds.has(view.id)) continue;
     const circle = getCircle(view.id);
     const isListed = listedIds.includes(view.id);
     const role = isListed ? listedRole : ancestorRole;
-    const { error } = await circle.explainAction({ type: "member.add", member, role });
+    const action = { type: "member.add", member, role } as const;
+    const { error } = await circle.explainAction(action);
     if (error?.code === "not_parent_member") requiredIds.add(view.parent);
     else if (error && error.code !== "already_member")
       throw new RealmlogError(error.code, error.message);
-    if (!isListed && (await mayHoldContent(session, view)))
-      exposedPaths.unshift(formatPath(views, view));
+    const checkedCommit = isListed ? undefined : await findEmptyCommit(session, view);
+    const draft = { circle: view.id, action, content: null, checkedCommit };
+    if (!isListed && checkedCommit === undefined) exposedPaths.unshift(formatPath(views, view));
     // In a repeated batch, the refusal for an existing member would have another code.
-    if (error?.code === "already_member") batches.unshift([{ circle, role }]);
-    else additions.unshift({ circle, role });
+    if (error?.code === "already_member") batches.unshift([draft]);
+    else additions.unshift(draft);
   }
   if (exposedPaths.length > 0) {
     throw new RealmlogError(
@@ -106,7 +109,7 @@ export async function inviteMember(
   }
   const addedIds = [];
   for (const batch of [...batches, additions]) {
-    addedIds.push(...(await commitAdditions(member, batch)));
+    addedIds.push(...(await commitAdditions(writer, batch)));
   }
   return addedIds;
 }

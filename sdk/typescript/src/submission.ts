@@ -49,6 +49,15 @@ export interface Draft {
   idempotency?: Idempotency;
   /** For a `task.*` action, the commit of its claim, which must not be lost at the basis. */
   claimCommit?: number;
+  /** The station refuses the event if a later commit has changed what the caller has checked. */
+  checkedCommit?: number;
+}
+
+function createNonce({ checkedCommit }: Draft): string {
+  if (checkedCommit === undefined) return generateHex(8);
+  const nonce = Buffer.alloc(8, "chck");
+  nonce.writeUInt32BE(checkedCommit % 2 ** 32, 4);
+  return nonce.toString("hex");
 }
 
 /** A signed event or transaction. */
@@ -100,7 +109,7 @@ function buildEvent(credential: Credential, realm: string, basis: Basis, draft: 
     circle: draft.circle,
     evidence_id: credential.evidenceId,
     basis,
-    nonce: generateHex(8),
+    nonce: createNonce(draft),
     not_after: null,
     action: draft.action,
     body: body && computeBodyDigest(body),

@@ -47,7 +47,10 @@ def run_scenario():
         expected += posts
     actual = [text for text in texts if text.startswith("team")]
     is_correct = actual == expected and len(set(texts)) == len(texts)
-    return is_correct, f"{len(actual)} of the circle's {len(expected)} posts, and {len(texts) - len(set(texts))} repeats"
+    return (
+        is_correct,
+        f"{len(actual)} of the circle's {len(expected)} posts, and {len(texts) - len(set(texts))} repeats",
+    )
 
 
 run_case(run_scenario, "each post is printed once, in its circle's order")

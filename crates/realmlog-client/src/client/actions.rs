@@ -46,13 +46,15 @@ impl Client {
     ) -> Result<CircleId> {
         let descriptor = create_descriptor(name)?;
         // The check must cover the circles of other clients.
-        self.get_station_head(realm).await?;
+        let head = self.get_station_head(realm).await?;
         let is_duplicate =
             |view: &CircleView| view.parent == Some(parent) && view.name.as_deref() == Some(name);
         if self.list_circles(realm).await?.circles.iter().any(is_duplicate) {
             return Err(ClientError::InvalidInput(format!("circle {name:?} already exists")));
         }
-        let committed = self.send(realm, parent, Action::CircleCreate, descriptor).await?;
+        let draft = Draft::new(parent, Action::CircleCreate, descriptor);
+        let drafts = vec![draft.with_checked_commit(head.commit_number)];
+        let committed = self.send_all(realm, drafts).await?.swap_remove(0)?;
         Ok(CircleId(committed.event_id.0))
     }
 

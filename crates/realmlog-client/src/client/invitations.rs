@@ -1,6 +1,6 @@
 //! Adds a person to nested circles without opening the content of the circles above them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use realmlog_protocol::{Action, CircleId, ErrorCode, Identity, RealmId, Role};
 
@@ -30,6 +30,7 @@ impl Client {
         }
         let mut required = BTreeSet::from_iter(circles.iter().copied());
         let (mut additions, mut batches, mut exposed_paths) = (Vec::new(), Vec::new(), Vec::new());
+        let mut checked_commits = BTreeMap::new();
         for view in views.iter().rev() {
             if !required.contains(&view.id) {
                 continue;
@@ -49,8 +50,11 @@ impl Client {
                 }
                 _ => {}
             }
-            if !is_listed && self.may_hold_content(realm, view).await? {
-                exposed_paths.insert(0, format_path(&views, view));
+            if !is_listed {
+                match self.find_empty_commit(realm, view).await? {
+                    Some(number) => _ = checked_commits.insert(view.id, number),
+                    None => exposed_paths.insert(0, format_path(&views, view)),
+                }
             }
             match is_member {
                 // In a repeated batch, its refusal would have another code.
@@ -67,8 +71,13 @@ impl Client {
         let mut added = Vec::new();
         batches.extend((!additions.is_empty()).then_some(additions));
         for batch in batches {
-            let create_draft =
-                |&(circle, role)| Draft::new(circle, Action::MemberAdd { member, role }, "");
+            let create_draft = |&(circle, role)| {
+                let draft = Draft::new(circle, Action::MemberAdd { member, role }, "");
+                match checked_commits.get(&circle) {
+                    Some(number) => draft.with_checked_commit(*number),
+                    None => draft,
+                }
+            };
             let mut results =
                 self.send_all(realm, batch.iter().map(create_draft).collect()).await?;
             let is_unknown = |result: &_| matches!(result, Err(ClientError::Unknown { .. }));
@@ -85,10 +94,10 @@ impl Client {
         Ok(added)
     }
 
-    /// A circle that this client cannot read counts as holding content.
-    async fn may_hold_content(&self, realm: RealmId, view: &CircleView) -> Result<bool> {
+    /// Returns the number of a recent commit, or `None` if the circle has content or is unreadable.
+    async fn find_empty_commit(&self, realm: RealmId, view: &CircleView) -> Result<Option<u64>> {
         if !view.readable {
-            return Ok(true);
+            return Ok(None);
         }
         let mut query = EventQuery { circle: Some(view.id), ..EventQuery::default() };
         loop {
@@ -100,7 +109,7 @@ impl Client {
                 )
             });
             if has_content || !page.has_more {
-                return Ok(has_content);
+                return Ok((!has_content).then_some(page.head.commit_number));
             }
             query.after = Some(page.cursor);
         }

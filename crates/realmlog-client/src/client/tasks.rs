@@ -350,15 +350,17 @@ impl Client {
         let (Some(key), Some(value)) = (&record.key, &record.value) else {
             return Err(ClientError::NotFound("the task's value is gone".into()));
         };
-        // A worker can extend its ended hold, and the station lets that worker's actor write.
-        self.get_station_head(realm).await?;
+        // A worker can extend its ended hold, and a station of 0.3.0 lets that worker's actor write.
+        let head = self.get_station_head(realm).await?;
         self.synchronize_realm_clock(realm).await?;
         let hold = self.get_record(realm, circle, key).await?.and_then(|current| current.hold);
         if hold.is_some_and(|hold| hold.until > self.get_realm_time(realm)) {
             return Ok(None);
         }
         let expected = ExpectedVersion::Exact(record.version);
-        match self.put_record(realm, circle, key, value.0.clone(), expected).await {
+        let draft = self.create_record_draft(realm, circle, key, value.0.clone(), expected).await?;
+        let drafts = vec![draft.with_checked_commit(head.commit_number)];
+        match self.send_all(realm, drafts).await?.swap_remove(0) {
             Err(error) if is_lost(&error) => Ok(None),
             result => result.map(|committed| Some(committed.get_record_version())),
         }

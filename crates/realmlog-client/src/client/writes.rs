@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use realmlog_protocol::{
     Action, CircleId, CommitCertificate, CommitHeader, Cursor, ErrorCode, EventId, Generation,
-    OrganizationId, Outcome, RealmId, Receipt, Submission,
+    OrganizationId, Outcome, RealmId, Receipt, Submission, encode_checked_commit,
 };
 use tokio::time::Instant;
 
@@ -43,6 +43,13 @@ impl Draft {
     /// Creates a draft.
     pub fn new(circle: CircleId, action: Action, content: impl Into<Bytes>) -> Self {
         Self { circle, action, content: content.into(), citation: None }
+    }
+
+    /// Makes the station refuse the event if a commit after the plain `number` has changed what the
+    /// caller has checked. docs/api.md lists those checks.
+    pub(crate) fn with_checked_commit(self, number: u64) -> Self {
+        let nonce = u64::from_le_bytes(encode_checked_commit(number));
+        Self { citation: Some(Citation { nonce, salt: rand::random() }), ..self }
     }
 }
 

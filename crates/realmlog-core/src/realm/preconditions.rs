@@ -99,7 +99,10 @@ impl RealmState {
                     LimitExceeded,
                     "the realm already has {MAX_RECORDS} records"
                 );
-                if hold_until.is_some() && open.protects_claims && !override_hold {
+                if open.protects_claims
+                    && !override_hold
+                    && (hold_until.is_some() || event.get_checked_commit().is_some())
+                {
                     self.check_unclaimed(candidate, *key)?;
                 }
                 if settings.rules_version > 1 || event.transaction.is_some() {

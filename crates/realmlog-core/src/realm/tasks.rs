@@ -20,7 +20,7 @@ impl RealmState {
     }
 
     /// A claim changes no version, so only this separates it from a put of the same actor that holds
-    /// the record.
+    /// the record, or whose signer has found the record free.
     pub(super) fn check_unclaimed(
         &self,
         Candidate { event, timestamp, .. }: Candidate<'_>,

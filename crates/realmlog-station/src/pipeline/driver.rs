@@ -275,9 +275,11 @@ impl Driver {
     }
 
     fn assemble_proposal(&mut self, ordering: Ordering) {
-        let entries = ordering.draft.jobs.entries.iter().map(|job| &job.item);
-        let rules = self.proposed_messages.register_entries(entries);
-        let executor = self.select_by_size(ordering.draft.token.work_bytes);
+        let rules = self.proposed_messages.register_entries(&ordering.draft.jobs.entries);
+        let executor = match rules.has_checked_event() {
+            true => Executor::Worker(JobOrder::Ahead),
+            false => self.select_by_size(ordering.draft.token.work_bytes),
+        };
         self.run_stage(executor, |node, output| {
             sequencing::assemble_sequence(node, ordering, rules, output)
         });

@@ -2,6 +2,7 @@
 
 mod admission;
 mod archived_targets;
+mod checked_commits;
 mod delivery_costs;
 mod driver;
 mod event_loop_load;

@@ -5,11 +5,13 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use foldhash::{HashMap, HashSet};
 use realmlog_core::{CheckError, VerifiedEntry, WindowHistory};
+use realmlog_engine::sequencer::Job;
 use realmlog_ledger::{LedgerError, is_redaction_target};
 use realmlog_protocol::{
     Action, CircleId, EventId, Identity, MessageReference, RealmId, Rejection, reject, require,
 };
 
+use super::checked_commits::CheckedEvent;
 use crate::node::Node;
 
 type TargetId = (RealmId, EventId);
@@ -24,6 +26,8 @@ pub(super) struct ProposedMessages {
     /// Built from `targets` for the first redaction that needs it.
     target_index: OnceLock<HashMap<TargetId, Option<Origin>>>,
     redactions: HashMap<TargetId, HashSet<Origin>>,
+    edits: Vec<(RealmId, Origin)>,
+    checked_events: Vec<CheckedEvent>,
 }
 
 impl ProposedMessages {
@@ -46,14 +50,15 @@ pub(super) struct RedactionRules {
 }
 
 impl MessageRegistry {
-    pub fn register_entries<'a>(
-        &mut self,
-        entries: impl ExactSizeIterator<Item = &'a VerifiedEntry>,
-    ) -> RedactionRules {
+    pub fn register_entries(&mut self, jobs: &[Job<VerifiedEntry>]) -> RedactionRules {
         let mut own = ProposedMessages::default();
-        own.targets.reserve_exact(entries.len());
-        for entry in entries {
+        own.targets.reserve_exact(jobs.len());
+        for Job { item: entry, body, .. } in jobs {
             let event = entry.get_event();
+            own.checked_events.extend(CheckedEvent::from_entry(entry, body.as_ref()));
+            if let Action::MessageEdit(_) = event.action {
+                own.edits.push((event.realm, (event.circle, entry.get_bundle().get_identity())));
+            }
             if let Action::MessageRedact(message) = &event.action {
                 let origins = own.redactions.entry((event.realm, message.post)).or_default();
                 origins.insert((event.circle, message.author));
@@ -89,6 +94,30 @@ impl RedactionRules {
             Action::MessageEdit(_) => self.check_edit(node, event.realm, entry.get_event_id()),
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether judging this proposal can read many entries of a log.
+    pub fn has_checked_event(&self) -> bool {
+        !self.own.checked_events.is_empty()
+    }
+
+    pub fn list_concurrent_checked_events(&self) -> impl Iterator<Item = &CheckedEvent> {
+        self.concurrent.iter().flat_map(|proposal| &proposal.checked_events)
+    }
+
+    /// Lists the signers of the concurrent proposals' messages and record writes in `circle`.
+    pub fn list_concurrent_authors(
+        &self,
+        realm: RealmId,
+        circle: CircleId,
+    ) -> impl Iterator<Item = Identity> {
+        let writes = self.concurrent.iter().flat_map(|proposal| {
+            let targets =
+                proposal.targets.iter().filter_map(|(id, origin)| Some((id.0, (*origin)?)));
+            targets.chain(proposal.edits.iter().copied())
+        });
+        writes
+            .filter_map(move |(id, origin)| ((id, origin.0) == (realm, circle)).then_some(origin.1))
     }
 
     /// Returns whether a redaction of this proposal names `entry`.
@@ -203,6 +232,6 @@ fn judge_outsider(node: &Node, entry: &VerifiedEntry) -> Option<Result<(), Rejec
     })?
 }
 
-fn convert_read_error(error: LedgerError) -> Rejection {
+pub(super) fn convert_read_error(error: LedgerError) -> Rejection {
     reject!(StorageUnavailable, "{error}")
 }

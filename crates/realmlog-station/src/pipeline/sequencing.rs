@@ -12,6 +12,7 @@ use realmlog_protocol::{Action, ErrorCode, EvidenceId, RealmId, Rejection, rejec
 use tokio::time::Instant;
 
 use super::Input;
+use super::checked_commits::CheckedCommitRules;
 use super::full_disk::{enforce_disk_limits, identify_repeatable_erasure};
 use super::local_rules::{check_basis_tenure, check_hold, check_succession_support};
 use super::ordering::Ordering;
@@ -83,6 +84,7 @@ pub(super) fn assemble_sequence(
             (Vec::new(), realm.zip(permit.confirmed_head).map(build_command))
         }
     };
+    let mut checked_commit_rules = CheckedCommitRules::new(node, &redaction_rules);
     for job in jobs {
         let Some(Job { item: entry, body, slot }) = transfers.hold_successor(job) else { continue };
         // The events of a request keep their order in each realm.
@@ -132,6 +134,7 @@ pub(super) fn assemble_sequence(
             .and_then(|()| check_succession_support(node, &entry))
             .and_then(|()| check_basis_tenure(node, &entry))
             .and_then(|()| check_rules_support(node, &entry))
+            .and_then(|()| checked_commit_rules.check_entry(&entry, body.as_ref(), &entries))
             .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {
             if matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable) {

@@ -152,11 +152,13 @@ class Circle:
         """Create a child circle that the signer owns. No visible child may have that name."""
         descriptor = create_descriptor(name)
         # The check must cover the circles of other clients.
-        await self._session.get_station_head()
+        head = await self._session.get_station_head()
         views = (await self._session.fetch_json("/circles"))["circles"]
         if any((view["parent"], view["name"]) == (self.id, name) for view in views):
             raise RealmlogError("invalid_request", f"circle {name!r} already exists")
-        committed = await self.send_action({"type": "circle.create"}, descriptor)
+        action = {"type": "circle.create"}
+        draft = Draft(self.id, action, descriptor, checked_commit=head["commit_number"])
+        committed = await self._writer.enqueue_draft(draft)
         return Circle(self._session, self._writer, committed.event_id)
 
     async def add_member(self, member: Identity, role: Role = "writer") -> Committed:
@@ -352,15 +354,15 @@ class Circle:
 
     async def retry_task(self, record: Record) -> bool:
         """Make a dead task the newest of its queue. Return `False` if it is outdated or held."""
-        # A worker can extend its ended hold, and the station lets that worker's actor write.
-        await self._session.get_station_head()
+        # A worker can extend its ended hold, and a station of 0.3.0 lets that actor write.
+        head = await self._session.get_station_head()
         current = await self.get_record(record.key)
         if current and (current.hold_until or 0) > await self._session.get_realm_time():
             return False
-        return (
-            await self._replace_record(record.key, record.version, record.get_bytes(), None)
-            is not None
+        replaced = await self._replace_record(
+            record.key, record.version, record.get_bytes(), None, head["commit_number"]
         )
+        return replaced is not None
 
     async def update_record(
         self, record: Record, value: Content, *, hold: float | None = None
@@ -375,13 +377,21 @@ class Circle:
         return await self._replace_record(record.key, version, value, hold)
 
     async def _replace_record(
-        self, key: str, version: int, value: Content, hold: float | None
+        self,
+        key: str,
+        version: int,
+        value: Content,
+        hold: float | None,
+        checked_commit: int | None = None,
     ) -> Record | None:
+        check_record_key(key)
         hold_until = None
         if hold is not None:
             hold_until = await self._session.get_realm_time() + round(hold * 1000)
         try:
-            committed = await self.put_record(key, value, expected=version, hold_until=hold_until)
+            committed = await self._write_record(
+                key, encode_content(value), version, hold_until, False, checked_commit
+            )
         except RealmlogError as error:
             if error.code in ("version_conflict", "record_held"):
                 return None
@@ -466,6 +476,7 @@ class Circle:
         expected: ExpectedVersion | None,
         hold_until: int | None,
         override_hold: bool,
+        checked_commit: int | None = None,
     ) -> Committed:
         """Put `value`, or delete the record if it is `None`."""
         seen_versions, record = self._session.seen_versions, (self.id, key)
@@ -475,7 +486,8 @@ class Circle:
         hashed_key = await self.hash_record_key(key)
         action = create_record_action(action_type, hashed_key, expected, hold_until, override_hold)
         body = RECORD_BODY.encode({"key": key, "value": value or b""})
-        committed = await self.send_action(action, body)
+        draft = Draft(self.id, action, body, checked_commit=checked_commit)
+        committed = await self._writer.enqueue_draft(draft)
         seen_versions.observe_write(record, is_held=hold_until is not None)
         return committed
 

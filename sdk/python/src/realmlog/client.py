@@ -225,9 +225,11 @@ class Client:
         if len({circle.realm_id for circle in circles}) != 1:
             raise RealmlogError("invalid_request", "circles must be of exactly one realm")
         realm_id, listed_ids = circles[0].realm_id, [circle.id for circle in circles]
-        session, _ = self._get_realm(realm_id)
+        session, writer = self._get_realm(realm_id)
         get_circle = partial(self.get_circle, realm_id)
-        return await invite_member(session, get_circle, listed_ids, member, role, ancestor_role)
+        return await invite_member(
+            session, writer, get_circle, listed_ids, member, role, ancestor_role
+        )
 
     async def delegate_agent(
         self,

@@ -55,6 +55,13 @@ class Draft:
     idempotency: Fields | None = None
     # For a `task.*` action, the commit of its claim, which must not be lost at the basis.
     claim_commit: int = 0
+    # The station refuses the event if a later commit has changed what the caller has checked.
+    checked_commit: int | None = None
+
+    def create_nonce(self) -> str:
+        if self.checked_commit is None:
+            return secrets.token_hex(8)
+        return f"{b'chck'.hex()}{self.checked_commit % 2**32:08x}"
 
     def count_bytes(self) -> int:
         return len(self.content or b"") + sum(item.count_bytes() for item in self.operations)
@@ -130,7 +137,7 @@ def encode_draft(
             "circle": draft.circle,
             "evidence_id": credential.evidence_id,
             "basis": basis,
-            "nonce": secrets.token_hex(8),
+            "nonce": draft.create_nonce(),
             "not_after": None,
             "action": draft.action,
             "body": body and compute_body_digest(body),
