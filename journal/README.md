@@ -129,6 +129,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Catching up at the capacity of three links](catch-up.md)
 - [A revocation that took 64 s under overload](overload-collapse.md)
 - [Overload: refusals on arrival, a low priority for the backlog, and a limit per person](overload-control.md)
+- [Admission that follows the link](uplink-admission.md)
 - [Other signers' latency beside a backlog](revocation-backlog.md)
 - [One realm's heavy operation and the other realms' writes](heavy-operations.md)
 - [The load generator](load-generator.md)

@@ -239,10 +239,10 @@ impl Federation {
         self.0.topology.list_organizations()
     }
 
-    /// Returns the number of other organizations in `realm`, if this one is its station.
-    pub fn count_receivers(&self, realm: &RealmId) -> Option<usize> {
+    /// Returns the station of `realm`, and the number of other organizations that receive it.
+    pub fn count_receivers(&self, realm: &RealmId) -> Option<(OrganizationId, usize)> {
         let audience = self.0.topology.get_audience(realm)?;
-        (audience.station == self.0.organization).then_some(audience.organizations.len())
+        Some((audience.station, audience.organizations.len()))
     }
 
     /// Returns whether the mirror policy refuses the realms of `station`.

@@ -119,7 +119,7 @@ impl PeerServices for FederationAdapter {
         self.0.push_evidence_for_realms(uses);
     }
 
-    fn count_receivers(&self, realm: &RealmId) -> Option<usize> {
+    fn count_receivers(&self, realm: &RealmId) -> Option<(OrganizationId, usize)> {
         self.0.count_receivers(realm)
     }
 

@@ -34,8 +34,8 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Lists the other organizations that share a realm with this one.
     fn list_partner_organizations(&self) -> Vec<OrganizationId>;
 
-    /// Returns the number of other organizations in `realm`, if this one is its station.
-    fn count_receivers(&self, realm: &RealmId) -> Option<usize>;
+    /// Returns the station of `realm`, and the number of other organizations that receive it.
+    fn count_receivers(&self, realm: &RealmId) -> Option<(OrganizationId, usize)>;
 
     /// Returns whether the mirror policy refuses the realms of `station`.
     fn is_station_denied(&self, station: &OrganizationId) -> bool;

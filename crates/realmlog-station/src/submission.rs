@@ -212,6 +212,7 @@ impl Node {
             .first()
             .and_then(|first| self.evidence.find_person(&first.event.evidence_id));
         let mut request = NewRequest::from_submissions(sender, person, submissions);
+        request.is_revoked = self.revoked_signers.has_sender(&sender);
         add_delivery_costs(self, &mut request);
         self.inbox.push_request(request, reply);
     }

@@ -60,7 +60,7 @@ pub use uplink_limit::DeliveryCost;
 use self::cycle_pacer::{CyclePacer, Decision, Wait};
 use self::cycles::Cycles;
 use self::lanes::Lanes;
-use self::person_limits::PersonLimits;
+use self::person_limits::{PersonCharge, PersonLimits};
 use self::requests::RequestTable;
 use self::retries::RetryQueue;
 use self::send_windows::SendWindows;
@@ -258,7 +258,8 @@ impl<Reply, Command> Sequencer<Reply, Command> {
     }
 
     fn accept_request(&mut self, request: NewRequest, reply: Reply, now: Instant) {
-        let NewRequest { sender, person, byte_count, is_plain_content, .. } = request;
+        let NewRequest { sender, person, byte_count, is_plain_content, is_revoked, .. } = request;
+        let charge = PersonCharge { person, byte_count, is_revoked };
         let is_client_content = matches!(sender, Sender::Client(..)) && !request.is_urgent();
         let result = match is_client_content && self.lanes.is_full_for(sender, byte_count, now) {
             true => Err(reply),
@@ -281,13 +282,9 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         if let Some(cost) = held_cost {
             let request = Request { sender, jobs: jobs.collect() };
             self.effects.counters.events_paced += request.jobs.len();
-            return self
-                .uplink_limit
-                .hold_request(cost, HeldRequest { request, person, byte_count });
+            return self.uplink_limit.hold_request(cost, HeldRequest { request, charge });
         }
-        if is_limited
-            && let Some(person) = self.person_limits.charge_request(person, byte_count, now)
-        {
+        if is_limited && let Some(person) = self.person_limits.charge_request(charge, now) {
             return self.throttle_request(
                 person,
                 byte_count,
@@ -343,9 +340,9 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         }
         while let Some(departure) = self.uplink_limit.pop_request(now) {
             match departure {
-                Departure::Released(HeldRequest { request, person, byte_count }) => {
-                    match self.person_limits.charge_request(person, byte_count, now) {
-                        Some(person) => self.throttle_request(person, byte_count, request),
+                Departure::Released(HeldRequest { request, charge }) => {
+                    match self.person_limits.charge_request(charge, now) {
+                        Some(person) => self.throttle_request(person, charge.byte_count, request),
                         None => self.queue_request(request, now),
                     }
                 }

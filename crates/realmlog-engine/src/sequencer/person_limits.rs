@@ -44,6 +44,15 @@ impl Party for PersonSender {
     }
 }
 
+/// What a request counts against its person's limit.
+#[derive(Clone, Copy)]
+pub(super) struct PersonCharge {
+    pub person: Option<PersonId>,
+    pub byte_count: usize,
+    /// Nobody gains from a revoked signer's events, so their limit applies without saturation.
+    pub is_revoked: bool,
+}
+
 /// The part of the window that one request occupies until it is answered.
 pub(super) struct ExcessShare {
     generation: u32,
@@ -91,11 +100,10 @@ impl PersonLimits {
         }
     }
 
-    /// Charges a request of `byte_count` bytes. Returns `person` if it must wait for the window.
+    /// Charges a request. Returns its person if it must wait for the window.
     pub fn charge_request(
         &mut self,
-        person: Option<PersonId>,
-        byte_count: usize,
+        PersonCharge { person, byte_count, is_revoked }: PersonCharge,
         now: Instant,
     ) -> Option<PersonId> {
         if now >= self.next_cleanup_time {
@@ -110,7 +118,7 @@ impl PersonLimits {
                 let is_other = |(other, time): &(_, Instant)| {
                     *other != person && now < *time + CONTENTION_DURATION
                 };
-                let must_wait = now < self.throttle_end_time
+                let must_wait = (is_revoked || now < self.throttle_end_time)
                     && self.recent_writers.iter().flatten().any(is_other);
                 return must_wait.then_some(id);
             }

@@ -34,6 +34,8 @@ pub struct NewRequest {
     is_urgent: bool,
     /// Whether it is a client's content without a redaction, which may have to wait for the archive.
     pub(super) is_plain_content: bool,
+    /// Whether the signer that `sender` names is known to be revoked. The request then yields sooner.
+    pub is_revoked: bool,
 }
 
 impl NewRequest {
@@ -72,6 +74,7 @@ impl NewRequest {
             delivery_costs: SmallVec::new(),
             is_urgent,
             is_plain_content: false,
+            is_revoked: false,
         }
     }
 
@@ -89,6 +92,10 @@ impl NewRequest {
                 None => self.delivery_costs.push(cost),
             }
         }
+    }
+
+    pub fn get_sender(&self) -> Sender {
+        self.sender
     }
 
     pub fn get_byte_count(&self) -> usize {

@@ -13,7 +13,7 @@ use realmlog_protocol::PersonId;
 
 use super::Request;
 use super::fair_queue::FairQueue;
-use super::person_limits::PersonSender;
+use super::person_limits::{PersonCharge, PersonSender};
 
 /// Recent costs lose a quarter in each such interval, so they are about those of the last second.
 const DECAY_INTERVAL: Duration = Duration::from_millis(250);
@@ -59,9 +59,7 @@ pub struct DeliveryCost {
 /// A request that the sequencer has accepted, on its way to the lanes.
 pub(super) struct HeldRequest {
     pub request: Request,
-    /// The arguments for [`super::PersonLimits::charge_request`].
-    pub person: Option<PersonId>,
-    pub byte_count: usize,
+    pub charge: PersonCharge,
 }
 
 pub(super) enum Departure {
@@ -72,11 +70,14 @@ pub(super) enum Departure {
 struct Usage {
     recent_bytes: usize,
     is_heavy: bool,
+    /// Such a person, who may have paused or been revoked since, needs no protection from the others.
+    has_been_heavy: bool,
     last_request_time: Instant,
 }
 
 pub(super) struct UplinkLimit {
     usages: HashMap<PersonId, Usage>,
+    /// The `usages` with `has_been_heavy`.
     heavy_person_count: usize,
     /// The recent cost of all light persons.
     light_bytes: usize,
@@ -120,35 +121,37 @@ impl UplinkLimit {
     }
 
     /// Charges the `costs` of one request. If it must wait, returns the heavy persons' part, under
-    /// the name of one of them. A peer's request waits if they have more than half of its cost.
+    /// the name of one of them. A request that holds a light person's event never waits.
     pub fn charge_request(&mut self, costs: &[DeliveryCost], now: Instant) -> Option<DeliveryCost> {
         self.decay_costs(now);
         let threshold_bytes = self.compute_threshold_bytes();
-        let (mut heavy_cost, mut light_bytes) = (None::<DeliveryCost>, 0);
+        let (mut heavy_cost, mut has_light_event) = (None::<DeliveryCost>, false);
         for &DeliveryCost { person, byte_count } in costs {
             let usage = self.usages.entry(person).or_insert(Usage {
                 recent_bytes: 0,
                 is_heavy: false,
+                has_been_heavy: false,
                 last_request_time: now,
             });
             if usage.is_heavy {
                 heavy_cost.get_or_insert(DeliveryCost { person, byte_count: 0 }).byte_count +=
                     byte_count;
             } else {
-                light_bytes += byte_count;
+                has_light_event = true;
                 // One large request must not raise the threshold or the lowest rate.
                 self.light_bytes += byte_count.min(threshold_bytes);
             }
             usage.last_request_time = now;
             usage.recent_bytes =
                 (usage.recent_bytes + byte_count).min(MAX_COST_FACTOR * threshold_bytes);
-            if !usage.is_heavy && usage.recent_bytes > threshold_bytes {
-                usage.is_heavy = true;
+            usage.is_heavy |= usage.recent_bytes > threshold_bytes;
+            if usage.is_heavy && !usage.has_been_heavy {
+                usage.has_been_heavy = true;
                 self.heavy_person_count += 1;
             }
         }
         let has_light_person = self.usages.len() > self.heavy_person_count;
-        let cost = heavy_cost.filter(|cost| has_light_person && cost.byte_count > light_bytes)?;
+        let cost = heavy_cost.filter(|_| has_light_person && !has_light_event)?;
         (!self.try_pass_request(cost, now)).then_some(cost)
     }
 
@@ -283,8 +286,8 @@ impl UplinkLimit {
         self.usages.retain(|_, usage| {
             let is_recent = now < usage.last_request_time + CONTENTION_DURATION;
             usage.recent_bytes = decay_bytes(usage.recent_bytes);
-            usage.is_heavy = is_recent && usage.recent_bytes > threshold_bytes;
-            self.heavy_person_count += usize::from(usage.is_heavy);
+            usage.is_heavy &= usage.recent_bytes > threshold_bytes;
+            self.heavy_person_count += usize::from(is_recent && usage.has_been_heavy);
             is_recent
         });
         self.usages.shrink_to(4 * self.usages.len());

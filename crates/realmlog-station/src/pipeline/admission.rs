@@ -9,8 +9,8 @@ use realmlog_engine::sequencer::{
 };
 use realmlog_ledger::is_redaction_target;
 use realmlog_protocol::{
-    Action, ErrorCode, Event, EvidenceId, OrganizationId, Outcome, Rejection, SigningKey,
-    Timestamp, reject, require,
+    Action, Event, EvidenceId, OrganizationId, Outcome, Rejection, SigningKey, Timestamp, reject,
+    require,
 };
 
 use super::Input;
@@ -89,9 +89,8 @@ pub(super) fn admit_jobs(
             }
             Some(Ok(())) => live_jobs.push((route, job)),
             Some(Err(rejection)) => {
-                if rejection.code == ErrorCode::GrantRevoked {
-                    node.revoked_signers.insert_signer(job.item.get_event().evidence_id);
-                }
+                let (sender, bundle_id) = (job.slot.get_sender(), job.item.get_event().evidence_id);
+                node.revoked_signers.record_refusal(sender, bundle_id, &rejection);
                 let key = EventKey::new(job.item.get_event(), job.item.get_event_id());
                 let lookup = Lookup::new(key, rejection);
                 match route.organization == node.organization {

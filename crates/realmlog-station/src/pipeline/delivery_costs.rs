@@ -3,6 +3,7 @@
 use realmlog_engine::sequencer::{DeliveryCost, NewRequest};
 use realmlog_protocol::EvidenceId;
 
+use super::revoked_signers::is_signer_of;
 use crate::node::Node;
 
 /// The encoded size of a typical entry in a stream, without its body.
@@ -15,25 +16,22 @@ const MAX_COPY_COUNT: usize = 32;
 /// Charges each event of `request` to the person that it claims, if the node knows its signer.
 pub(crate) fn add_delivery_costs(node: &Node, request: &mut NewRequest) {
     let Some(peers) = node.peers.get() else { return };
-    let (mut last_realm, mut last_signer) = (None, None::<(EvidenceId, _, _)>);
+    let (sender, is_revoked) = (request.get_sender(), request.is_revoked);
+    let (mut last_realm, mut last_signer) = (None, None::<(EvidenceId, _)>);
     request.set_delivery_costs(|event, body_bytes| {
         last_realm.take_if(|(realm, _)| *realm != event.realm);
-        let (_, receiver_count) =
+        let (_, audience) =
             *last_realm.get_or_insert_with(|| (event.realm, peers.count_receivers(&event.realm)));
-        if receiver_count == Some(0) {
-            return None;
-        }
+        let (station, receiver_count) = audience.filter(|(_, count)| *count > 0)?;
         let id = event.evidence_id;
-        last_signer.take_if(|(last_id, ..)| *last_id != id);
-        let (_, person, is_revoked) = *last_signer.get_or_insert_with(|| {
-            (id, node.evidence.find_person(&id), node.revoked_signers.has_signer(&id))
-        });
-        let byte_count = match receiver_count {
-            Some(_) if is_revoked => return None,
-            None if is_revoked => LOOKUP_BYTES,
-            Some(count) => count.min(MAX_COPY_COUNT) * (DELIVERED_ENTRY_BYTES + body_bytes),
-            None => DELIVERED_ENTRY_BYTES + body_bytes,
-        };
-        Some(DeliveryCost { person: person?, byte_count })
+        last_signer.take_if(|(last_id, _)| *last_id != id);
+        let person = last_signer.get_or_insert_with(|| (id, node.evidence.find_person(&id))).1?;
+        let is_station = station == node.organization;
+        if is_revoked && is_signer_of(sender, id) {
+            return (!is_station).then_some(DeliveryCost { person, byte_count: LOOKUP_BYTES });
+        }
+        let copy_count = if is_station { receiver_count.min(MAX_COPY_COUNT) } else { 1 };
+        let byte_count = copy_count * (DELIVERED_ENTRY_BYTES + body_bytes);
+        Some(DeliveryCost { person, byte_count })
     });
 }

@@ -47,6 +47,7 @@ struct Harness {
     uplink_delay: Option<Duration>,
     /// The receivers of each client's event.
     copy_count: usize,
+    is_revoked: bool,
 }
 
 impl Harness {
@@ -82,6 +83,7 @@ impl Harness {
             connect_count: 0,
             uplink_delay: Some(Duration::ZERO),
             copy_count: 0,
+            is_revoked: false,
         }
     }
 
@@ -97,6 +99,7 @@ impl Harness {
         let submission =
             Submission { event: self.sign_event(EventAction::MessagePost), body: Some(body) };
         let mut request = NewRequest::from_submissions(self.client, self.person, vec![submission]);
+        request.is_revoked = self.is_revoked;
         request.set_delivery_costs(|_, body_bytes| {
             let person = self.person.filter(|_| self.copy_count > 0)?;
             Some(DeliveryCost { person, byte_count: self.copy_count * body_bytes })

@@ -176,6 +176,19 @@ fn the_limit_applies_only_while_the_node_is_saturated_and_others_write() {
 }
 
 #[test]
+fn the_limit_of_a_revoked_signer_needs_no_saturation() {
+    for (has_other_writer, expected) in [(false, 0), (true, 5)] {
+        let mut harness = create_flooded_harness(Duration::ZERO);
+        if has_other_writer {
+            harness.submit_peer_post(100);
+        }
+        harness.is_revoked = true;
+        harness.submit_posts(0..5);
+        assert_eq!(harness.sequencer.take_counters().events_throttled, expected);
+    }
+}
+
+#[test]
 fn the_agents_of_a_person_beyond_the_limit_share_one_window() {
     let mut harness = create_throttling_harness();
     for reply in 0..100 {

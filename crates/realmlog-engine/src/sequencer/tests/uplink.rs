@@ -130,6 +130,14 @@ fn nothing_waits_without_a_light_person_a_measurement_or_a_receiver() {
 }
 
 #[test]
+fn a_person_whose_flood_has_ended_limits_no_other_flood() {
+    let mut link = Link { reported_delay: Some(Some(STEP * 100)), ..Link::new(1.0) };
+    link.run_steps(100, false, &[4, 4]);
+    link.run_steps(300, false, &[4, 0]);
+    assert_eq!(link.committed_counts[0], 1600);
+}
+
+#[test]
 fn a_large_request_that_causes_no_delay_is_not_repaid() {
     let mut link = Link::new(1e6);
     link.harness.copy_count = 100_000;
@@ -144,7 +152,7 @@ fn a_large_request_that_causes_no_delay_is_not_repaid() {
 }
 
 #[test]
-fn a_request_of_several_persons_waits_if_the_heavy_ones_have_most_of_its_cost() {
+fn a_request_of_several_persons_waits_only_if_all_are_heavy() {
     let now = Instant::now();
     let mut limit = UplinkLimit::new(now);
     let build_cost = |person: u8, byte_count| DeliveryCost {
@@ -154,7 +162,7 @@ fn a_request_of_several_persons_waits_if_the_heavy_ones_have_most_of_its_cost() 
     for costs in [[build_cost(0, 1 << 20)], [build_cost(1, 1)], [build_cost(0, 1 << 20)]] {
         assert!(limit.charge_request(&costs, now).is_none());
     }
-    assert!(limit.charge_request(&[build_cost(0, 10), build_cost(1, 10)], now).is_none());
-    let cost = limit.charge_request(&[build_cost(1, 10), build_cost(0, 11)], now).unwrap();
+    assert!(limit.charge_request(&[build_cost(0, 1000), build_cost(1, 1)], now).is_none());
+    let cost = limit.charge_request(&[build_cost(0, 10), build_cost(0, 1)], now).unwrap();
     assert_eq!((cost.person, cost.byte_count), (build_cost(0, 0).person, 11));
 }
