@@ -282,13 +282,13 @@ impl LeaderHealth {
 
     fn judge_survey(&mut self, reports: &BTreeMap<NodeIndex, Report>, now: Instant) {
         let symptoms = self.list_symptoms();
-        let survey = Survey { reports, log_lags: &self.measurements.log_lags };
+        let is_leader_busy = self.peer_load > MAX_REPEATED_LOAD;
+        let survey = Survey { reports, log_lags: &self.measurements.log_lags, is_leader_busy };
         // A leader that cannot dial out works as long as its peers dial it.
         let verdict =
             survey.judge_leader(self.own_index).filter(|verdict| match verdict.impairment {
                 Impairment::PeerLinks => {
-                    symptoms.contains_key(&Impairment::PeerLinks)
-                        && self.peer_load <= MAX_REPEATED_LOAD
+                    symptoms.contains_key(&Impairment::PeerLinks) && !is_leader_busy
                 }
                 Impairment::Cpu | Impairment::SiblingLinks => !self.has_load_surge(),
                 Impairment::Disk => true,

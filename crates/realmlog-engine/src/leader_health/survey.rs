@@ -45,6 +45,9 @@ pub(super) struct Survey<'a> {
     pub reports: &'a BTreeMap<NodeIndex, Report>,
     /// Has an entry for each voter.
     pub log_lags: &'a BTreeMap<NodeIndex, Duration>,
+    /// Whether the leader carries much traffic. For any other leader, a handover costs more than
+    /// the steal time that it avoids: see `journal/limits-at-300-organizations.md`.
+    pub is_leader_busy: bool,
 }
 
 impl Survey<'_> {
@@ -82,14 +85,13 @@ impl Survey<'_> {
     fn find_impairment(&self, node: NodeIndex, other: NodeIndex) -> Option<Impairment> {
         let (report, other_report) = (&self.reports[&node], &self.reports[&other]);
         let scheduling_limit = 10_000 + 8 * u64::from(other_report.scheduling_delay);
-        let steal_limit = 20 + 2 * u32::from(other_report.steal_percent);
+        let steal_limit = 30 + 2 * u32::from(other_report.steal_percent);
+        let is_starved = self.is_leader_busy && u32::from(report.steal_percent) >= steal_limit;
         let quorum_limit = 20_000
             + 4 * self.compute_quorum_round_trip(other)
             + 6 * u64::from(report.runtime_delay);
         let get_log_lag = |node| self.log_lags.get(&node).copied().unwrap_or_default();
-        if u64::from(report.scheduling_delay) >= scheduling_limit
-            || u32::from(report.steal_percent) >= steal_limit
-        {
+        if u64::from(report.scheduling_delay) >= scheduling_limit || is_starved {
             Some(Impairment::Cpu)
         } else if get_log_lag(node) >= MIN_LOG_LAG.max(4 * get_log_lag(other)) {
             Some(Impairment::Disk)

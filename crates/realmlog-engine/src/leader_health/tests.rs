@@ -199,16 +199,16 @@ fn steal_leader_cpu_time(station: &mut Station) {
     station.scheduling_delays[0] = 4;
     station.work_delays[0] = 30;
     station.steal_percents = vec![50, 6, 20];
+    station.peer_load = 50 << 20;
 }
 
 #[test]
 fn impaired_leader_hands_over_to_healthy_siblings_within_four_seconds() {
-    let rows: [(&str, usize, Fault, Impairment, &[NodeIndex]); 15] = [
+    let rows: [(&str, usize, Fault, Impairment, &[NodeIndex]); 14] = [
         ("no uplink", 3, cut_uplink, PeerLinks, &[1, 2]),
         ("no uplink, two nodes", 2, cut_uplink, PeerLinks, &[1]),
         ("slow uplink", 3, |it| it.witness_round_trips[0].fill(Some(140)), PeerLinks, &[1, 2]),
         ("CPU quota", 3, throttle_leader, Cpu, &[1, 2]),
-        ("steal time", 3, steal_leader_cpu_time, Cpu, &[1]),
         ("hung disk", 3, |it| it.has_hung_disk[0] = true, Disk, &[1, 2]),
         ("slow sibling links", 3, |it| it.link_delays[0] = 100, SiblingLinks, &[1, 2]),
         (
@@ -296,6 +296,17 @@ fn impaired_leader_hands_over_to_healthy_siblings_within_four_seconds() {
 }
 
 #[test]
+fn busy_leader_leaves_a_machine_with_steal_time() {
+    let mut driver = Driver::start(3);
+    driver.run_station(&Station::new(3, |it| it.peer_load = 50 << 20), 60 * SECOND);
+    driver.run_station(&Station::new(3, steal_leader_cpu_time), 4 * SECOND);
+    let [(_, impairment, successors)] = &driver.handovers[..] else {
+        panic!("expected 1 handover")
+    };
+    assert_eq!((*impairment, &successors[..]), (Cpu, &[1][..]));
+}
+
+#[test]
 fn round_trip_to_a_sibling_does_not_count_as_its_log_lag() {
     let station = Station::new(3, |it| it.link_delays[0] = 1_200);
     let build_report =
@@ -303,14 +314,14 @@ fn round_trip_to_a_sibling_does_not_count_as_its_log_lag() {
     let reports = &BTreeMap::from([0, 1, 2].map(build_report));
     let log_lags = &BTreeMap::from([(0, Duration::ZERO), (1, 2 * SECOND), (2, 4 * SECOND)]);
 
-    let verdict = Survey { reports, log_lags }.judge_leader(0);
+    let verdict = Survey { reports, log_lags, is_leader_busy: false }.judge_leader(0);
 
     assert_eq!(verdict, Some(Verdict { impairment: SiblingLinks, successors: vec![1] }));
 }
 
 #[test]
 fn leader_stays_and_surveys_rarely_unless_the_fault_is_its_own() {
-    let rows: [(&str, Fault, u64); 18] = [
+    let rows: [(&str, Fault, u64); 19] = [
         ("healthy", |_| {}, 0),
         (
             "idle and throttled",
@@ -328,6 +339,14 @@ fn leader_stays_and_surveys_rarely_unless_the_fault_is_its_own() {
                 it.loaded_scheduling_delay = Some(28)
             },
             36,
+        ),
+        (
+            "steal time with little traffic",
+            |it| {
+                steal_leader_cpu_time(it);
+                it.peer_load = 1 << 20
+            },
+            18,
         ),
         (
             "all machines have steal time",
