@@ -257,7 +257,10 @@ fn commit_with_a_future_timestamp_does_not_delay_retention() {
         let time_ms = CLOCK_MS.load(Ordering::SeqCst);
         Some(time_ms..=time_ms)
     }));
-    wait_until("a pass has ended", || PASS_COUNT.load(Ordering::SeqCst) >= 2);
+    // A pass reads the clock once, and again if the expiry is due, as it is after this sleep.
+    std::thread::sleep(SHORT_INTERVAL);
+    let expected_count = PASS_COUNT.load(Ordering::SeqCst) + 3;
+    wait_until("an expiry has ended", || PASS_COUNT.load(Ordering::SeqCst) >= expected_count);
 
     fixture.realm.time += 10 * RETENTION_MS;
     let new_post = fixture.commit_action(Action::MessagePost, "new post");

@@ -75,7 +75,9 @@ fn count_ordered_events(node: &Node, submissions: &[Submission]) -> usize {
 fn count_fitting_events(submissions: &[Submission]) -> usize {
     let mut byte_count = 0;
     let fits_request = |submission: &&Submission| {
-        byte_count += estimate_event_bytes(&submission.event.action, &submission.body);
+        // An oversized event is refused without being sent, but it must be in some part.
+        let event_bytes = estimate_event_bytes(&submission.event.action, &submission.body);
+        byte_count += event_bytes.min(MAX_REQUEST_BYTES);
         byte_count <= MAX_REQUEST_BYTES
     };
     submissions.iter().take_while(fits_request).count()
