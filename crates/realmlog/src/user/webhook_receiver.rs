@@ -121,16 +121,46 @@ async fn apply_realm_redactions(
             {
                 break;
             }
+            // The neighbour of a cursor is no valid token if a generation begins between them.
+            Err(error) if error.code() == ErrorCode::InvalidCursor => {
+                if let Some((_, event)) = events.pop_first() {
+                    apply_event_redaction(realm, event, client).await?;
+                }
+                continue;
+            }
             Err(error) => return Err(error),
         };
         for current in &page.events {
-            if let Some(event) = events.get_mut(&current.cursor)
-                && matches!(current.body_status, BodyStatus::Redacted | BodyStatus::Gone)
-            {
-                (event.body_status, event.key, event.content) = (current.body_status, None, None);
+            if let Some(event) = events.get_mut(&current.cursor) {
+                apply_body_status(event, current.body_status);
             }
         }
         events.retain(|cursor, _| page.has_more && *cursor > page.cursor);
     }
     Ok(())
+}
+
+async fn apply_event_redaction(
+    realm: RealmId,
+    event: &mut EventView,
+    client: &Client,
+) -> realmlog_client::Result<()> {
+    use ErrorCode::{NotCircleMember, NotFound, NotRealmMember, UnknownRealm, UnverifiedAbsence};
+    match client.get_event(realm, event.event_id).await {
+        Ok(detail) => apply_body_status(event, detail.event.body_status),
+        // As for a page, a removed reader learns of no later redaction.
+        Err(error)
+            if matches!(
+                error.code(),
+                NotCircleMember | NotRealmMember | NotFound | UnknownRealm | UnverifiedAbsence
+            ) => {}
+        Err(error) => return Err(error),
+    }
+    Ok(())
+}
+
+fn apply_body_status(event: &mut EventView, status: BodyStatus) {
+    if matches!(status, BodyStatus::Redacted | BodyStatus::Gone) {
+        (event.body_status, event.key, event.content) = (status, None, None);
+    }
 }
