@@ -3,6 +3,12 @@
 import type { Connection } from "./connection.js";
 import type { RealmSession } from "./session.js";
 import type { Signer } from "./signer.js";
+import {
+  MARKER_PATTERN,
+  MARKER_PREFIX_LENGTH,
+  MARKER_ZEROS,
+  StoredMarkers,
+} from "./stored-markers.js";
 import { followMessages, trackStaleness } from "./subscription.js";
 import {
   type EventView,
@@ -14,10 +20,6 @@ import {
 
 /** A stream forgets the positions of earlier realms that the reader has left. */
 const MAX_LEFT_REALMS = 4096;
-/** A marker is a cursor for one circle. Its id has this many digits of its realm's id, and then these zeros. */
-const MARKER_PREFIX_LENGTH = 24;
-const MARKER_ZEROS = "0".repeat(16);
-const MARKER_PATTERN = /^(?!0{24}).{24}0{16}(?!0{24})/;
 
 export interface AllRealmsOptions {
   /**
@@ -37,7 +39,8 @@ export async function* followAllRealms(
   { cursors = {}, signal, onStale }: AllRealmsOptions,
 ): AsyncGenerator<RealmEvent & { realm: string }> {
   const realms: Record<string, { after?: string; min_commit?: number }> = {};
-  for (const [realm, after] of Object.entries(cursors)) realms[realm] = { after };
+  const stored = new StoredMarkers(cursors);
+  for (const [realm, after] of Object.entries(stored.cursors)) realms[realm] = { after };
   const trackers = new Map<string | null, (reason: StaleReason | null) => void>();
   const setReason = (realm: string | null, reason: StaleReason | null) => {
     const subject = realm === null ? "all realms" : `realm ${realm}`;
@@ -46,14 +49,9 @@ export async function* followAllRealms(
     tracker(reason);
   };
   const setMarker = (id: string, cursor: string | null) => {
-    // `Reflect` does not throw if the caller has frozen `cursors`.
-    if (cursor === null) {
-      delete realms[id];
-      Reflect.deleteProperty(cursors, id);
-    } else {
-      realms[id] = { after: cursor };
-      Reflect.set(cursors, id, cursor);
-    }
+    stored.setMarker(id, cursor);
+    if (cursor === null) delete realms[id];
+    else realms[id] = { after: cursor };
   };
   // The realms whose last stale reason is `access_ended`, oldest first.
   const leftRealms = new Set<string>();
@@ -80,11 +78,13 @@ export async function* followAllRealms(
       const view = parseJson<EventView & { realm: string }>(message.data);
       realms[view.realm] = { ...realms[view.realm], after: view.cursor };
       getSession(view.realm).observeCursor(view.cursor);
+      stored.recordEvent(view.realm, view.cursor);
       yield { ...parseEvent(view), realm: view.realm };
     } else if (message?.event === "backlog") {
       const view = parseJson<EventView & { realm: string; marker: string }>(message.data);
-      setMarker(view.marker, view.cursor);
+      stored.recordEvent(view.realm, view.cursor, view.marker);
       yield { ...parseEvent(view), realm: view.realm };
+      setMarker(view.marker, view.cursor);
     } else if (message?.event === "markers") {
       const markers: Record<string, string | null> = JSON.parse(message.data);
       for (const [id, cursor] of Object.entries(markers)) setMarker(id, cursor);

@@ -1,8 +1,7 @@
 """One stream of the events of all of a reader's realms, which resumes with no gap or repeat."""
 
 import json
-import re
-from collections.abc import AsyncGenerator, Callable, Mapping, MutableMapping
+from collections.abc import AsyncGenerator, Callable, Mapping
 from contextlib import aclosing
 from functools import partial
 
@@ -10,14 +9,12 @@ from .connection import Connection, Request
 from .protocol import Fields
 from .session import RealmSession
 from .signer import Signer
+from .stored_markers import MARKER_PATTERN, MARKER_PREFIX_LENGTH, MARKER_ZEROS, StoredMarkers
 from .subscription import StalenessTracker, follow_messages
 from .types import Event, StaleReason, parse_event
 
 # A stream forgets the positions of earlier realms that the reader has left.
 MAX_LEFT_REALMS = 4096
-# A marker's id has this many digits of its realm's id, and then these zeros.
-MARKER_PREFIX_LENGTH, MARKER_ZEROS = 24, "0" * 16
-MARKER_PATTERN = re.compile("(?!0{24}).{24}0{16}(?!0{24})")
 
 RealmStaleHandler = Callable[[str | None, StaleReason | None], object]
 
@@ -29,7 +26,8 @@ async def follow_all_realms(
     cursors: Mapping[str, str],
     on_stale: RealmStaleHandler | None,
 ) -> AsyncGenerator[tuple[str, Event], None]:
-    positions: dict[str, Fields] = {realm: {"after": cursor} for realm, cursor in cursors.items()}
+    stored = StoredMarkers(cursors)
+    positions: dict[str, Fields] = {key: {"after": after} for key, after in stored.cursors.items()}
     trackers: dict[str | None, StalenessTracker] = {}
     # The realms whose last stale reason is `access_ended`, oldest first.
     left_realms: dict[str, None] = {}
@@ -41,12 +39,11 @@ async def follow_all_realms(
         trackers[realm].set_reason(reason)
 
     def set_marker(marker_id: str, cursor: str | None) -> None:
-        stored_cursors = cursors if isinstance(cursors, MutableMapping) else {}
+        stored.set_marker(marker_id, cursor)
         if cursor is None:
             positions.pop(marker_id, None)
-            stored_cursors.pop(marker_id, None)
         else:
-            positions[marker_id], stored_cursors[marker_id] = {"after": cursor}, cursor
+            positions[marker_id] = {"after": cursor}
 
     def update_left_realms(realm: str, reason: StaleReason | None) -> None:
         left_realms.pop(realm, None)
@@ -70,11 +67,13 @@ async def follow_all_realms(
                 view = json.loads(data)
                 positions.setdefault(view["realm"], {})["after"] = view["cursor"]
                 get_session(view["realm"]).observe_cursor(view["cursor"])
+                stored.record_event(view["realm"], view["cursor"])
                 yield view["realm"], parse_event(view)
             elif name == b"backlog":
                 view = json.loads(data)
-                set_marker(view["marker"], view["cursor"])
+                stored.record_event(view["realm"], view["cursor"], view["marker"])
                 yield view["realm"], parse_event(view)
+                set_marker(view["marker"], view["cursor"])
             elif name == b"markers":
                 for marker_id, cursor in json.loads(data).items():
                     set_marker(marker_id, cursor)
