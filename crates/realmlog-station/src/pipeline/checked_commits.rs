@@ -48,6 +48,16 @@ impl CheckedEvent {
     }
 }
 
+/// Returns whether `later` is a checked `member.add`, and `earlier` adds the same member for the same signer.
+pub(super) fn is_same_invitation(earlier: &VerifiedEntry, later: &VerifiedEntry) -> bool {
+    let describe = |event: &Event| match event.action {
+        Action::MemberAdd { member, .. } => Some((event.realm, event.evidence_id, member)),
+        _ => None,
+    };
+    let addition = later.get_event().get_checked_commit().and(describe(later.get_event()));
+    addition.is_some() && addition == describe(earlier.get_event())
+}
+
 fn decode_name(body: &Body) -> Option<String> {
     decode::<CircleDescriptor>(&body.content).ok().map(|descriptor| descriptor.name)
 }

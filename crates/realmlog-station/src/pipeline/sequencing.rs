@@ -12,7 +12,7 @@ use realmlog_protocol::{Action, ErrorCode, EvidenceId, RealmId, Rejection, rejec
 use tokio::time::Instant;
 
 use super::Input;
-use super::checked_commits::CheckedCommitRules;
+use super::checked_commits::{CheckedCommitRules, is_same_invitation};
 use super::full_disk::{enforce_disk_limits, identify_repeatable_erasure};
 use super::local_rules::{check_basis_tenure, check_hold, check_succession_support};
 use super::ordering::Ordering;
@@ -137,7 +137,21 @@ pub(super) fn assemble_sequence(
             .and_then(|()| checked_commit_rules.check_entry(&entry, body.as_ref(), &entries))
             .and_then(|()| pace_removal(node, &entry));
         if let Err(rejection) = verdict {
-            if matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable) {
+            let is_postponed =
+                matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable);
+            // The additions to the circles above share the verdict, so that an invitation adds nothing.
+            while slots.last().is_some_and(|(_, other)| slot.is_in_batch_of(other))
+                && let Some((other, body)) =
+                    entries.pop_if(|(other, _)| is_same_invitation(other, &entry))
+                && let Some((_, slot)) = slots.pop()
+            {
+                let item = Lookup::from_entry(&other, rejection.clone());
+                match is_postponed {
+                    true => postponed.push((realm, slot, rejection.clone())),
+                    false => lookups.push(Job { item, body, slot }),
+                }
+            }
+            if is_postponed {
                 postponed.push((realm, slot, rejection));
                 continue;
             }
