@@ -4,7 +4,9 @@
 
 **Cause.** The fingerprint hashes the content with the actor's secret, which never changes. Only that actor, or whoever holds its organization's data, can test guesses.
 
-**For 24 hours no fix keeps the promise of keys.** The same content under the key must return the first receipt, and other content must fail with `idempotency_conflict`. So the actor can test each guess by sending it, whatever the header holds. After the redaction of `code 7`, ten repetitions with `code 0` to `code 9` succeeded only for that one. The case guesses within those 24 hours, so a change of the formula would pass it and hide nothing. Nobody else has checked this argument.
+**For 24 hours no fix keeps the promise of keys.** The same content under the key must return the first receipt, and other content must fail with `idempotency_conflict`. So the actor can test each guess by sending it, whatever the header holds. After the redaction of `code 7`, ten repetitions with `code 0` to `code 9` succeeded only for that one. The case guesses within those 24 hours, so a change of the formula would pass it and hide nothing.
+
+**Review by another model.** The argument holds for guesses that are sent, if a repetition after a redaction must still be told from other content. It does not cover two things. The case guesses offline, at the speed of a hash and without a live grant or membership, and only a secret that the actor never gets would end that. And a node could give every repetition of a redacted transaction one answer that commits nothing and confirms nothing, which changes the promise of keys for those transactions. Both need the translation below. So this is a conflict between two promises and a costly fix, not a proof that none exists.
 
 **After 24 hours a fix exists.** None of these was built:
 
