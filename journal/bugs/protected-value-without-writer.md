@@ -10,6 +10,6 @@
 
 **Rejected.** Erasing every protected current value: `record erase` of a live record's history would lose its value. Letting an admin delete the record: members verify that rule, and released ones would quarantine the station.
 
-**Cost.** The leader scans the circle's members for each redaction of a current value. A released node defers the redaction and keeps the value. A redaction that commits before its put now erases a protected value at once.
+**Cost.** The leader scans the circle's members for each redaction of a current value. A released node defers the redaction and keeps the value [until its upgrade](upgraded-node-keeps-protected-value.md). A redaction that commits before its put now erases a protected value at once.
 
 **Tests.** `deletion/protected_value_cannot_be_erased`, `deletion/erasure_keeps_writable_protected_value`.

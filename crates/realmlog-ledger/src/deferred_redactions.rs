@@ -65,6 +65,12 @@ impl Content {
         Ok(self.find_deferred_redaction(event)?.is_some_and(|deferred| deferred.put_id == id))
     }
 
+    /// Lists the put of each deferred redaction of `realm`, and the chunk that holds the redaction.
+    pub fn list_deferred_redactions(&self, realm: &RealmId) -> Result<Vec<(EventId, u64)>> {
+        let values = self.decode_metadata_values(&build_metadata_name(realm))?.into_iter();
+        Ok(values.map(|DeferredRedaction { put_id, location, .. }| (put_id, location)).collect())
+    }
+
     pub fn remove_deferred_redactions(&self, realm: &RealmId) {
         self.state.lock().metadata.remove(&build_metadata_name(realm));
     }

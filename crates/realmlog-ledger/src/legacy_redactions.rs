@@ -1,7 +1,8 @@
 //! Repeats, once and in the background, the redactions that an earlier version has applied.
 //!
 //! Version 0.1 erased no record value, and no post that followed its redaction. The files of version
-//! 0.2 do not show whether 0.1 has written them.
+//! 0.2 do not show whether 0.1 has written them. Version 0.3 deferred the redaction of a current value
+//! whose writers are restricted, so every start repeats the deferred redactions.
 
 #[cfg(test)]
 mod tests;
@@ -81,6 +82,39 @@ impl Content {
                 .metadata
                 .insert(METADATA_NAME.to_owned(), value.into_iter().collect());
         }
+    }
+
+    /// Queues the deferred redactions for [`Self::look_up_legacy_redactions`]. After an error, the next
+    /// start tries again.
+    pub fn queue_deferred_redactions(&self) {
+        for realm in self.list_realms() {
+            let view = realm.read().summary.view.clone();
+            if view.has_redactions
+                && let Err(error) = self.queue_realm_redactions(RealmReader::new(self, &view))
+            {
+                tracing::warn!(realm = %view.head.realm, %error, "cannot repeat deferred redactions");
+            }
+        }
+    }
+
+    fn queue_realm_redactions(&self, mut reader: RealmReader) -> Result<()> {
+        let (realm, start_location) = (reader.view.head.realm, reader.view.start_location);
+        for (put_id, location) in self.list_deferred_redactions(&realm)? {
+            for (post, message_id) in reader.read_redactions(location)? {
+                if post == put_id && !reader.is_post_covered(post)? {
+                    let redaction = LegacyRedaction {
+                        realm,
+                        start_location,
+                        location,
+                        post,
+                        message_id,
+                        attempt_count: 0,
+                    };
+                    self.set_legacy_lookup(&redaction, true);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Checks a bounded part of the queued records. The stub of a released chunk keeps its redactions.
@@ -184,7 +218,9 @@ impl Content {
                 return Ok(());
             }
             self.redact_post(realm, target, post, location)?;
-            if self.kind == LedgerKind::Governed {
+            if self.kind == LedgerKind::Governed
+                && RealmReader::new(self, &realm.summary.view).is_post_covered(post)?
+            {
                 let value = Some(encode(&(id, target.position.commit_number)).into());
                 self.state.lock().set_metadata(
                     RealmId(post.0),
@@ -203,7 +239,7 @@ impl Content {
         self.state.lock().set_metadata(key, LOOKUPS_METADATA_NAME.to_owned(), value);
     }
 
-    fn decode_metadata_values<T: BorshDeserialize>(&self, name: &str) -> Result<Vec<T>> {
+    pub fn decode_metadata_values<T: BorshDeserialize>(&self, name: &str) -> Result<Vec<T>> {
         let values = self.state.lock().metadata.get(name).cloned();
         let results = values.into_iter().flatten().map(|(_, value)| decode(&value));
         let result = results.collect::<Result<_, _>>();

@@ -43,6 +43,7 @@ impl Content {
         content.load_remote_prefixes();
         content.load_early_redactions()?;
         content.queue_legacy_redactions();
+        content.queue_deferred_redactions();
         content.load_missing_bodies()?;
         let (ends, unreadable_bodies) = match kind {
             LedgerKind::Governed => (content.store.get_checkpoint_ends(), Vec::new()),
