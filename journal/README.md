@@ -42,7 +42,8 @@ Each note records one design decision: the problem, the options with their numbe
 ## Recovery and transfer
 
 - [Who may change the archive](archive-ownership.md)
-- [A stream cannot deliver the backlog of a circle that is joined later](backlog-of-a-later-circle.md)
+- [The backlog of a circle that is joined later](backlog-of-a-later-circle.md)
+- [A client's check holds at its event's commit](checked-commits.md)
 - [One station per realm after a recovery](one-station-per-realm.md)
 - [SCIM decides from the station's grants](scim-decides-from-grants.md)
 - [One period and one start for a station](station-retention.md)
