@@ -34,6 +34,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [The order of a repeated batch](batch-order.md)
 - [Failover after a leader's process ends](failover.md)
 - [Handing over from a slow or cut-off leader](sick-leaders.md)
+- [The cost of a planned handover](handover-cost.md)
 - [Recovery from stale, empty and damaged disks](stale-disk-recovery.md)
 - [A running copy of a node](duplicated-nodes.md)
 - [Clock jumps, membership changes and openraft's contract](clock-jumps-and-membership.md)

@@ -11,6 +11,7 @@ pub mod data_lock;
 mod disk_budget;
 mod display_names;
 mod expiry;
+mod handover;
 pub mod identity;
 mod leader_health;
 mod listener;

@@ -240,7 +240,11 @@ impl Node {
     }
 
     async fn shut_down(&self) {
-        if let Err(error) = self.station.get_consensus().transfer_leadership().await {
+        let result = match self.hand_over_with_notice(|_| true).await {
+            Some(result) => result,
+            None => self.station.get_consensus().transfer_leadership().await,
+        };
+        if let Err(error) = result {
             tracing::warn!(%error, "cannot transfer leadership");
         }
         tokio::time::sleep(DRAIN_DURATION).await;

@@ -21,6 +21,7 @@ use crate::link::{Link, NodeId, NodeIndex};
 use crate::reachability::BOTH_UNREACHABLE_MESSAGE;
 use crate::session::Session;
 use crate::session_table::RegisteredSession;
+use crate::successor::SUCCESSOR_NOTICE_PERIOD;
 use crate::tls::TlsStream;
 use crate::transport::Shared;
 
@@ -115,18 +116,23 @@ pub(crate) fn ensure_link(shared: &Arc<Shared>, link: Link) {
         Link::Bulk(_) => return,
     };
     if shared.is_running() && shared.sessions.begin_dialing(shared, link) {
-        // Bounded by one attempt per node of the organization.
-        let (result_sender, results) = mpsc::unbounded_channel();
-        let dialer = LinkDialer {
-            shared: shared.clone(),
-            link,
-            organization,
-            gateway_hint: shared.sessions.get_last_peer_index(link),
-            in_flight: BTreeSet::new(),
-            result_sender,
-            results,
-        };
-        shared.spawn(dialer.run());
+        let gateway_hint = shared.sessions.get_last_peer_index(link);
+        shared.spawn(LinkDialer::new(shared, link, organization, gateway_hint).run());
+    }
+}
+
+/// Dials the node that `gateway` has named as its successor, which answers once another node than
+/// `gateway` leads. Meanwhile the end of the current session starts no second attempt.
+pub(crate) fn dial_successor(shared: &Arc<Shared>, gateway: NodeId, successor: NodeIndex) {
+    let link = Link::Organization(gateway.organization);
+    if shared.is_running() && shared.sessions.begin_dialing_successor(shared, link) {
+        let mut dialer = LinkDialer::new(shared, link, gateway.organization, Some(gateway.index));
+        shared.spawn(async move {
+            dialer.start_attempt(successor);
+            let deadline = Instant::now() + SUCCESSOR_NOTICE_PERIOD + NEXT_CANDIDATE_DELAY;
+            dialer.receive_result(deadline).await;
+            dialer.run().await
+        });
     }
 }
 
@@ -143,6 +149,18 @@ struct LinkDialer {
 }
 
 impl LinkDialer {
+    fn new(
+        shared: &Arc<Shared>,
+        link: Link,
+        organization: realmlog_protocol::OrganizationId,
+        gateway_hint: Option<NodeIndex>,
+    ) -> Self {
+        // Bounded by one attempt per node of the organization.
+        let (result_sender, results) = mpsc::unbounded_channel();
+        let (shared, in_flight) = (shared.clone(), BTreeSet::new());
+        Self { shared, link, organization, gateway_hint, in_flight, result_sender, results }
+    }
+
     async fn run(mut self) {
         // A peer that accepts sessions and closes them at once also meets the backoff.
         let mut failure_count = self.shared.sessions.get_short_session_count(self.link);
@@ -179,7 +197,6 @@ impl LinkDialer {
                 candidates.iter().position(|&index| Some(index) == self.gateway_hint);
             let Some(index) = candidates.remove(hint_position.unwrap_or(0)) else { return };
             if !self.in_flight.contains(&index) && self.wait_for_turn().await {
-                self.in_flight.insert(index);
                 self.start_attempt(index);
                 let deadline = Instant::now() + NEXT_CANDIDATE_DELAY;
                 while self.receive_result(deadline).await.is_some_and(|finished| finished != index)
@@ -199,7 +216,8 @@ impl LinkDialer {
 
     /// An attempt runs to its end even if the link connects meanwhile: the peer may already have
     /// accepted it in place of the other session.
-    fn start_attempt(&self, index: NodeIndex) {
+    fn start_attempt(&mut self, index: NodeIndex) {
+        self.in_flight.insert(index);
         let purpose = match self.link {
             Link::Sibling(_) => Purpose::Sibling,
             _ => Purpose::Gateway { unreachable: self.gateway_hint.filter(|&hint| hint != index) },

@@ -30,6 +30,7 @@ mod release_probe;
 mod root_gossip;
 mod session;
 mod session_table;
+mod successor;
 pub mod testing;
 mod tick;
 mod tls;
@@ -56,6 +57,7 @@ pub use records::{
 pub use release_probe::UPGRADE_MESSAGE;
 pub use session::{MAX_QUEUED_BYTES, Responder, Session, SessionId};
 pub use session_table::LinkStatus;
+pub use successor::SUCCESSOR_NOTICE_PERIOD;
 pub use tick::{DEFAULT_MAX_TICK_INTERVAL, TickHold, TickSocket, Ticker, UNTIL_NEXT_TICK};
 pub use tls::ProtocolVersion;
 pub use token_bucket::TokenBucket;

@@ -40,8 +40,8 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         // Directory entries, and root statements.
         0 => (2 << 20, FrameRate),
         1 => (2 << 20, Immediate),
-        // Reachability probes and callbacks, and requests for an offload.
-        4 | 35 => (SMALL_PAYLOAD_BYTES, FrameRate),
+        // Reachability probes and callbacks, successor notices, and requests for an offload.
+        4 | 5 | 35 => (SMALL_PAYLOAD_BYTES, FrameRate),
         // Requests to copy a realm for a transfer, and for its bodies.
         11 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         12 => (16 << 10, HandlerQuota),

@@ -132,6 +132,13 @@ impl SessionTable {
         self.update_link(link, |state| !state.is_dialing && state.update_dialing(shared, link))
     }
 
+    /// Like [`Self::begin_dialing`], although `link` has a session.
+    pub fn begin_dialing_successor(&self, shared: &Shared, link: Link) -> bool {
+        self.update_link(link, |state| {
+            state.is_required(shared, link) && !std::mem::replace(&mut state.is_dialing, true)
+        })
+    }
+
     pub fn continue_dialing(&self, shared: &Shared, link: Link) -> bool {
         self.update_link(link, |state| state.update_dialing(shared, link))
     }

@@ -129,7 +129,16 @@ async fn probe_link(node: Arc<Node>, link: Link) -> Input {
 async fn hand_over(node: Arc<Node>, impairment: Impairment, successors: Vec<NodeIndex>) {
     let description = describe_impairment(impairment);
     tracing::warn!(?successors, "this node {description}, and hands over leadership");
-    if let Err(error) = node.station.get_consensus().transfer_leadership_among(&successors).await {
+    // With any other impairment, the notice period would cost more than it saves.
+    let result = match impairment {
+        Impairment::Cpu => node.hand_over_with_notice(|index| successors.contains(&index)).await,
+        _ => None,
+    };
+    let result = match result {
+        Some(result) => result,
+        None => node.station.get_consensus().transfer_leadership_among(&successors).await,
+    };
+    if let Err(error) = result {
         tracing::warn!(%error, "cannot transfer leadership");
     }
 }

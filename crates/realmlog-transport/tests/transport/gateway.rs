@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use realmlog_transport::testing::TestNetwork;
-use realmlog_transport::{LinkFaults, LinkRule};
+use realmlog_transport::{LinkFaults, LinkRule, PeerSelector};
 
 use crate::support::*;
 
@@ -24,6 +24,47 @@ async fn link_follows_the_gateway() {
     wait_until("the link is down", || alpha[0].get_session(link).is_none()).await;
     beta[1..].iter().for_each(|node| node.set_gateway(Some(2), 5));
     assert_eq!(connect_stable(&alpha[0], link).await.peer().index, 2);
+}
+
+#[tokio::test]
+async fn peer_dials_an_announced_successor_before_the_handover() {
+    let network = TestNetwork::new();
+    let (alpha, _) = start_organization(&network, "alpha", 1);
+    let (beta, _) = start_organization(&network, "beta", 3);
+    let link = get_organization_link(&beta[0]);
+    let old_session = connect_stable(&alpha[0], link).await;
+    assert!(!beta[1].announce_successor(2), "a follower has no organization session");
+    assert!(beta[0].announce_successor(2));
+    old_session.call(CHANNEL, b"", TIMEOUT).await.unwrap();
+
+    // The old session stays open and the successor maintains no link, so only the notice causes a dial.
+    beta[2].set_gateway(Some(2), 2);
+    wait_until("the successor is connected", || {
+        alpha[0].get_session(link).is_some_and(|session| session.peer().index == 2)
+    })
+    .await;
+    assert!(old_session.is_closed());
+}
+
+#[tokio::test]
+async fn wrong_successor_notice_keeps_the_link_usable() {
+    let network = TestNetwork::new();
+    let (alpha, _) = start_organization(&network, "alpha", 1);
+    let (beta, _) = start_organization(&network, "beta", 4);
+    let link = get_organization_link(&beta[0]);
+    let rule = LinkRule::block(PeerSelector::All);
+    beta[3].set_faults(LinkFaults { rules: vec![rule], ..LinkFaults::default() });
+    // The notice names a node that loses the election, an unknown one, a silent one, and the sender.
+    for (term, (gateway, announced, successor)) in
+        (2..).zip([(0, 2, 1), (1, 99, 2), (2, 3, 0), (0, 0, 1)])
+    {
+        let session = connect_stable(&alpha[0], link).await;
+        assert_eq!(session.peer().index, gateway);
+        assert!(beta[usize::from(gateway)].announce_successor(announced));
+        session.call(CHANNEL, b"", TIMEOUT).await.unwrap();
+        beta.iter().for_each(|node| node.set_gateway(Some(successor), term));
+    }
+    assert_eq!(connect_stable(&alpha[0], link).await.peer().index, 1);
 }
 
 #[tokio::test]
