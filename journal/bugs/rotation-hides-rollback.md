@@ -12,6 +12,8 @@
 
 **Cost.** The station cannot tell a lost commit from a thief's. An organization that has the stolen key and stays silent through the rotation can now halt the station once afterwards, as it could before it. One that has answered, or that is admitted later, cannot. Each rotation writes about 40 bytes per organization.
 
+A model that reviewed this cost finds it smaller than the bug, which forks a realm, but larger than a halt: the recovery that the thief forces also takes the thief's revocations. No rule on the commit avoids it, since a thief can forge the first commit of a new realm. It could be narrowed: a station whose majority has never restarted together under the retired key was not rolled back, short of memory snapshots, and need ask nobody. After a theft, have the consortium withdraw a suspect that does not answer.
+
 **What remains.** A membership's version serves as the admission time, so a newcomer that is renamed after the rotation, or has no dated membership, is not asked. As without a rotation, a realm forks if it takes a commit before the member returns.
 
 **Tests.** These cases, and `rotation_log.rs`.

@@ -13,7 +13,6 @@ use crate::error::{ArchiveError, Result};
 use crate::manifest::hash_object;
 use crate::unlisted::Attempts;
 use crate::volume::{Part, VolumeId};
-use crate::writing::Round;
 
 /// A signed volume that cannot be a failed upload of the station's present history.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,22 +31,17 @@ impl fmt::Display for RollbackProof {
 impl Archive {
     /// Examines the volumes after the catalog's last one. A replica that is behind finds a proof too,
     /// so it counts only if a second call finds the same after a read barrier.
+    ///
+    /// `certificate` is the station's current one. Volumes of keys below `min_key_epoch` prove nothing.
+    /// For `moved_realms`, see [`crate::Round::set_moved_realms`].
     pub async fn find_rollback_proof(
         self: &Arc<Self>,
-        round: &Round,
-    ) -> Result<Option<RollbackProof>> {
-        let certificate = round.signer.identity.certificate.clone();
-        self.find_rollback_proof_for_key(certificate, round.moved_realms.clone()).await
-    }
-
-    /// The same without a round, for the station's current `certificate`. See [`Round::set_moved_realms`].
-    pub async fn find_rollback_proof_for_key(
-        self: &Arc<Self>,
         certificate: Signed<StationCertificate>,
+        min_key_epoch: KeyEpoch,
         moved_realms: BTreeMap<RealmId, u64>,
     ) -> Result<Option<RollbackProof>> {
         self.run_job(async move |session| {
-            session.find_rollback_proof(&certificate, &moved_realms).await
+            session.find_rollback_proof(&certificate, min_key_epoch, &moved_realms).await
         })
         .await
     }
@@ -84,13 +78,14 @@ impl Session {
     async fn find_rollback_proof(
         &self,
         certificate: &Signed<StationCertificate>,
+        min_key_epoch: KeyEpoch,
         moved_realms: &BTreeMap<RealmId, u64>,
     ) -> Result<Option<RollbackProof>> {
         let next_number = self.catalog.volume_count;
         for number in [next_number, next_number + 1] {
             let mut attempts = self.list_attempts(&VolumeId::format_directory_name(number)).await?;
             // A recovery has adopted those of earlier keys, or its operator has skipped them.
-            attempts.retain(|id, _| id.key_epoch >= certificate.key_epoch);
+            attempts.retain(|id, _| id.key_epoch >= min_key_epoch);
             for (id, parts) in attempts {
                 let Some(manifest) = self.find_manifest(id, &parts).await? else { continue };
                 let reason = if number > next_number

@@ -291,12 +291,10 @@ impl Node {
         round: &mut Round,
     ) -> Result<(), Rejection> {
         let key_epoch = self.read_state().get_key_epoch();
-        let proof = archive.find_rollback_proof(round).await.map_err(convert_archive_error)?;
-        let Some(proof) = proof else { return Ok(()) };
+        let Some(proof) = self.find_rollback_proof(archive).await? else { return Ok(()) };
         self.wait_for_barrier().await?;
         round.set_moved_realms(self.list_moved_realms());
-        let confirmed = archive.find_rollback_proof(round).await.map_err(convert_archive_error)?;
-        if confirmed.as_ref() == Some(&proof) {
+        if self.find_rollback_proof(archive).await?.as_ref() == Some(&proof) {
             tracing::error!(%proof, "the station has been rolled back; halting");
             self.halt(key_epoch).await?;
         }

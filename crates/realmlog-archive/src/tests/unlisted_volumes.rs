@@ -18,8 +18,9 @@ fn create_rolled_back_station(original: &Fixture) -> Fixture {
 }
 
 async fn describe_proof(fixture: &Fixture) -> Option<String> {
-    let proof = fixture.archive.find_rollback_proof(&fixture.begin_round()).await.unwrap();
-    proof.map(|proof| proof.to_string())
+    let certificate = fixture.begin_round().signer.identity.certificate;
+    let proof = fixture.archive.find_rollback_proof(certificate, KEY_EPOCH, [].into()).await;
+    proof.unwrap().map(|proof| proof.to_string())
 }
 
 async fn count_preserved_objects(fixture: &Fixture) -> u64 {

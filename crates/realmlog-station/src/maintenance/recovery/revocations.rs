@@ -36,8 +36,11 @@ pub(super) fn register_checkpoint_handler(node: &Arc<Node>) {
 }
 
 impl Node {
-    /// Takes back the own checkpoints that `peer` holds.
-    pub async fn recover_revocations(&self, peer: OrganizationId) -> Result<(), Rejection> {
+    /// Returns the own checkpoints that `peer` claims to hold. They are not verified.
+    pub(super) async fn fetch_own_checkpoints(
+        &self,
+        peer: OrganizationId,
+    ) -> Result<Vec<SignedCheckpoint>, Rejection> {
         let response = self
             .transport
             .call(Link::Organization(peer), CHECKPOINT_CHANNEL, &[], self.config.request_timeout)
@@ -45,8 +48,14 @@ impl Node {
         let response = response.map_err(|error| {
             reject!(StationUnavailable, "organization {peer} is unreachable: {error}")
         })?;
-        let checkpoints: Vec<SignedCheckpoint> = decode(&response)?;
-        for (index, signed) in checkpoints.iter().enumerate().take(2 + MAX_REPLACED_CHECKPOINTS) {
+        let mut checkpoints: Vec<SignedCheckpoint> = decode(&response)?;
+        checkpoints.truncate(2 + MAX_REPLACED_CHECKPOINTS);
+        Ok(checkpoints)
+    }
+
+    /// Takes back the own checkpoints that `peer` holds.
+    pub async fn recover_revocations(&self, peer: OrganizationId) -> Result<(), Rejection> {
+        for (index, signed) in self.fetch_own_checkpoints(peer).await?.iter().enumerate() {
             let checkpoint = match self.verify_own_checkpoint(peer, signed).await {
                 // A peer does not check a notice's signature, and keeps a replaced one for good.
                 Err(rejection) if index > 0 && rejection.code == ErrorCode::InvalidAdmission => {
@@ -93,7 +102,7 @@ impl Node {
         let station =
             self.evidence.get_station(&station_certificate).map_err(convert_check_error)?;
         if self.judge_key(&station) == KeyStanding::Conflicting
-            || station.key_epoch < self.read_halt_key_epoch()?
+            || station.key_epoch < self.find_min_revocation_epoch()?
         {
             return Ok(());
         }

@@ -7,13 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
+use realmlog_archive::{Archive, RollbackProof};
 use realmlog_core::VerifiedStation;
 use realmlog_protocol::{KeyEpoch, KeyStanding, Rejection, decode};
 use realmlog_transport::Link;
 use tokio::time::{sleep, timeout};
 
 use super::revocations::CHECKPOINT_CHANNEL;
-use crate::errors::convert_check_error;
+use crate::errors::{convert_archive_error, convert_check_error};
 use crate::machine::{Command, Proposal, SignedCheckpoint};
 use crate::node::Node;
 
@@ -59,15 +60,27 @@ impl Node {
     /// entry, so one search suffices.
     async fn find_archived_proof(&self) -> Option<String> {
         let archive = self.maintenance.archive.get()?;
-        let certificate = self.read_state().control.get_identity()?.certificate.clone();
         loop {
-            let moved_realms = self.list_moved_realms();
-            match archive.find_rollback_proof_for_key(certificate.clone(), moved_realms).await {
+            match self.find_rollback_proof(archive).await {
                 Ok(proof) => return proof.map(|proof| proof.to_string()),
                 Err(error) => tracing::debug!(%error, "cannot check the archive for a rollback"),
             }
             sleep(RETRY_INTERVAL).await;
         }
+    }
+
+    /// See [`Archive::find_rollback_proof`]. A retired key counts until the archive is checked for it.
+    pub(crate) async fn find_rollback_proof(
+        &self,
+        archive: &Arc<Archive>,
+    ) -> Result<Option<RollbackProof>, Rejection> {
+        let certificate = self.read_state().control.get_identity().map(|it| it.certificate.clone());
+        let Some(certificate) = certificate else { return Ok(None) };
+        let key_epoch = certificate.key_epoch;
+        let min_key_epoch = self.find_unchecked_archive_epoch()?.unwrap_or(key_epoch);
+        let proof =
+            archive.find_rollback_proof(certificate, min_key_epoch, self.list_moved_realms());
+        proof.await.map_err(convert_archive_error)
     }
 
     /// Repeats the queries for as long as the node at `link` is connected and cannot answer them.

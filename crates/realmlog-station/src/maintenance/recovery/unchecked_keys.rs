@@ -1,6 +1,6 @@
 //! A station can rotate its key after a rollback that it has not noticed. The archive and each
-//! organization are therefore asked until they have shown no commit beyond the station's. Until then, such
-//! a commit of the retired key halts the station, and a recovery takes it back.
+//! organization are therefore asked until they have shown no commit or revocation beyond the station's.
+//! Until then, such a commit of the retired key halts the station, and a recovery takes both back.
 //! That answer is final, so that a rotation ends a thief's power over a running station.
 
 use std::collections::BTreeSet;
@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use realmlog_archive::Catalog;
 use realmlog_consensus::Priority;
 use realmlog_protocol::{
-    KeyEpoch, KeyStanding, OrganizationId, Rejection, Timestamp, decode, encode, reject, require,
+    AuthorityCheckpoint, EvidenceId, KeyEpoch, KeyStanding, OrganizationId, Rejection, Timestamp,
+    decode, encode, reject, require,
 };
 use realmlog_transport::{Link, NodeId, OrganizationRecord};
 use tokio::time::timeout;
@@ -119,6 +120,19 @@ impl Node {
         Ok(self.read_rotation_log()?.find_unchecked_epoch(&record.id, get_admission_time(&record)))
     }
 
+    /// The same for the archive. A recovery adopts its volumes instead.
+    pub(super) fn find_unchecked_archive_epoch(&self) -> Result<Option<KeyEpoch>, Rejection> {
+        let log = self.read_pruned_rotation_log()?;
+        Ok(log.find_unchecked_epoch(&self.organization, Timestamp::MAX).filter(|_| self.is_whole()))
+    }
+
+    /// Returns the earliest key whose revocations a recovery takes back. The station may have learned of
+    /// their holder only after it had halted.
+    pub(super) fn find_min_revocation_epoch(&self) -> Result<KeyEpoch, Rejection> {
+        let sources = self.list_unchecked_sources(&self.read_pruned_rotation_log()?).into_iter();
+        Ok(sources.map(|(_, key_epoch)| key_epoch).fold(self.read_halt_key_epoch()?, Ord::min))
+    }
+
     /// Lists the organizations that are not withdrawn, and their admission times. The own one stands for
     /// the archive.
     fn list_sources(&self) -> Vec<(OrganizationId, Timestamp)> {
@@ -153,7 +167,37 @@ impl Node {
             checked_nodes.lock().insert((node, key_epoch));
             Ok(())
         };
-        join_all(nodes.into_iter().map(check_node)).await.into_iter().collect()
+        let (results, result) = tokio::join!(
+            join_all(nodes.into_iter().map(check_node)),
+            self.check_peer_revocations(source, min_epoch),
+        );
+        results.into_iter().chain([result]).collect()
+    }
+
+    /// Fails if `peer` holds a revocation of a key from `min_epoch` on that the station lacks. A false
+    /// claim has the same effect as silence, so it is not verified.
+    async fn check_peer_revocations(
+        &self,
+        peer: OrganizationId,
+        min_epoch: KeyEpoch,
+    ) -> Result<(), Rejection> {
+        for signed in self.fetch_own_checkpoints(peer).await? {
+            let AuthorityCheckpoint { station_certificate, revocation_hash, .. } =
+                *signed.get_checkpoint();
+            self.load_evidence(&station_certificate)?;
+            let is_ignored = self.evidence.get_station(&station_certificate).is_ok_and(|key| {
+                key.key_epoch < min_epoch || self.judge_key(&key) == KeyStanding::Conflicting
+            });
+            require!(
+                is_ignored
+                    || revocation_hash == EvidenceId::ZERO
+                    || (self.ledgers.governed.has_evidence(&revocation_hash))
+                        .map_err(convert_ledger_error)?,
+                ReplicaBehind,
+                "organization {peer} holds revocation entry {revocation_hash}, which this station lacks; `realmlog station recover` takes it back"
+            );
+        }
+        Ok(())
     }
 
     /// Fails unless the station has all that its archive holds of `min_key_epoch` and later ones.
