@@ -18,4 +18,7 @@
 `retention/clock_steps_at_restarts_expire_early` steps the clocks while the station is stopped. Its node sees exactly what that of `retention/recurring_downtime_stops_retention` sees: starts that are more than one validity apart, with seconds of uptime between them.
 One case demands that nothing of those gaps counts, and the other that they add up to a period, so no rule on the station's own clocks passes both. A single such step within the validity is believed for the same reason. Only a time from outside, such as the peers' or an operator's, could tell them apart.
 
+A model that checked this argument accepts it only across reboots. Within one boot, the kernel's boot time tells a process's downtime from a step, and both cases restart only the process: the second one merely does not fake that clock. Left to try: save the boot id and boot time with the decision, and give the second case a faked boot time.
+The first case is also a weak witness. Its period is below the validity, so counting at most half a period of each gap would pass both cases and fix nothing.
+
 A snapshot of a majority that is started without `--restored` still counts as original.

@@ -153,13 +153,19 @@ impl Consensus {
     /// Returns bounds on the present time that one wrong clock of a minority cannot falsify, or `None`
     /// while no quorum is reachable. The upper one is not below station time.
     pub fn compute_time_bounds(&self) -> Option<RangeInclusive<u64>> {
+        let (min_time_ms, max_time_ms) = self.compute_clock_bounds()?.into_inner();
+        Some(min_time_ms..=max_time_ms.max(self.node.machine.get_applied().time_ms))
+    }
+
+    /// Like [`Self::compute_time_bounds`], but the upper bound follows clocks that are set back.
+    pub fn compute_clock_bounds(&self) -> Option<RangeInclusive<u64>> {
         let replica = &self.node.get_running()?.replica;
         let min_time_ms = Some(replica.compute_proposal_time()).filter(|time_ms| *time_ms > 0)?;
         let (membership, own_time_ms) =
             (replica.get_membership(), self.node.config.clock.get_time_ms());
         let limit_ms =
             replica.peers.compute_time_limit(&membership, replica.raft_id, own_time_ms)?;
-        Some(min_time_ms..=limit_ms.max(min_time_ms).max(self.node.machine.get_applied().time_ms))
+        Some(min_time_ms..=limit_ms.max(min_time_ms))
     }
 
     /// Returns the role, leader and term.

@@ -29,7 +29,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const BARRIER_INTERVAL: Duration = Duration::from_secs(1);
 /// How long after a read barrier a node expires messages, since it may not know a later record.
 const MAX_RECORD_AGE_MS: u64 = 3_000;
-/// How far the clocks must gain on the monotonic clock between two polls to count as stepped.
+/// How far the clocks must deviate from the monotonic clock between two polls to count as stepped.
 const MIN_CLOCK_STEP_MS: u64 = 60_000;
 
 /// The start, the period of each node, the shortest period so far and the revision.
@@ -89,14 +89,15 @@ impl RecordFollower {
         let station = self.node.station.clone();
         let mut has_barrier = false;
         loop {
-            let time = self.node.station.get_consensus().compute_time_bounds();
-            let time = time.ok_or_else(|| reject!(AuthorityUnavailable, "no majority answers"))?;
+            let consensus = station.get_consensus();
+            let bounds = consensus.compute_time_bounds().zip(consensus.compute_clock_bounds());
+            let (time, clocks) =
+                bounds.ok_or_else(|| reject!(AuthorityUnavailable, "no majority answers"))?;
             let (min_time, now) = (*time.start(), Instant::now());
-            let unstepped_time = (self.last_reading)
-                .map(|(time, instant)| time + (now - instant).as_millis() as u64)
-                .filter(|time| time + MIN_CLOCK_STEP_MS <= min_time);
+            let expected_time =
+                self.last_reading.map(|(time, instant)| time + (now - instant).as_millis() as u64);
             if has_barrier {
-                let barrier = station.get_consensus().wait_for_read_barrier().await;
+                let barrier = consensus.wait_for_read_barrier().await;
                 barrier.map_err(|error| reject!(AuthorityUnavailable, "{error}"))?;
             }
             let recovery_epoch = station.read_adopted_recovery_epoch().inspect_err(|_| {
@@ -128,7 +129,9 @@ impl RecordFollower {
                 recovery_epoch,
                 min_time,
                 max_time: *time.end(),
-                unstepped_time,
+                unstepped_time: expected_time.filter(|it| it + MIN_CLOCK_STEP_MS <= min_time),
+                corrected_time: Some(*clocks.end())
+                    .filter(|it| Some(it + MIN_CLOCK_STEP_MS) <= expected_time),
             });
             let policy = record.build_policy(time.start() + MAX_RECORD_AGE_MS);
             let is_expiring = policy.period_ms.is_some() && !policy.is_suspended();
@@ -140,7 +143,10 @@ impl RecordFollower {
             } else if next != record {
                 station.append_to_log(&end, encode(&next)).await?;
             } else {
-                self.last_reading = Some((min_time, now));
+                // `min_time` also drops while a node is down and another one's clock is behind.
+                let reading =
+                    expected_time.map_or(min_time, |it| it.min(*clocks.end()).max(min_time));
+                self.last_reading = Some((reading, now));
                 self.set_policy(policy);
                 if record.pending_origin.is_none() {
                     self.save_decision(record.decision).await;

@@ -115,6 +115,8 @@ pub(crate) struct NodeInput<'a> {
     pub max_time: Timestamp,
     /// The time that the clocks would show without the forward steps that this node has just measured.
     pub unstepped_time: Option<Timestamp>,
+    /// An upper bound on the clocks, if this node has just measured a backward step of them.
+    pub corrected_time: Option<Timestamp>,
 }
 
 impl RetentionRecord {
@@ -182,16 +184,16 @@ impl RetentionRecord {
             Some(Origin::Copy) => None,
             _ => previous.period_ms,
         });
-        // A sibling that has recorded the step has renewed the record after it.
-        let step_start = node.unstepped_time.filter(|time| {
-            previous.renewal_time < time + MIN_CLOCK_STEP_MS / 2
-                && previous.renewal_time.max(*time) < node.min_time
-        });
+        // The record covers the time up to its renewal, such as that by a sibling after the same step.
+        let step_start = (node.unstepped_time.map(|time| time.max(previous.renewal_time)))
+            .filter(|time| time + MIN_CLOCK_STEP_MS / 2 < node.min_time);
+        let corrected_time =
+            node.corrected_time.filter(|time| time + MIN_CLOCK_STEP_MS / 2 < previous.renewal_time);
         let unstepped_time = step_start.unwrap_or(node.min_time);
         let age_ms = unstepped_time.saturating_sub(previous.renewal_time);
         let validity_ms = previous.compute_validity_ms();
         let has_gap = age_ms > validity_ms;
-        // A smaller step back is ignored, because no gap would record its reversal.
+        // A smaller step back keeps the start, because no gap may record its reversal.
         let is_clock_set_back =
             previous.start_time.max(previous.renewal_time) > node.max_time + validity_ms;
         // Only a restored record can have missed a change during a gap.
@@ -212,6 +214,7 @@ impl RetentionRecord {
         let is_renewal_due = period_ms.is_some()
             && (age_ms > validity_ms / 2
                 || is_clock_set_back
+                || corrected_time.is_some()
                 || step_start.is_some()
                 || members != previous.members);
         if origin.is_none() && period_ms == previous.period_ms && !is_renewal_due {
@@ -227,7 +230,9 @@ impl RetentionRecord {
         };
         if is_clock_set_back {
             decision.start_time = previous.start_time.min(node.max_time);
-            decision.gaps.truncate_gaps(node.max_time);
+        }
+        if let Some(time) = corrected_time.or(is_clock_set_back.then_some(node.max_time)) {
+            decision.gaps.truncate_gaps(time);
         }
         if has_gap {
             // A node computes the delay for a time that is up to `MAX_RECORD_AGE_MS` ahead.
@@ -287,6 +292,7 @@ mod tests {
         saved: Option<(Decision, Origin)>,
         time: Timestamp,
         unstepped_time: Option<Timestamp>,
+        corrected_time: Option<Timestamp>,
     }
 
     impl Station {
@@ -298,6 +304,7 @@ mod tests {
                 saved: earlier_decision.map(|decision| (decision, Origin::EarlierFormat)),
                 time: 0,
                 unstepped_time: None,
+                corrected_time: None,
             };
             for (index, proposal) in (0..).zip(proposals) {
                 assert_eq!(station.record.build_policy(u64::MAX).compute_cutoff(u64::MAX), 0);
@@ -325,6 +332,7 @@ mod tests {
                 min_time,
                 max_time,
                 unstepped_time,
+                corrected_time: self.corrected_time.take(),
             };
             self.record = self.record.apply_input(&input);
             assert_eq!(
@@ -449,6 +457,23 @@ mod tests {
                 assert!(station.advance_clock(1, step_ms + 100) <= cutoff + step_count * 100);
             }
             assert_eq!(station.advance_clock(91, DAY_MS), station.time + 1 - 90 * DAY_MS);
+        }
+    }
+
+    #[test]
+    fn corrected_step_hides_no_later_step_and_postpones_nothing_once_measured() {
+        for is_measured in [false, true] {
+            let mut station = Station::start(&[Period(90 * DAY_MS)]);
+            let (cutoff, time) = (station.advance_clock(200, DAY_MS), station.time);
+            for step_ms in [DAY_MS / 8, DAY_MS / 2] {
+                station.unstepped_time = Some(station.time + 100);
+                assert!(station.advance_clock(1, step_ms) <= cutoff + 200);
+                station.time = time + 100;
+                station.corrected_time = is_measured.then_some(time + 200);
+                let corrected_cutoff = station.advance_clock(1, 100);
+                assert!(corrected_cutoff <= cutoff + 200);
+                assert!(!is_measured || corrected_cutoff >= cutoff - MAX_RECORD_AGE_MS);
+            }
         }
     }
 
