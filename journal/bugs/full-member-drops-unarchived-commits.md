@@ -11,13 +11,13 @@ It failed 9 of 12 sampled cases that drop history without an archive, such as `t
 A station has no archive by default. Its members could then never join or follow a realm that exceeds their budget, and a paused member applies no removals or redactions. The change was not kept.
 
 **Fix for a station with an archive.** Such a station announces a time above zero, also before its first round. A member never drops its later commits, and pauses its realms when its share is used. Other stations' spans are compacted around them.
-That gives a station no new power: one that disconnects is not dropped either. The test is `recovery_archive/full_member_drops_during_archive_outage`, whose control shows that the member catches up.
+The kept commits [took the shares of other stations](unarchived-commits-take-other-shares.md) at first. The test is `recovery_archive/full_member_drops_during_archive_outage`, whose control shows that the member catches up.
 
 **Cost.** A member whose budget is below 25 minutes of writes lags by up to that time. During a long outage of the store, a full member serves none of that station's paused realms.
 
 ## Without an archive, no rule keeps both promises
 
-This argument is a model's, and needs someone else's check.
+This argument is a model's. Another model has checked it, and accepts it where neither the station nor the member has an archive. If only the member has one, the table's fourth row is a costly fix, so that part stays a bug.
 
 - **Following:** while the station is connected, a member applies every commit within its budget `B`, whatever the realm's size (`transfer/joiner_stalls_without_former_station`, `replication/paused_station_never_catches_up`).
 - **Recovery:** after a restore of any backup, every commit that the member has applied comes back.

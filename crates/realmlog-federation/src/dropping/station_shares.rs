@@ -5,10 +5,14 @@ use std::time::{Duration, Instant};
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use realmlog_ledger::{AppliedBatch, Ledgers};
-use realmlog_protocol::{OrganizationId, RealmId};
+use realmlog_protocol::{OrganizationId, RealmId, Timestamp, decode, encode};
 use realmlog_store::disk::DiskShares;
 
 use crate::context::Context;
+use crate::error::Result;
+
+/// The mirror's metadata, under a station's id, with its archived time at its last pause.
+const PAUSE_METADATA_NAME: &str = "archived_time_at_pause";
 
 pub(crate) struct StationShares {
     shares: DiskShares<OrganizationId>,
@@ -17,11 +21,18 @@ pub(crate) struct StationShares {
     /// The accounts that have been paused or have waited for room since the shares took effect, with
     /// the time from which their history may use their share.
     throttled_accounts: Mutex<HashMap<OrganizationId, Instant>>,
+    /// [`PAUSE_METADATA_NAME`] at the start. A restart forgets the growth, and must not renew the share
+    /// of a station whose commits still wait for its archive.
+    earlier_pauses: HashMap<OrganizationId, Timestamp>,
 }
 
 impl StationShares {
     pub fn new(ledgers: &Ledgers) -> Self {
+        let pauses = ledgers.mirror.list_realm_metadata(PAUSE_METADATA_NAME).into_iter();
         Self {
+            earlier_pauses: pauses
+                .filter_map(|(id, value)| Some((OrganizationId(id.0), decode(&value).ok()?)))
+                .collect(),
             shares: ledgers.mirror.create_disk_shares(),
             paused_accounts: Mutex::default(),
             throttled_accounts: Mutex::default(),
@@ -51,19 +62,56 @@ impl Context {
     }
 
     pub fn record_station_growth(&self, station: &OrganizationId, byte_count: u64) {
-        self.station_shares.shares.record_growth(self.get_quota_account(station), byte_count);
+        let (shares, account) = (&self.station_shares.shares, self.get_quota_account(station));
+        match self.find_archived_time(station) {
+            None | Some(0) => shares.record_growth(account, byte_count),
+            Some(time) => shares.record_unarchived_growth(account, byte_count, time),
+        }
+    }
+
+    /// Call it when a station may have announced a later archived time.
+    pub(super) fn update_archived_shares(&self) {
+        self.station_shares
+            .shares
+            .update_archived_times(|account| self.find_archived_time(account));
     }
 
     /// Returns whether the mirror may store more for the realms of `station`.
     pub fn has_station_share(&self, station: &OrganizationId) -> bool {
         let account = self.get_quota_account(station);
-        let has_share = account == self.organization
-            || self.station_shares.shares.has_share(&account, Instant::now());
+        let has_share = account == self.organization || self.has_account_share(&account);
         if !has_share && self.station_shares.paused_accounts.lock().insert(account) {
             self.station_shares.throttled_accounts.lock().insert(account, Instant::now());
             tracing::warn!(%station, "a station has used its share of the disk budget, so its realms do not advance");
         }
         has_share
+    }
+
+    fn has_account_share(&self, account: &OrganizationId) -> bool {
+        let StationShares { shares, earlier_pauses, .. } = &self.station_shares;
+        let is_still_paused = |pause_time: &Timestamp| {
+            shares.is_enforced()
+                && self.find_archived_time(account).is_none_or(|it| (1..=*pause_time).contains(&it))
+        };
+        !earlier_pauses.get(account).is_some_and(is_still_paused)
+            && shares.has_share(account, Instant::now())
+    }
+
+    /// Stores the archived time of each paused station that has an archive, if that has advanced.
+    fn save_pauses(&self) -> Result<()> {
+        let (mirror, accounts) =
+            (&self.ledgers.mirror, self.station_shares.paused_accounts.lock().clone());
+        for account in accounts {
+            let (id, time) = (RealmId(account.0), self.find_archived_time(&account).unwrap_or(0));
+            let saved = mirror.get_realm_metadata(&id, PAUSE_METADATA_NAME);
+            if time > saved.and_then(|value| decode(&value).ok()).unwrap_or(0) {
+                let mut batch = mirror.begin_batch();
+                batch.set_realm_metadata(&id, PAUSE_METADATA_NAME, Some(encode(&time).into()))?;
+                batch.finish()?;
+                self.sync_request.notify_one();
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether `realm` is mirrored and its station has used its share of the disk budget.
@@ -97,14 +145,18 @@ impl Context {
 
     /// Catches up with the stations that have a share again.
     pub fn resume_paused_stations(&self) {
-        let StationShares { shares, paused_accounts, throttled_accounts } = &self.station_shares;
+        let StationShares { shares, paused_accounts, throttled_accounts, .. } =
+            &self.station_shares;
         if !shares.is_enforced() {
             throttled_accounts.lock().clear();
         }
-        let has_share = |account: &OrganizationId| shares.has_share(account, Instant::now());
+        let has_share = |account: &OrganizationId| self.has_account_share(account);
         let resumed_count = paused_accounts.lock().extract_if(has_share).count();
         if resumed_count > 0 {
             self.resubscribe_to_all();
+        }
+        if let Err(error) = self.save_pauses() {
+            tracing::warn!(%error, "cannot store the pause of a station");
         }
     }
 }

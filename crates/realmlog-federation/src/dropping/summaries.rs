@@ -113,8 +113,9 @@ impl Context {
                     DroppingSummary { stations: Vec::from_iter(own_entry), ..Default::default() };
             }
         }
-        let received = &mut *self.dropping.summaries.received.lock();
-        received.insert(session.link(), (session.id(), Arc::new(summary)));
+        let entry = (session.id(), Arc::new(summary));
+        self.dropping.summaries.received.lock().insert(session.link(), entry);
+        self.update_archived_shares();
     }
 
     /// Sends each of `sessions` its summary, if that has changed.

@@ -29,10 +29,18 @@ pub struct DiskShares<Party> {
 }
 
 struct ShareState<Party> {
-    growths: HashMap<Party, u64>,
+    growths: HashMap<Party, Growth>,
     /// The size of the ledger without the recorded growth.
     baseline_bytes: u64,
     measurement: Option<Measurement>,
+}
+
+#[derive(Default)]
+struct Growth {
+    releasable_bytes: u64,
+    /// What the ledger cannot release until the party has archived more than `archived_time`.
+    unarchived_bytes: u64,
+    archived_time: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -77,6 +85,25 @@ impl<Party: Eq + Hash> DiskShares<Party> {
 
     /// Counts `byte_count` bytes that `party` has added to the ledger.
     pub fn record_growth(&self, party: Party, byte_count: u64) {
+        self.add_growth(party, byte_count, |growth| growth.releasable_bytes += byte_count);
+    }
+
+    /// The same for bytes that stay until `party` has archived more than `archived_time`.
+    pub fn record_unarchived_growth(&self, party: Party, byte_count: u64, archived_time: u64) {
+        self.add_growth(party, byte_count, |growth| {
+            growth.advance_archived_time(archived_time);
+            growth.unarchived_bytes += byte_count;
+        });
+    }
+
+    /// Counts the growth of the parties whose archived time has advanced as releasable.
+    pub fn update_archived_times(&self, find_archived_time: impl Fn(&Party) -> Option<u64>) {
+        for (party, growth) in &mut self.state.lock().growths {
+            growth.advance_archived_time(find_archived_time(party).unwrap_or(0));
+        }
+    }
+
+    fn add_growth(&self, party: Party, byte_count: u64, update: impl FnOnce(&mut Growth)) {
         if self.is_enforced() {
             let mut state = self.state.lock();
             if state.growths.is_empty() {
@@ -84,7 +111,7 @@ impl<Party: Eq + Hash> DiskShares<Party> {
                 let ledger_bytes = (self.measure_ledger)().unwrap_or(0);
                 state.baseline_bytes = ledger_bytes.saturating_sub(byte_count);
             }
-            *state.growths.entry(party).or_default() += byte_count;
+            update(state.growths.entry(party).or_default());
             self.has_growth.store(true, Relaxed);
         }
     }
@@ -97,7 +124,7 @@ impl<Party: Eq + Hash> DiskShares<Party> {
         let budget = &self.budget;
         let Some(share_bytes) = budget.get_share_bytes() else { return true };
         let is_within_share = |state: &ShareState<Party>| {
-            state.growths.get(party).is_none_or(|growth| *growth <= share_bytes)
+            state.growths.get(party).is_none_or(|growth| growth.count_bytes() <= share_bytes)
         };
         let mut state = self.state.lock();
         if is_within_share(&state) {
@@ -118,17 +145,41 @@ impl<Party: Eq + Hash> DiskShares<Party> {
     }
 }
 
+impl Growth {
+    fn count_bytes(&self) -> u64 {
+        self.releasable_bytes + self.unarchived_bytes
+    }
+
+    fn advance_archived_time(&mut self, archived_time: u64) {
+        if archived_time > self.archived_time {
+            self.releasable_bytes += std::mem::take(&mut self.unarchived_bytes);
+            self.archived_time = archived_time;
+        }
+    }
+}
+
+/// Scales `byte_counts` down to a sum of at most `max_bytes`, and returns that sum.
+fn limit_total_bytes(byte_counts: Vec<&mut u64>, max_bytes: u64) -> u64 {
+    let total_bytes: u64 = byte_counts.iter().map(|count| **count).sum();
+    let remaining_bytes = total_bytes.min(max_bytes);
+    let ratio = remaining_bytes as f64 / total_bytes.max(1) as f64;
+    byte_counts.into_iter().for_each(|count| *count = (*count as f64 * ratio) as u64);
+    remaining_bytes
+}
+
 impl<Party> ShareState<Party> {
     fn new() -> Self {
         Self { growths: HashMap::default(), baseline_bytes: 0, measurement: None }
     }
 
-    /// Credits what the ledger has released to the parties, in proportion to their growth.
+    /// Credits what the ledger has released to the parties, in proportion to their growth. Unarchived
+    /// bytes come last, or their party would take over the share of one whose bytes are released.
     fn deduct_freed_bytes(&mut self, ledger_bytes: u64, time: Instant) {
-        let recorded_bytes: u64 = self.growths.values().sum();
-        let remaining_bytes = recorded_bytes.min(ledger_bytes.saturating_sub(self.baseline_bytes));
-        let ratio = remaining_bytes as f64 / recorded_bytes.max(1) as f64;
-        self.growths.values_mut().for_each(|growth| *growth = (*growth as f64 * ratio) as u64);
+        let growths = self.growths.values_mut();
+        let (unarchived, releasable) =
+            growths.map(|it| (&mut it.unarchived_bytes, &mut it.releasable_bytes)).unzip();
+        let added_bytes = ledger_bytes.saturating_sub(self.baseline_bytes);
+        limit_total_bytes(releasable, added_bytes - limit_total_bytes(unarchived, added_bytes));
         // It never rises, or the removal of a temporary file would count as a release.
         self.baseline_bytes = self.baseline_bytes.min(ledger_bytes);
         self.measurement = Some(Measurement { time, ledger_bytes });
@@ -173,6 +224,22 @@ mod tests {
             assert!(shares.has_share(&0, now + round_index * MEASUREMENT_INTERVAL));
             ledger_bytes.store(81_000, Relaxed);
         }
+    }
+
+    #[test]
+    fn unarchived_bytes_get_no_credit_for_the_releases_of_another_party() {
+        let ((shares, ledger_bytes), mut now) = (create_shares(85_000, 85_000), Instant::now());
+        shares.record_unarchived_growth(0, 5_001, 7);
+        for archived_time in 1..30 {
+            ledger_bytes.store(87_000, Relaxed);
+            shares.record_unarchived_growth(1, 2_000, archived_time);
+            shares.update_archived_times(|party| Some([7, archived_time + 1][*party as usize]));
+            ledger_bytes.store(85_000, Relaxed);
+            now += MEASUREMENT_INTERVAL;
+            assert_eq!([0, 1].map(|party| shares.has_share(&party, now)), [false, true]);
+        }
+        ledger_bytes.store(84_000, Relaxed);
+        assert!(shares.has_share(&0, now + MEASUREMENT_INTERVAL));
     }
 
     #[test]
