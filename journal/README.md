@@ -14,6 +14,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [What a retired key could still do](retired-key-review.md)
 - [Revoking and renewing agents](agent-revocation.md)
 - [Revocation logs in bounded memory](revocation-memory.md)
+- [Revocation logs in segments](revocation-segments.md)
 - [An audit needs one trusted hash](audit-head.md)
 - [Offboarding as one replicated fact](person-revocation.md)
 - [Transactions and idempotency keys](transactions.md)
@@ -113,7 +114,8 @@ Each note records one design decision: the problem, the options with their numbe
 
 ## Speed and overload
 
-- [Where the time goes at 300 organizations](where-time-goes.md)
+- [The main job at its limits, with 300 organizations](limits-at-300-organizations.md)
+- [Where the time went at 300 organizations](where-time-goes.md)
 - [The baseline](baseline.md)
 - [The speed of the main job](main-job-speed.md)
 - [One tick per node](tick.md)

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A leader hands over when its machine has much more steal time than a sibling's. With 300 organizations that happened about 1.5 times a second, so the cost of one
+Under the [first rule on steal time](limits-at-300-organizations.md), a leader of 300 organizations handed over about 1.5 times a second, so the cost of one
 handover set the commit and delivery p99. The leader is also the only gateway, and a handover closes up to 299 organization links.
 
 ## Measurement

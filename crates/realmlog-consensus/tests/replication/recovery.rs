@@ -71,6 +71,8 @@ async fn check_forgetful_voter(
         .await;
 
     station.assert_no_quorum(&[second, third]).await;
+    // A slow disk may still be under inspection.
+    station.wait_until("a verdict", || station.get_status(second).recovery_reason.is_some()).await;
     let status = station.get_status(second);
     assert_eq!((status.health.role, status.recovery_reason), (Role::Recovering, Some(expected)));
     station.heal_network();
