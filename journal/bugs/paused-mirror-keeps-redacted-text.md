@@ -25,7 +25,7 @@ The head of that scan is a valid basis for any length of pause. The gateway anno
 | A request for a realm's redactions | Saves bandwidth, but released stations would not answer it |
 
 **Cost.** Each paused node downloads the realm's traffic without storing it, and again from its head after a restart.
-The scan trusts the station's certificate, since judging an entry needs the state and evidence that the node has no room for. A lying station can thus erase a paused mirror's bodies. Its retention could already erase the messages, but not the record values.
+The scan [verifies each redaction](forged-redaction-erases-paused-mirror.md).
 
 **Open, and without a test.**
 

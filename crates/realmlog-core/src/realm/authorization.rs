@@ -88,7 +88,8 @@ impl RealmState {
         })
     }
 
-    fn get_required_role(&self, event: &Event, signer: &Identity) -> Role {
+    /// Returns the role that `signer` needs in the circle of `event`.
+    pub fn get_required_role(&self, event: &Event, signer: &Identity) -> Role {
         let get_role = |member| {
             self.get_membership(&event.circle, member)
                 .map_or(Role::Reader, |membership| membership.role)

@@ -10,6 +10,7 @@ use realmlog_protocol::{
 };
 
 use super::policies::PrecedingPut;
+use super::preconditions::check_version;
 use super::{Candidate, History, RealmState, reducer::Reducer, write_log::WriteLog};
 use crate::{
     CheckError, Head, VerifiedBundle, VerifiedEntry,
@@ -117,6 +118,38 @@ impl RealmState {
             }
             result => result,
         }
+    }
+
+    /// Checks the rules that this state can decide for `entry`, which is in a commit some way after its
+    /// head. A record write is judged as the first one to its record since the head.
+    pub fn check_later_entry(
+        &self,
+        entry: &VerifiedEntry,
+        history: &impl History,
+    ) -> Result<(), CheckError> {
+        let (event, facts, checkpoint) = (entry.get_event(), &entry.facts, entry.get_checkpoint());
+        check_target_realm(event, facts.id, &self.log.realm)?;
+        let frontier = self.get_frontier(&checkpoint.get_checkpoint().organization);
+        let admission_time = entry.get_entry().admission.time;
+        checkpoint.check_against_frontier(frontier, &facts.bundle, admission_time)?;
+        let cursor = Cursor { commit_number: self.log.get_next_number(), entry_index: 0 };
+        let timestamp = self.log.get_head_timestamp();
+        self.check_authorization(Candidate { event, facts, cursor, timestamp })?;
+        if let Action::RecordPut { key, expected, .. }
+        | Action::RecordDelete { key, expected, .. } = event.action
+        {
+            self.check_policies(event.circle, key, &facts.bundle.get_actor())?;
+            check_version(self.get_record(event.circle, key), &key, expected)?;
+            let basis_number = event.basis.commit_number;
+            require!(
+                basis_number >= cursor.commit_number.saturating_sub(1)
+                    || !history.contains_event(&facts.id, basis_number)?,
+                DuplicateEvent,
+                "event {} is already in the log",
+                facts.id
+            );
+        }
+        Ok(())
     }
 
     /// Returns whether the next commit is the first after a transfer.

@@ -329,7 +329,7 @@ impl Context {
     }
 }
 
-fn list_evidence_ids(entry: &Entry) -> impl Iterator<Item = EvidenceId> + use<> {
+pub(super) fn list_evidence_ids(entry: &Entry) -> impl Iterator<Item = EvidenceId> + use<> {
     let checkpoint = &entry.admission.checkpoint;
     let ids = [entry.event.evidence_id, checkpoint.station_certificate, checkpoint.revocation_hash];
     ids.into_iter().filter(|id| *id != EvidenceId::ZERO)

@@ -1,7 +1,8 @@
 //! Follows the realms whose commits the mirror refuses for lack of space, without storing them.
 //!
-//! The node reads the certified commits from the station, erases what they redact, and keeps the last
-//! head, which its clients need as a basis. It serves no body of such a realm meanwhile.
+//! The node reads the certified commits from the station, erases what their valid redactions cover, and
+//! keeps the last head, which its clients need as a basis.
+//! It serves no body of such a realm meanwhile.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +12,12 @@ use parking_lot::Mutex;
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
-    Action, CertifiedRun, CircleId, Commit, CommitCertificate, Event, EvidenceObject, Hash,
-    Identity, OrganizationId, RealmId, RecordKey,
+    Action, CertifiedRun, Commit, CommitCertificate, Entry, Hash, Identity, OrganizationId, RealmId,
 };
 use realmlog_transport::Link;
 use tokio::time::Instant;
 
+use super::missed_entries::MissedChanges;
 use crate::RealmCondition;
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
@@ -43,10 +44,7 @@ struct PausedRealm {
     claimed_number: u64,
     /// The last commit whose redactions have been carried out.
     scanned_head: RealmHead,
-    /// The stored records that the scanned commits have written.
-    replaced_records: Arc<HashSet<(CircleId, RecordKey)>>,
-    /// The stored members whom the scanned commits have removed from the realm.
-    former_members: HashSet<Identity>,
+    changes: Arc<MissedChanges>,
 }
 
 impl PausedRealm {
@@ -56,8 +54,7 @@ impl PausedRealm {
             paused_at: Instant::now(),
             claimed_number: head.number,
             scanned_head: head,
-            replaced_records: Arc::default(),
-            former_members: HashSet::default(),
+            changes: Arc::default(),
         }
     }
 }
@@ -113,7 +110,8 @@ impl Context {
     /// Returns the newest certified head of a realm that has missed commits, unless those have removed `member`.
     pub fn get_scanned_head(&self, realm: &RealmId, member: &Identity) -> Option<RealmHead> {
         let realms = self.erasures.missed_commits.realms.lock();
-        let paused = realms.get(realm).filter(|paused| !paused.former_members.contains(member));
+        let root = realm.get_root_circle();
+        let paused = realms.get(realm).filter(|paused| !paused.changes.is_removed(root, member));
         paused.map(|paused| paused.scanned_head)
     }
 
@@ -180,8 +178,13 @@ impl Context {
             return Ok(false);
         };
         let (commits, end) = self.fetch_certified_commits(link, start, last_number).await?;
+        let changes = realms.lock().get(&realm).map(|it| it.changes.clone()).unwrap_or_default();
         let context = self.clone();
-        let carry_out = move || context.carry_out_commits(start, &commits, end);
+        let select = move || context.select_missed_entries(&realm, commits, &changes);
+        let entries = run_by_size(true, select).await.ok_or(FederationError::ShuttingDown)?;
+        self.resolve_missed_evidence(link, realm, &entries).await?;
+        let context = self.clone();
+        let carry_out = move || context.carry_out_entries(start, entries, end);
         run_by_size(true, carry_out).await.ok_or(FederationError::ShuttingDown)??;
         Ok(true)
     }
@@ -246,65 +249,31 @@ impl Context {
         Ok(key.is_ok_and(|key| key.organization == station && !self.key_epochs.is_retired(&key)))
     }
 
-    /// Erases what `commits` redact, and moves the scanned head from `start` to `end`. Blocks.
-    fn carry_out_commits(
+    /// Erases what the valid redactions of `entries` cover, and moves the scanned head from `start` to
+    /// `end`. Blocks.
+    fn carry_out_entries(
         &self,
         start: RealmHead,
-        commits: &[Commit],
+        entries: Vec<Entry>,
         end: RealmHead,
     ) -> Result<()> {
-        let (realm, mirror) = (start.realm, &self.ledgers.mirror);
-        let (mut redactions, mut writes, mut former_members) = (Vec::new(), Vec::new(), Vec::new());
-        for entry in commits.iter().flat_map(|commit| &commit.entries) {
-            let event = &entry.event;
-            match event.action {
-                Action::MessageRedact(message) => redactions.push((event.circle, message)),
-                Action::RecordPut { key, .. } | Action::RecordDelete { key, .. } => {
-                    writes.push((event.circle, key))
-                }
-                _ => former_members.extend(self.find_former_member(event)?),
-            }
-        }
-        former_members.retain(|member| mirror.has_member(&realm, member));
-        if !writes.is_empty() {
-            mirror.read_state(&realm, |state| {
-                writes.retain(|(circle, key)| {
-                    state.get_circle(circle).is_some_and(|it| it.records.get(key).is_some())
-                })
-            });
-        }
-        let realms = &self.erasures.missed_commits.realms;
+        let (realm, realms) = (start.realm, &self.erasures.missed_commits.realms);
         let is_at_start =
             |paused: &PausedRealm| paused.scanned_head.commit_hash == start.commit_hash;
-        let replaced_records = match realms.lock().get_mut(&realm).filter(|it| is_at_start(it)) {
-            Some(paused) => {
-                Arc::make_mut(&mut paused.replaced_records).extend(writes);
-                paused.replaced_records.clone()
-            }
-            None => return Ok(()),
+        let Some(mut changes) =
+            realms.lock().get(&realm).filter(|it| is_at_start(it)).map(|it| it.changes.clone())
+        else {
+            return Ok(());
         };
+        let redactions = self.judge_missed_entries(&realm, entries, &mut changes)?;
         if !redactions.is_empty() {
-            let is_replaced = |circle, key| replaced_records.contains(&(circle, key));
-            mirror.erase_missed_redactions(&realm, &redactions, is_replaced)?;
+            let is_replaced = |circle, key| changes.is_replaced(circle, key);
+            self.ledgers.mirror.erase_missed_redactions(&realm, &redactions, is_replaced)?;
         }
         if let Some(paused) = realms.lock().get_mut(&realm).filter(|it| is_at_start(it)) {
-            paused.former_members.extend(former_members);
-            paused.scanned_head = end;
+            (paused.changes, paused.scanned_head) = (changes, end);
         }
         Ok(())
-    }
-
-    /// Returns the person whom `event` removes from its realm, if this node has their grant.
-    fn find_former_member(&self, event: &Event) -> Result<Option<Identity>> {
-        Ok(match event.action {
-            _ if event.circle != event.realm.get_root_circle() => None,
-            Action::MemberRemove { member } => Some(member),
-            Action::MemberLeave => match self.ledgers.get_evidence(&event.evidence_id)? {
-                Some(EvidenceObject::Grant(part)) => Some(part.grant.get_identity()),
-                _ => None,
-            },
-            _ => None,
-        })
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod closed_realms;
 mod missed_commits;
+mod missed_entries;
 mod retention;
 
 use std::sync::{Arc, Weak};
