@@ -17,4 +17,5 @@ Instead, a full station commits only erasures that end something, which bounds t
 **Tests.** Both cases, `disk/ineffective_erasures_pass_full_disk` and `only_content_is_refused_at_and_above_the_budget`.
 
 **Cost.** A station without a working archive passes its budget by the commits of its erasures: 18 of 16 MiB in the first case. `disk/start_above_budget_keeps_growing` asks for the opposite, and still fails.
+A tester then found [ways beyond that bound](erasures-grow-full-station.md) and [a stall during an upgrade](erasures-stop-upgrading-station.md).
 The file system's reserve still stops erasures before removals and revocations.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use realmlog_store::disk::{Disk, RoomReservation, WriteClass};
+use realmlog_store::disk::{Disk, DiskBudget, RoomReservation, WriteClass};
 
 use crate::message::{AppendRequest, Body, NO_RESPONSE};
 use crate::peers::{CONTACT_TIMEOUT, RELEASE_TIMEOUT};
@@ -20,8 +20,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns the size within `byte_counts` that suits the budget of `disk`.
 pub(crate) fn limit_to_budget(disk: &Disk, byte_counts: RangeInclusive<usize>) -> usize {
-    let share = disk.get_budget().get_limit_bytes() / BUDGET_DIVISOR;
+    clamp_share(disk.get_budget(), byte_counts)
+}
+
+fn clamp_share(budget: &DiskBudget, byte_counts: RangeInclusive<usize>) -> usize {
+    let share = budget.get_limit_bytes() / BUDGET_DIVISOR;
     share.clamp(*byte_counts.start() as u64, *byte_counts.end() as u64) as usize
+}
+
+/// Returns whether a follower of an earlier release that is as full as `budget` takes `byte_count` bytes
+/// of erasures, and then a segment. An entry that it cannot take holds up every later revocation.
+pub fn has_legacy_erasure_room(budget: &DiskBudget, byte_count: usize) -> bool {
+    let margin_bytes = clamp_share(budget, SEGMENT_BYTES) + SEGMENT_BYTES.start() / 2;
+    budget.has_room(WriteClass::LegacyErasure, (2 * byte_count + margin_bytes) as u64)
 }
 
 /// Reserves room for a log segment of `preferred_bytes`, or else for one of `min_bytes`, which the

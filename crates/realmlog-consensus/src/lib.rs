@@ -44,6 +44,7 @@ mod wal;
 pub use barrier::{PayloadFilter, ReadBarrier};
 pub use clock::Clock;
 pub use config::ConsensusConfig;
+pub use disk_room::has_legacy_erasure_room;
 pub use error::ConsensusError;
 pub use handle::{Consensus, PendingProposal, Proposer};
 pub use network::{MessageClass, Network};

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use realmlog_store::disk::WriteClass;
 use tokio::sync::{Notify, oneshot};
 
+use crate::compaction::is_checkpoint_overdue;
 use crate::machine_host::AnyValue;
 use crate::records::{Ballot, Proposal};
 use crate::replica::Replica;
@@ -29,7 +30,8 @@ pub enum Priority {
     /// Content.
     Normal,
     /// Redactions and removals of authority. The disk budget does not limit them, so the caller must
-    /// bound their number. They leave a reserve of the file system.
+    /// bound the number that take effect. Near the end of the budget they wait for an overdue checkpoint,
+    /// since refused ones fill the log too. They leave a reserve of the file system.
     Erasure,
     /// Valid removals of members and releases of realms. They may use most of that reserve.
     Removal,
@@ -176,7 +178,12 @@ pub(crate) fn check_disk_space(
                 && !replica.node.is_disk_full()
                 && replica.has_writable_quorum()
         }
-        Priority::Erasure => !replica.node.is_reserve_low(),
+        Priority::Erasure => {
+            !replica.node.is_reserve_low()
+                && (budget.has_room(WriteClass::Mirror, 2 * byte_count as u64)
+                    || !budget.is_strict()
+                    || !is_checkpoint_overdue(replica))
+        }
         Priority::Removal => !replica.node.is_reserve_exhausted(),
         Priority::High => true,
     };

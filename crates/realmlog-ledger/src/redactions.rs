@@ -90,7 +90,8 @@ impl Ledger {
             == Some(true))
     }
 
-    /// Returns whether the log of `realm` has a redaction that covers `message` in `circle`.
+    /// Returns whether the log of `realm` has a redaction of `message` in `circle` to which another would
+    /// add nothing.
     pub fn has_redaction(
         &self,
         realm: &RealmId,
@@ -100,7 +101,9 @@ impl Ledger {
         let find_redaction = |reader: &mut RealmReader<'_>| {
             Ok(Some(
                 reader.is_message_redacted(circle, message)?
-                    && reader.is_post_covered(message.post)?,
+                    && (reader.is_post_covered(message.post)?
+                        || (reader.has_early_redaction(message.post)?
+                            && reader.find_post(circle, message)?.is_none())),
             ))
         };
         Ok(self.read_log(realm, u64::MAX, find_redaction)? == Some(true))

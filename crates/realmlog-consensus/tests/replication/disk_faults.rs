@@ -1,7 +1,7 @@
 //! Failed fsyncs, full disks and slow disks.
 
 use bytes::Bytes;
-use realmlog_consensus::{ConsensusError, NodeIndex, Priority, Role};
+use realmlog_consensus::{ConsensusError, NodeIndex, Priority, Role, has_legacy_erasure_room};
 use realmlog_store::disk::DiskFaults;
 
 use crate::basics::start_stable_station;
@@ -133,6 +133,38 @@ async fn full_follower_takes_a_backlog_in_parts_that_fit() {
             station.get_status(follower).last_log_index >= backlog_end
         })
         .await;
+}
+
+#[test]
+fn legacy_erasures_leave_room_for_a_segment() {
+    let (disk, budget_bytes) = (realmlog_store::disk::Disk::default(), 16 << 20);
+    for (permille, has_room) in [(920, true), (950, false)] {
+        let measure = || Ok((budget_bytes * permille / 1000, u64::MAX));
+        disk.get_budget().update_usage(Some(budget_bytes), measure).unwrap();
+        assert_eq!(has_legacy_erasure_room(disk.get_budget(), 1 << 10), has_room);
+    }
+}
+
+#[tokio::test]
+async fn erasures_at_the_budget_wait_for_an_overdue_checkpoint() {
+    let station = Station::start_with(1, |config| config.checkpoint_log_bytes = 64 << 10).await;
+    station.commit_payload("before").await;
+    let (node, marker_path) =
+        (station.get_node(0), station.get_directory(0).join(QUOTA_MARKER_NAME));
+    std::fs::write(&marker_path, []).unwrap();
+    station.commit_payload(vec![1; 200_000]).await;
+    let has_room = |priority, used_bytes| {
+        let measure = || Ok((used_bytes, u64::MAX));
+        node.disk.get_budget().update_usage(Some(16 << 20), measure).unwrap();
+        node.consensus.check_disk_space(priority, 1 << 10).is_ok()
+    };
+    assert!(has_room(Priority::Erasure, 0));
+
+    station.wait_until("a refusal", || !has_room(Priority::Erasure, 16 << 20)).await;
+    assert!(has_room(Priority::Removal, 16 << 20));
+
+    std::fs::remove_file(marker_path).unwrap();
+    station.wait_until("a checkpoint", || has_room(Priority::Erasure, 16 << 20)).await;
 }
 
 #[tokio::test]

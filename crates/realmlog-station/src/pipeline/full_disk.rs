@@ -1,6 +1,7 @@
 //! Selects the entries that a station with a full disk still orders, and refuses the others.
 
-use realmlog_consensus::{ConsensusError, Priority};
+use foldhash::HashSet;
+use realmlog_consensus::{ConsensusError, Priority, has_legacy_erasure_room};
 use realmlog_core::{RealmState, VerifiedEntry};
 use realmlog_engine::sequencer::{Answers, Job, Lookup, estimate_job_bytes, may_overtake_content};
 use realmlog_protocol::{Action, RecordBody, Rejection, Role, encode, reject};
@@ -12,7 +13,9 @@ use crate::machine::StationState;
 use crate::node::Node;
 
 /// An erasure needs no other body than a record's encoded key.
-const MAX_ERASURE_BODY_BYTES: usize = 2 * RecordBody::MAX_KEY_BYTES;
+const MAX_DELETION_BODY_BYTES: usize = 2 * RecordBody::MAX_KEY_BYTES;
+/// The body that an erasure may have whatever it ends.
+const SHORT_BODY_BYTES: usize = 256;
 /// The checks and releases that a transaction may have for each of its deletions.
 const MAX_GUARDS_PER_DELETION: usize = 8;
 
@@ -49,7 +52,10 @@ fn select_entries(node: &Node, jobs: &[Job<VerifiedEntry>]) -> (Vec<bool>, Prior
     let erasures = select_erasures(node, jobs);
     let selected = jobs.iter().zip(&erasures).filter(|(_, is_erasure)| **is_erasure);
     let byte_count = estimate_job_bytes(selected.map(|(job, _)| job));
-    if has_room(node, Priority::Erasure, byte_count) && erasures != removals {
+    let has_erasure_room = has_room(node, Priority::Erasure, byte_count)
+        && (node.has_machine_version(StationState::RELEASE_0_4_VERSION) == Ok(true)
+            || has_legacy_erasure_room(node.ledgers.governed.get_disk_budget(), byte_count));
+    if has_erasure_room && erasures != removals {
         (erasures, Priority::Erasure)
     } else {
         (removals, Priority::Removal)
@@ -88,9 +94,25 @@ fn is_erasure(node: &Node, job: &Job<VerifiedEntry>) -> bool {
     // An invalid event gets the verdict of the realm's rules, which reveals no role to an outsider.
     let is_ineffective = matches!(&event.action, Action::MemberSetRole { member, .. }
         if is_reader(member) && is_valid(node, &job.item));
-    event.action.is_erasure()
-        && event.body.is_none_or(|body| body.length as usize <= MAX_ERASURE_BODY_BYTES)
-        && !is_ineffective
+    event.action.is_erasure() && has_short_body(node, &job.item) && !is_ineffective
+}
+
+/// Returns whether the body of `entry` is short, or that of a deletion and no longer than the record's,
+/// which has the same key. For an outsider the result does not depend on the record.
+fn has_short_body(node: &Node, entry: &VerifiedEntry) -> bool {
+    let (event, bundle) = (entry.get_event(), entry.get_bundle());
+    let length = event.body.map_or(0, |body| body.length);
+    let is_within_record = |key| {
+        let read_length = |state: &RealmState| {
+            state.get_membership(&event.circle, &bundle.get_identity())?;
+            state.check_scope(bundle, &event.circle, event.action.get_permission()).ok()?;
+            Some(state.get_record(event.circle, key)?.body.length)
+        };
+        length as usize <= MAX_DELETION_BODY_BYTES
+            && node.ledgers.governed.read_state(&event.realm, read_length) >= Some(Some(length))
+    };
+    length as usize <= SHORT_BODY_BYTES
+        || matches!(event.action, Action::RecordDelete { key, .. } if is_within_record(key))
 }
 
 /// Returns a key that is equal for two entries that erase the same, if the realm's rules accept both.
@@ -100,6 +122,13 @@ pub(super) fn identify_repeatable_erasure(entry: &VerifiedEntry) -> Option<Vec<u
         .then(|| encode(&(event.realm, event.circle, &event.action)))
 }
 
+/// Returns whether the organization that has signed `entry` may add more than effective erasures.
+pub(super) fn has_disk_share(node: &Node, entry: &VerifiedEntry) -> bool {
+    let organization = entry.get_bundle().get_organization();
+    organization == node.organization
+        || node.disk_shares.has_share(&organization, Instant::now().into_std())
+}
+
 /// Refuses the content of the other organizations that have used their share of the disk budget.
 fn enforce_disk_shares(
     node: &Node,
@@ -107,14 +136,19 @@ fn enforce_disk_shares(
     lookups: &mut Vec<Job<Lookup>>,
     answers: &mut Answers,
 ) {
-    let (shares, now) = (&node.disk_shares, Instant::now().into_std());
+    let mut erasure_keys = HashSet::default();
     let (mut selection, mut last_verdict) = (select_erasures(node, jobs), None);
-    for (job, is_selected) in jobs.iter().zip(&mut selection).filter(|(_, it)| !**it) {
+    for (job, is_selected) in jobs.iter().zip(&mut selection) {
+        // Only the ledger tells whether a second erasure of one target has an effect.
+        let key = identify_repeatable_erasure(&job.item);
+        if *is_selected && key.is_none_or(|key| erasure_keys.insert(key)) {
+            continue;
+        }
         let organization = job.item.get_bundle().get_organization();
         // A share can change between two calls, and a transaction must not be divided.
         *is_selected = match last_verdict {
             Some((other, has_share)) if other == organization => has_share,
-            _ => organization == node.organization || shares.has_share(&organization, now),
+            _ => has_disk_share(node, &job.item),
         };
         last_verdict = Some((organization, *is_selected));
     }

@@ -12,6 +12,7 @@ use realmlog_protocol::{
 };
 
 use super::checked_commits::CheckedEvent;
+use super::full_disk::has_disk_share;
 use crate::node::Node;
 
 type TargetId = (RealmId, EventId);
@@ -80,7 +81,7 @@ impl RedactionRules {
         let event = entry.get_event();
         match &event.action {
             Action::MessageRedact(message) => self
-                .check_redaction(node, event.realm, event.circle, message)
+                .check_redaction(node, entry, message)
                 .or_else(|rejection| judge_outsider(node, entry).unwrap_or(Err(rejection))),
             action if is_redaction_target(action) => {
                 let (author, post) = (entry.get_bundle().get_identity(), entry.get_event_id());
@@ -128,10 +129,11 @@ impl RedactionRules {
     fn check_redaction(
         &self,
         node: &Node,
-        realm: RealmId,
-        circle: CircleId,
+        entry: &VerifiedEntry,
         message: &MessageReference,
     ) -> Result<(), Rejection> {
+        let (realm, circle) = (entry.get_event().realm, entry.get_event().circle);
+        let requires_effect = self.requires_effect || !has_disk_share(node, entry);
         let mut proposals = self.concurrent.iter().chain([&self.own]);
         let origin = proposals.find_map(|proposal| proposal.find_origin(&(realm, message.post)));
         require!(
@@ -150,14 +152,14 @@ impl RedactionRules {
         // During a takeover the post is only in the mirror, and its import can precede this proposal.
         let Some(ledger) = node.ledgers.select_ledger(&realm) else { return Ok(()) };
         require!(
-            !self.requires_effect
+            !requires_effect
                 || !ledger.has_redaction(&realm, circle, message).map_err(convert_read_error)?,
             InvalidRequest,
             "event {} is already redacted, and the station's full disk has no room for a repetition",
             message.post
         );
         require!(
-            !self.requires_effect
+            !requires_effect
                 || ledger
                     .has_redaction_target(&realm, circle, message)
                     .map_err(convert_read_error)?,

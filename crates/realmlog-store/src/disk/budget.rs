@@ -40,6 +40,8 @@ pub enum WriteClass {
     Content = 100,
     /// New commits of other stations.
     Mirror = 50,
+    /// Erasures, while a replica may run a release that takes no log entry at the end of its budget.
+    LegacyErasure = 35,
     /// What the leader has already accepted: log entries and snapshots.
     Replication = 25,
     /// The output of a compaction, before its input is removed. Beyond its limit, only it can help.
@@ -260,14 +262,14 @@ impl DiskBudget {
     }
 
     /// Sets the room that removals, revocations and checkpoints may need at any time. Under a strict
-    /// budget, the classes before [`WriteClass::Replication`] leave it free.
+    /// budget, the classes before [`WriteClass::LegacyErasure`] leave it free.
     pub fn set_standby_bytes(&self, byte_count: u64) {
         self.standby_bytes.store(byte_count, Relaxed);
     }
 
     /// Returns by how much the standby room lowers the limits of `class`.
     pub fn compute_standby_offset(&self, class: WriteClass) -> u64 {
-        let is_lowered = class as u64 > WriteClass::Replication as u64 && self.is_strict();
+        let is_lowered = class as u64 > WriteClass::LegacyErasure as u64 && self.is_strict();
         let standby_bytes = if is_lowered { self.standby_bytes.load(Relaxed) } else { 0 };
         standby_bytes.saturating_sub(self.checkpoint_bytes.load(Relaxed))
     }

@@ -194,12 +194,13 @@ fn standby_room_lowers_the_warning_and_holds_a_checkpoint() {
 }
 
 #[test]
-fn standby_room_stops_content_but_not_replication() {
+fn standby_room_stops_content_but_not_erasures() {
     let disk = Disk::default();
     let budget = disk.get_budget();
     budget.update_usage(Some(16 << 20), || Ok((10 << 20, 1 << 30))).unwrap();
     budget.set_standby_bytes(8 << 20);
 
     assert!(!budget.has_room(WriteClass::Content, 1));
+    assert!(budget.has_room(WriteClass::LegacyErasure, 1));
     assert!(budget.has_room(WriteClass::Replication, 1));
 }
