@@ -96,6 +96,7 @@ Each note records one design decision: the problem, the options with their numbe
 
 - [The gate for reads](read-gate.md)
 - [Indexes for reading](read-indexes.md)
+- [Shared scans of queues and listings](shared-index-scans.md)
 - [The client API](client-api.md)
 - [Safe defaults in the clients](client-defaults.md)
 - [Flow control in the SDKs](client-flow-control.md)
