@@ -33,6 +33,12 @@ pub(super) enum BodyPolicy {
     AskMembers,
 }
 
+impl BodyPolicy {
+    fn is_uncommitted_copy(self) -> bool {
+        matches!(self, Self::Require(BodySource::TransferringStation(_)))
+    }
+}
+
 /// The state of one import.
 pub(super) struct Importer<'a> {
     pub(super) node: &'a Node,
@@ -68,12 +74,19 @@ impl<'a> Importer<'a> {
     ) -> Result<(), Rejection> {
         let (node, mut is_first) = (self.node, true);
         loop {
-            let _import_guard = node.maintenance.import_lock.lock().await;
             let Some(mut page) = self.read_next_page(&mirror_head).await? else { return Ok(()) };
             self.apply_body_policy(&mirror_head, policy, &mut page).await?;
+            let _import_guard = node.maintenance.import_lock.lock().await;
+            // A deletion or another import has moved the head while the page was being fetched.
+            if node.ledgers.governed.get_commit_count(&mirror_head.realm) != page.run.first_number {
+                continue;
+            }
+            if matches!(policy, BodyPolicy::Require(_)) {
+                node.mark_expired_messages(&page).await?;
+            }
             let is_last = page.last_header.number == mirror_head.number;
-            // An import of one page is no more than content.
-            if !(std::mem::take(&mut is_first) && is_last) {
+            // An import of one page is no more than content, unless a peer can request any number of them.
+            if !(std::mem::take(&mut is_first) && is_last) || policy.is_uncommitted_copy() {
                 let result = self.pacer.wait_for_space(node).await;
                 self.has_space_failure = result.is_err();
                 result?;
@@ -136,10 +149,7 @@ impl<'a> Importer<'a> {
                 node.remove_expired_bodies(&page.run, &mut page.bodies);
                 Ok(())
             }
-            BodyPolicy::Require(source) => {
-                self.fill_page(source, page).await?;
-                node.mark_expired_messages(page).await
-            }
+            BodyPolicy::Require(source) => self.fill_page(source, page).await,
             BodyPolicy::AskMembers => self.fill_page_from_members(mirror_head, page).await,
         }
     }

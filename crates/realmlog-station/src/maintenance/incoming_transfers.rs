@@ -96,10 +96,13 @@ async fn run_copy(
     mut target: watch::Receiver<(NodeId, u64)>,
     progress: watch::Sender<CopyProgress>,
 ) {
+    // One importer for all heads, so that the copy waits only once for a replica that is down or full.
+    let mut importer = Importer::new(&node);
     loop {
         let (source, head_number) = *target.borrow_and_update();
         let source = BodySource::TransferringStation(Link::Bulk(source));
-        let result = node.advance_copy(realm, tenure, source, head_number, &progress).await;
+        let result =
+            node.advance_copy(&mut importer, realm, tenure, source, head_number, &progress).await;
         let is_full = result.as_ref().is_err_and(|it| it.code == ErrorCode::LimitExceeded);
         progress.send_modify(|progress| {
             progress.awaits_archive = is_full && node.maintenance.archive.get().is_some();
@@ -108,7 +111,10 @@ async fn run_copy(
         match result {
             Ok(()) if target.changed().await.is_err() => return,
             Ok(()) => {}
-            Err(_) => sleep(RETRY_DELAY).await,
+            Err(_) => {
+                importer = Importer::new(&node);
+                sleep(RETRY_DELAY).await
+            }
         }
     }
 }
@@ -267,6 +273,7 @@ impl Node {
     /// Replicates the mirror's commits of `realm` at least through `head_number`.
     async fn advance_copy(
         &self,
+        importer: &mut Importer<'_>,
         realm: RealmId,
         tenure: u32,
         source: BodySource,
@@ -274,7 +281,6 @@ impl Node {
         progress: &watch::Sender<CopyProgress>,
     ) -> Result<(), Rejection> {
         let governed = &self.ledgers.governed;
-        let mut importer = Importer::new(self);
         let mut copy = None;
         while copy.is_none() || governed.get_commit_count(&realm) <= head_number {
             let head = self.ledgers.mirror.get_head(&realm);

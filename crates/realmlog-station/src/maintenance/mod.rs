@@ -47,7 +47,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 pub(crate) struct Maintenance {
     /// Changes whenever something outside the replicated state may have created work.
     work_requested: watch::Sender<()>,
-    /// Held while commits move between the mirror and the governed ledger.
+    /// Held while commits move between the mirror and the governed ledger, but never while waiting
+    /// for another organization.
     import_lock: Mutex<()>,
     pub archive: OnceLock<Arc<Archive>>,
     /// Held from the reading of a volume's commits until the catalog lists it.
