@@ -221,7 +221,7 @@ async fn failed_attempt_is_deleted_although_nothing_is_left_to_archive() {
     let commit_time = fixture.realm.time;
     fixture.archive.prepare_update(&mut fixture.begin_round()).await.unwrap();
 
-    fixture.realm.time = 0;
+    fixture.realm.time = commit_time - 1;
     fixture.write_round().await;
 
     let report = fixture.archive.verify_volumes(KEY_EPOCH, false, [].into()).await.unwrap();
@@ -230,6 +230,37 @@ async fn failed_attempt_is_deleted_although_nothing_is_left_to_archive() {
     fixture.realm.time = commit_time;
     fixture.write_round().await;
     fixture.assert_archived_log(false);
+}
+
+#[tokio::test]
+async fn future_commits_are_archived_and_postpone_no_other_expiry() {
+    let mut fixture = Fixture::with_retention(u64::MAX, Some(Duration::from_secs(60)));
+    let station_time = fixture.realm.time;
+    fixture.realm.time += 365 * 86_400_000;
+    fixture.commit_posts(2, 64);
+    let owner = fixture.station.add_person();
+    let genesis = TestRealm::build_genesis(fixture.station.id, &owner);
+    let other_realm = TestRealm::new(RealmId(genesis.compute_hash()), &fixture.station);
+    let future_realm = std::mem::replace(&mut fixture.realm, other_realm).id;
+    let mut batch = fixture.ledger.begin_batch();
+    batch.put_evidence(&fixture.station.evidence).unwrap();
+    batch.finish().unwrap();
+    let entry = fixture.station.admit_event(genesis.sign(&owner.key));
+    fixture.owner = owner;
+    fixture.commit_entry(entry, TestRealm::build_default_body());
+    fixture.commit_posts(1, 64);
+
+    fixture.write_round().await;
+    assert_eq!(fixture.ledger.count_remote_commits(&future_realm), 3);
+
+    fixture.realm.time = station_time + 60_000;
+    fixture.write_round().await;
+    let source = ArchiveSource(fixture.archive.clone());
+    let has_body = |realm| {
+        let commit = source.read_commits(&realm, 1).unwrap().pop().unwrap();
+        commit.entries[0].1.get_present().is_some()
+    };
+    assert_eq!([fixture.realm.id, future_realm].map(has_body), [false, true]);
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use futures::future::join_all;
 use rand::seq::SliceRandom;
@@ -28,11 +29,14 @@ const BLOCK_BYTES: u64 = 256 << 10;
 const MAX_FAILED_TASKS: usize = 16;
 /// Each needs about 600 bytes of a manifest.
 const MAX_CLOSED_REDACTIONS_PER_VOLUME: usize = 4096;
+/// A head that is further ahead of station time has its timestamp from a former station.
+const MAX_CLOCK_SKEW_MILLISECONDS: u64 = 60_000;
 
 /// The progress of one round.
 #[derive(Clone)]
 pub struct Round {
     pub(crate) time: Timestamp,
+    start_time: Instant,
     pub(crate) signer: VolumeSigner,
     pub(crate) moved_realms: BTreeMap<RealmId, u64>,
     grants: Vec<ArchivedGrant>,
@@ -53,6 +57,8 @@ pub struct Round {
     unfinished_tasks: Vec<ErasureTask>,
     /// The realms with a recent redaction that this round has yet to write. `None` at first.
     redacted_realms: Option<Vec<RealmId>>,
+    /// The result of [`Session::list_future_heads`] at the round's first step. `None` before it.
+    future_heads: Option<BTreeMap<RealmId, u64>>,
 }
 
 impl Round {
@@ -61,6 +67,7 @@ impl Round {
         let (moved_realms, grants, remaining_realms, failed_tasks) = Default::default();
         Self {
             time,
+            start_time: Instant::now(),
             signer,
             moved_realms,
             grants,
@@ -74,6 +81,7 @@ impl Round {
             unwritten_redactions: BTreeMap::new(),
             unfinished_tasks: Vec::new(),
             redacted_realms: None,
+            future_heads: None,
         }
     }
 
@@ -181,7 +189,21 @@ impl Session {
         }
     }
 
+    /// Returns the head's number of each realm whose head is dated in the future. Commit time never
+    /// decreases, so the later commits inherit that timestamp, and would not reach the cutoff time.
+    fn list_future_heads(&self, round: &Round) -> BTreeMap<RealmId, u64> {
+        let station_time = round.time.saturating_add(round.start_time.elapsed().as_millis() as u64);
+        let mut heads = self.governed.list_heads();
+        heads.retain(|head| {
+            head.timestamp.saturating_sub(station_time) > MAX_CLOCK_SKEW_MILLISECONDS
+        });
+        heads.into_iter().map(|head| (head.realm, head.number)).collect()
+    }
+
     async fn write_next_volume(&self, round: &mut Round) -> Result<Option<CatalogUpdate>> {
+        let future_heads =
+            round.future_heads.take().unwrap_or_else(|| self.list_future_heads(round));
+        round.future_heads = Some(future_heads.clone());
         loop {
             let mut builder = self.fill_volume(round)?;
             builder.grants = std::mem::take(&mut round.grants);
@@ -195,9 +217,12 @@ impl Session {
             if round.pass_end_time.is_none() {
                 let (cutoff_time, mut unwritten) =
                     (builder.volume.cutoff_time, round.unwritten_redactions.clone());
-                builder.append_closed_realms(&mut unwritten)?;
+                builder.append_future_realm(&future_heads)?;
+                if builder.commits.is_empty() {
+                    builder.append_closed_realms(&mut unwritten)?;
+                }
                 if builder.commits.is_empty() && builder.closed_redactions.is_empty() {
-                    builder.append_redacted_realms(&mut round.redacted_realms)?;
+                    builder.append_redacted_realms(&mut round.redacted_realms, &future_heads)?;
                 }
                 if !builder.commits.is_empty() || !builder.closed_redactions.is_empty() {
                     let update = builder.write_volume().await?;
@@ -369,6 +394,11 @@ impl<'a> VolumeBuilder<'a> {
 
     /// Appends commits of `realm` up to the cutoff time, until the volume is full.
     fn append_realm(&mut self, realm: RealmId) -> Result<()> {
+        self.append_realm_through(realm, u64::MAX)
+    }
+
+    /// Like [`Self::append_realm`], but appends no commit after `last_number`.
+    fn append_realm_through(&mut self, realm: RealmId, last_number: u64) -> Result<()> {
         let Session { archive, governed, .. } = self.session;
         let Some(head) = governed.get_head(&realm) else { return Ok(()) };
         let is_unsettled = archive.is_unsettled(&realm);
@@ -386,7 +416,7 @@ impl<'a> VolumeBuilder<'a> {
         let next_time = if is_unsettled { head.timestamp } else { self.volume.write_time };
         let mut oldest_basis = None;
         governed.visit_commits(&realm, first_number, |commit| {
-            if commit.summary.timestamp > cutoff_time {
+            if commit.summary.timestamp > cutoff_time || commit.number > last_number {
                 return false;
             }
             self.append_commit(realm, &commit);
@@ -405,6 +435,19 @@ impl<'a> VolumeBuilder<'a> {
                 numbers: first_number..last.numbers.end,
                 oldest_basis,
             });
+        }
+        Ok(())
+    }
+
+    /// Appends commits of the first realm that is not archived through its number in `future_heads`.
+    /// The volume takes no other realm, because its messages expire with its latest commit.
+    fn append_future_realm(&mut self, future_heads: &BTreeMap<RealmId, u64>) -> Result<()> {
+        self.volume.cutoff_time = Timestamp::MAX;
+        for (&realm, &last_number) in future_heads {
+            self.append_realm_through(realm, last_number)?;
+            if !self.commits.is_empty() {
+                break;
+            }
         }
         Ok(())
     }
@@ -438,11 +481,16 @@ impl<'a> VolumeBuilder<'a> {
     }
 
     /// Appends all commits of the realms with a recent redaction, until the volume is full. Each realm
-    /// is written once per round, so that further redactions cannot make the round endless.
-    fn append_redacted_realms(&mut self, realms: &mut Option<Vec<RealmId>>) -> Result<()> {
+    /// is written once per round, so that further redactions cannot make the round endless. Those of
+    /// `future_heads` have been written already.
+    fn append_redacted_realms(
+        &mut self,
+        realms: &mut Option<Vec<RealmId>>,
+        future_heads: &BTreeMap<RealmId, u64>,
+    ) -> Result<()> {
         let pending_realms = self.session.archive.list_redacted_realms();
         let realms = realms.get_or_insert_with(|| pending_realms.clone());
-        realms.retain(|realm| pending_realms.contains(realm));
+        realms.retain(|realm| pending_realms.contains(realm) && !future_heads.contains_key(realm));
         self.volume.cutoff_time = Timestamp::MAX;
         while let Some(&realm) = realms.last() {
             self.append_realm(realm)?;
