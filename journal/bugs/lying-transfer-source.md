@@ -18,3 +18,5 @@ counts as unexpired. Such a realm therefore gets volumes of its own. Refusing th
 - Its basis window does not advance, so with a `min_local_history` of 10 minutes or more the station keeps the ids of its events.
 - A member compares commit times with the station's archived time, so its mirror does not drop these commits.
 - A confirmed copy stays, within 80% of the budget, for as long as its station answers `Unknown`.
+
+**Measured.** In three concurrent runs of `growing_copy_fills_station` each, the node ended at 57.7 to 57.8 MiB before the fix, and at 51.5 to 52.0 MiB with it. The case checks only a later post, and so failed in just one of those three runs.
