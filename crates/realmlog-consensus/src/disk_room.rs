@@ -9,7 +9,7 @@ use realmlog_store::disk::{Disk, DiskBudget, RoomReservation, WriteClass};
 
 use crate::message::{AppendRequest, Body, NO_RESPONSE};
 use crate::peers::{CONTACT_TIMEOUT, RELEASE_TIMEOUT};
-use crate::records::{Entry, RaftId, get_node_index};
+use crate::records::{Entry, LogId, RaftId, get_node_index};
 use crate::recovery::Doubt;
 use crate::replica::Replica;
 use crate::wal::SEGMENT_BYTES;
@@ -67,15 +67,36 @@ impl UnappliedRoom {
     }
 }
 
-/// Shortens `entries` to a prefix that has room, and returns that room. Entries that
+/// The leader's last committed entry, and the time since which later ones have waited for this follower.
+#[derive(Default)]
+pub(crate) struct CommitStall(Mutex<Option<(Option<LogId>, Instant)>>);
+
+impl CommitStall {
+    /// Returns whether the station has committed nothing for a while, and may be unable to without the
+    /// entries of `request`. Refusing them would then block the erasures and revocations behind them.
+    fn record_request(&self, replica: &Replica, request: &AppendRequest) -> bool {
+        let mut stall = self.0.lock();
+        if replica.has_writable_quorum()
+            || (request.get_last() <= request.committed && replica.is_dispensable())
+        {
+            *stall = None;
+            return false;
+        }
+        stall.take_if(|(committed, _)| *committed != request.committed);
+        let (_, start_time) = stall.get_or_insert((request.committed, Instant::now()));
+        start_time.elapsed() >= RELEASE_TIMEOUT / 2
+    }
+}
+
+/// Shortens the entries of `request` to a prefix that has room, and returns that room. Entries that
 /// the log already has need none. Applying a prefix can free the room for the rest.
 pub(crate) fn admit_entries(
     replica: &Replica,
-    entries: &mut Vec<Entry>,
+    request: &mut AppendRequest,
 ) -> Option<RoomReservation> {
-    let reserve_room = |entries: &[Entry]| {
-        reserve_append_room(replica, entries.iter().map(Entry::estimate_bytes).sum())
-    };
+    let is_stalled = replica.commit_stall.record_request(replica, request);
+    let reserve_room = |entries: &[Entry]| reserve_append_room(replica, entries, is_stalled);
+    let entries = &mut request.entries;
     if let Some(room) = reserve_room(entries) {
         return Some(room);
     }
@@ -95,9 +116,13 @@ pub(crate) fn admit_entries(
     None
 }
 
-/// Reserves room for `byte_count` bytes of entries in the log and in the state machine, and for the
-/// segment that the log may then preallocate.
-fn reserve_append_room(replica: &Replica, byte_count: usize) -> Option<RoomReservation> {
+/// Reserves room for `entries` in the log and in the state machine, and for the segment that the log
+/// may then preallocate. `is_stalled` is the result of [`CommitStall::record_request`].
+fn reserve_append_room(
+    replica: &Replica,
+    entries: &[Entry],
+    is_stalled: bool,
+) -> Option<RoomReservation> {
     // The leader keeps sending for this time, because it cannot tell a full budget from a full
     // file system, whose reserve is only for entries that no quorum can commit without this node.
     let is_recent = |time: Instant| time.elapsed() < RELEASE_TIMEOUT + CONTACT_TIMEOUT;
@@ -107,13 +132,17 @@ fn reserve_append_room(replica: &Replica, byte_count: usize) -> Option<RoomReser
     {
         return None;
     }
-    let (disk, byte_count) = (&replica.node.config.disk, 2 * byte_count as u64);
+    let disk = &replica.node.config.disk;
+    let byte_count = 2 * entries.iter().map(Entry::estimate_bytes).sum::<usize>() as u64;
     let segment_bytes = limit_to_budget(disk, SEGMENT_BYTES) as u64;
     let budget = disk.get_budget();
-    // Without a writable quorum the leader proposes no content, and a refusal would block erasures and
-    // revocations, so only the file system limits them.
+    // Without a writable quorum, only the file system limits erasures and revocations. Content can still
+    // arrive then, since the leader has accepted it while a quorum had room.
     let has_room = budget.has_room(WriteClass::Replication, byte_count + segment_bytes)
-        || !replica.has_writable_quorum();
+        || is_stalled
+        || (!replica.has_writable_quorum()
+            && (entries.iter().all(Entry::is_exempt_from_budget)
+                || budget.has_room(WriteClass::FullQuorum, byte_count)));
     has_room.then(|| budget.reserve_room(byte_count))
 }
 

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use realmlog_store::disk::WriteClass;
+use realmlog_store::disk::{RoomReservation, WriteClass};
 use tokio::sync::{Notify, oneshot};
 
 use crate::compaction::is_checkpoint_overdue;
 use crate::machine_host::AnyValue;
-use crate::records::{Ballot, Proposal};
+use crate::records::{BUDGET_EXEMPTION_FLAG, Ballot, Proposal};
 use crate::replica::Replica;
 use crate::wal::Wal;
 use crate::{ConsensusError, MAX_PROPOSAL_BYTES};
@@ -50,12 +50,25 @@ struct Pending {
     proposed_at: Instant,
 }
 
+/// The proposals that Raft has not received.
+#[derive(Default)]
+pub(crate) struct UnsubmittedProposals {
+    pub proposals: Vec<(Ballot, Proposal)>,
+    /// Their room in the log and in the state machine, until the append reserves it.
+    pub rooms: Vec<RoomReservation>,
+}
+
+/// Returns the key of a proposal in [`State`]. Keys ascend in the order of proposing.
+fn extract_key(proposal_id: u64) -> u64 {
+    proposal_id & !BUDGET_EXEMPTION_FLAG
+}
+
 #[derive(Default)]
 struct State {
     next_id: u64,
     pending: BTreeMap<u64, Pending>,
     pending_bytes: usize,
-    unsubmitted: Vec<(Ballot, Proposal)>,
+    unsubmitted: UnsubmittedProposals,
     /// The abandoned proposals that Raft has received and has neither applied nor refused.
     undecided: BTreeMap<u64, Ballot>,
 }
@@ -87,7 +100,8 @@ pub(crate) struct ProposalQueue {
 impl ProposalQueue {
     pub fn new(driver_wakeup: Arc<Notify>) -> Self {
         // A random start keeps the entries of other processes from matching pending proposals.
-        let state = State { next_id: rand::random_range(1..1 << 63), ..State::default() };
+        let state =
+            State { next_id: rand::random_range(1..BUDGET_EXEMPTION_FLAG / 2), ..State::default() };
         Self {
             state: Mutex::new(state),
             driver_wakeup,
@@ -96,15 +110,15 @@ impl ProposalQueue {
     }
 
     /// Takes the proposals that Raft has not received, unless the queue of `wal` is full.
-    pub fn take_unsubmitted(&self, wal: &Wal) -> Vec<(Ballot, Proposal)> {
+    pub fn take_unsubmitted(&self, wal: &Wal) -> UnsubmittedProposals {
         let mut state = self.state.lock();
-        if state.unsubmitted.is_empty() {
-            return Vec::new();
+        if state.unsubmitted.proposals.is_empty() {
+            return UnsubmittedProposals::default();
         }
         // Set first, so that a write that completes after the check sees it.
         self.is_submission_paused.store(true, Ordering::SeqCst);
         if wal.is_queue_full() {
-            return Vec::new();
+            return UnsubmittedProposals::default();
         }
         self.is_submission_paused.store(false, Ordering::SeqCst);
         take(&mut state.unsubmitted)
@@ -118,17 +132,17 @@ impl ProposalQueue {
     }
 
     pub fn take_context(&self, proposal_id: u64) -> Option<AnyValue> {
-        self.state.lock().pending.get_mut(&proposal_id)?.context.take()
+        self.state.lock().pending.get_mut(&extract_key(proposal_id))?.context.take()
     }
 
     pub fn complete_proposal(&self, proposal_id: u64, result: ProposalResult) {
         let mut state = self.state.lock();
-        if let Some(pending) = state.pending.remove(&proposal_id) {
+        if let Some(pending) = state.pending.remove(&extract_key(proposal_id)) {
             state.pending_bytes -= pending.byte_count;
             drop(state);
             let _ = pending.result_sender.send(result);
         } else {
-            state.undecided.remove(&proposal_id);
+            state.undecided.remove(&extract_key(proposal_id));
         }
     }
 
@@ -145,10 +159,9 @@ impl ProposalQueue {
         let mut state = self.state.lock();
         let mut undecided = take(&mut state.undecided);
         undecided.extend(state.pending.iter().map(|(id, pending)| (*id, pending.ballot)));
-        state
-            .unsubmitted
-            .iter()
-            .for_each(|(_, proposal)| _ = undecided.remove(&proposal.proposal_id));
+        for (_, proposal) in &state.unsubmitted.proposals {
+            undecided.remove(&extract_key(proposal.proposal_id));
+        }
         let empty = State { next_id: state.next_id, undecided, ..State::default() };
         let abandoned = std::mem::replace(&mut *state, empty);
         // Contexts are dropped outside the lock, because their destructors are the application's.
@@ -217,7 +230,7 @@ pub(crate) fn enqueue_proposal(
     if !state.has_capacity(priority) {
         return Err(ConsensusError::Overloaded);
     }
-    Ok(push_proposal(replica, state, ballot, payload, Some(context), advances_time))
+    Ok(push_proposal(replica, state, ballot, payload, priority, Some(context), advances_time))
 }
 
 /// Queues `payload` ahead of the application's proposals, which the leader of `ballot` does not take yet.
@@ -226,7 +239,8 @@ pub(crate) fn enqueue_leader_payload(
     ballot: Ballot,
     payload: Bytes,
 ) -> oneshot::Receiver<ProposalResult> {
-    push_proposal(replica, replica.proposals.state.lock(), ballot, payload, None, true)
+    let state = replica.proposals.state.lock();
+    push_proposal(replica, state, ballot, payload, Priority::High, None, true)
 }
 
 fn push_proposal(
@@ -234,20 +248,24 @@ fn push_proposal(
     mut state: MutexGuard<'_, State>,
     ballot: Ballot,
     payload: Bytes,
+    priority: Priority,
     context: Option<AnyValue>,
     advances_time: bool,
 ) -> oneshot::Receiver<ProposalResult> {
     let byte_count = payload.len();
     let (result_sender, result_receiver) = oneshot::channel();
-    let proposal_id = state.next_id;
+    let key = state.next_id;
     state.next_id += 1;
     state.pending_bytes += byte_count;
     state.pending.insert(
-        proposal_id,
+        key,
         Pending { ballot, context, result_sender, byte_count, proposed_at: Instant::now() },
     );
     let time_ms = if advances_time { replica.compute_proposal_time() } else { 0 };
-    state.unsubmitted.push((ballot, Proposal { proposal_id, time_ms, payload }));
+    let proposal_id = if priority == Priority::Normal { key } else { key | BUDGET_EXEMPTION_FLAG };
+    state.unsubmitted.proposals.push((ballot, Proposal { proposal_id, time_ms, payload }));
+    let room = replica.node.config.disk.get_budget().reserve_room(2 * byte_count as u64);
+    state.unsubmitted.rooms.push(room);
     drop(state);
     replica.proposals.driver_wakeup.notify_one();
     result_receiver

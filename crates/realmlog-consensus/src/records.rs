@@ -108,6 +108,10 @@ impl Membership {
     }
 }
 
+/// The bit of [`Proposal::proposal_id`] that marks a proposal other than content. Releases before 0.4
+/// store and forward it, but never set it.
+pub(crate) const BUDGET_EXEMPTION_FLAG: u64 = 1 << 63;
+
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Proposal {
     /// Lets the proposing process find the proposal's context when it applies the entry.
@@ -144,6 +148,14 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    /// Returns whether the leader has appended this entry without asking the disk budget for room.
+    pub fn is_exempt_from_budget(&self) -> bool {
+        match &self.content {
+            EntryContent::Proposal(proposal) => proposal.proposal_id & BUDGET_EXEMPTION_FLAG != 0,
+            EntryContent::Blank | EntryContent::Membership(_) => true,
+        }
+    }
+
     /// Estimates the encoded length, for queue bounds and buffer capacities.
     pub fn estimate_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 64;

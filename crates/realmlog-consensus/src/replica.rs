@@ -15,7 +15,7 @@ use crate::barrier::{self, BarrierQueue};
 use crate::catch_up_guard::CatchUpGuard;
 use crate::clock_jumps::get_uptime_ms;
 use crate::damage_handovers::HandoverCounts;
-use crate::disk_room::UnappliedRoom;
+use crate::disk_room::{CommitStall, UnappliedRoom};
 use crate::failover::DisconnectionReports;
 use crate::machine_host::MachineHost;
 use crate::message::{AppendRequest, Body, Header, Message, NO_RESPONSE, Response};
@@ -52,6 +52,7 @@ pub(crate) struct Replica {
     pub proposals: ProposalQueue,
     pub apply_queue: ApplyQueue,
     pub unapplied_room: UnappliedRoom,
+    pub commit_stall: CommitStall,
     pub barriers: BarrierQueue,
     pub log_pins: LogPins,
     /// The highest commit index that this replica has passed to its state machine or to a sibling.
@@ -109,6 +110,7 @@ impl Replica {
             peers,
             apply_queue: ApplyQueue::default(),
             unapplied_room: UnappliedRoom::default(),
+            commit_stall: CommitStall::default(),
             barriers: BarrierQueue::default(),
             log_pins: LogPins::default(),
             visible_index: AtomicU64::new(get_index_or_zero(committed)),

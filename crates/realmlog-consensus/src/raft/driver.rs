@@ -85,10 +85,11 @@ impl Replica {
 
     /// Submits the queued proposals, handles the expired deadlines and returns the next one.
     fn drive_raft(&self) -> Option<Instant> {
-        let proposals = self.proposals.take_unsubmitted(&self.wal);
+        let unsubmitted = self.proposals.take_unsubmitted(&self.wal);
         let mut core = self.raft.core.lock();
         let refusals = self.step_locked(&mut core, |core| {
-            let refusals = core.submit_proposals(self, proposals);
+            let refusals = core.submit_proposals(self, unsubmitted.proposals);
+            drop(unsubmitted.rooms);
             core.handle_timeouts(self);
             refusals
         })?;

@@ -41,7 +41,7 @@ impl RaftCore {
         report_full_file_system(replica, &request);
         let mut room = None;
         if !request.entries.is_empty() {
-            room = admit_entries(replica, &mut request.entries);
+            room = admit_entries(replica, &mut request);
             // The leader repeats a request that gets no response.
             if request.entries.is_empty() || replica.wal.is_queue_full() {
                 return;

@@ -112,9 +112,10 @@ impl RaftCore {
         }
         let create_entry = |(content, index)| Entry { log_id: LogId { ballot, index }, content };
         let entries = Vec::from_iter(contents.zip(first_index..).map(create_entry));
-        leadership.appended_bytes +=
-            entries.iter().map(Entry::estimate_bytes).sum::<usize>() as u64;
-        self.store_entries(replica, entries, None);
+        let byte_count = entries.iter().map(Entry::estimate_bytes).sum::<usize>() as u64;
+        leadership.appended_bytes += byte_count;
+        let room = replica.node.config.disk.get_budget().reserve_room(byte_count);
+        self.store_entries(replica, entries, Some(room));
         true
     }
 

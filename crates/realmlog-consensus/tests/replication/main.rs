@@ -1,6 +1,7 @@
 //! Stations of in-process replicas with real files, under injected faults.
 
 mod basics;
+mod content_limits;
 mod disk_faults;
 mod fault_schedules;
 mod file_identity;

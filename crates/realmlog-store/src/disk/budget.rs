@@ -44,6 +44,8 @@ pub enum WriteClass {
     LegacyErasure = 35,
     /// What the leader has already accepted: log entries and snapshots.
     Replication = 25,
+    /// Log entries while no quorum has room, without the next segment.
+    FullQuorum = 10,
     /// The output of a compaction, before its input is removed. Beyond its limit, only it can help.
     Compaction = 5,
 }
