@@ -84,3 +84,7 @@ Neither option gains anything, so neither is used. A profile with 32 organizatio
 - **CPU time.** No code change was made for it. Followers that only store would save at most 13%, and would need a second way to serve reads, erase and take over. The other large term is the tick, and a longer one costs the latency that is already missing.
 - **The p99 without faults** follows the steal time of the servers and generators. On one quiet machine it is 120 and 176 ms.
 - **After a partition,** everything for the widest realm still passes its leader's two cores and one uplink: realms with relays are not offloaded to followers.
+
+## A second question
+
+The first runs changed the rule on steal time and led to the notice before a handover, and their build lacked a fix of the catch-up and the budget for states. Does 2475bdfc, which has all four, remove the loss against 8f410c18, and does `outage.toml` stay within 30 s?
