@@ -6,7 +6,9 @@
 mod branches;
 
 use foldhash::{HashMap, HashSet};
-use realmlog_protocol::{Basis, ErrorCode, EventId, GrantId, Hash, OrganizationId, RealmId};
+use realmlog_protocol::{
+    Action, Basis, CircleId, ErrorCode, EventId, GrantId, Hash, OrganizationId, RealmId,
+};
 
 use self::branches::{BranchId, Branches};
 use super::index::CLOCK_TOLERANCE;
@@ -202,8 +204,11 @@ impl LossFilter<'_> {
                 self.report.add_observations("unstored_revocations", count);
                 *is_committed &= !is_lost;
             }
-            Record::ReadRefusal { node, realm, interval, .. } => {
-                return !is_diverged(*node, *realm, interval.end);
+            Record::ReadRefusal { node, grant, realm, interval, code } => {
+                let is_lost = *code == ErrorCode::NotRealmMember
+                    && self.find_branch(*node, *realm, *interval).is_some()
+                    && self.may_have_lost_removal(*grant, *realm, interval.end);
+                return !is_lost && !is_diverged(*node, *realm, interval.end);
             }
             Record::BodyCount { node, realm, .. } => return !is_diverged(*node, *realm, Time::MAX),
             Record::BodiesOnDisk { node, time, serial_numbers, .. } => {
@@ -243,6 +248,10 @@ impl LossFilter<'_> {
         interval: Interval,
     ) -> bool {
         let (name, number) = (self.history.get_node_name(node), commit.commit_number);
+        // Only the final log tells lost commits from kept ones. Its absence is a violation itself.
+        if branch.is_some() && !self.branches.has_final_log(realm) {
+            return false;
+        }
         let Some(branch) = branch.filter(|branch| self.branches.is_after_fork(*branch, number))
         else {
             self.check_held_commit(name, realm, number, interval.end);
@@ -340,6 +349,24 @@ impl LossFilter<'_> {
             && has_used_key(self.history, lost_events, event, has_same_fingerprint)
     }
 
+    /// Returns whether an event that was signed by `time`, and that the final log lacks, removes the
+    /// person of `grant` from `realm`.
+    fn may_have_lost_removal(&self, grant: GrantId, realm: RealmId, time: Time) -> bool {
+        let person = self.history.grants[&grant].person;
+        let is_removal = |event: &SentEvent| match event.action {
+            Action::MemberRemove { member } => member == person,
+            Action::MemberLeave => self.history.grants[&event.grant].person == person,
+            Action::OrganizationRemove { organization } => organization == person.organization,
+            _ => false,
+        };
+        self.history.events.values().any(|event| {
+            event.circle == CircleId(realm.0)
+                && event.signed_at <= time
+                && is_removal(event)
+                && !self.branches.positions.contains_key(&event.id)
+        })
+    }
+
     /// A node forwards an event to its signer's organization.
     fn list_answering_organizations(
         &self,
@@ -391,6 +418,9 @@ impl LossFilter<'_> {
         let branch = self
             .find_receipt_branch(&sources, id, receipt, interval)
             .or_else(|| self.branches.find_branch(&sources, realm, interval));
+        if branch.is_some() && !self.branches.has_final_log(realm) {
+            return false;
+        }
         // After the loss, the receipt can also be one of the final log.
         if let Some(branch) = branch
             && interval.end > self.branches.losses[branch.0].interval.end

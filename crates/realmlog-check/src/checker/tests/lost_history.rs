@@ -292,3 +292,48 @@ fn receipt_of_a_request_that_spans_two_losses_may_be_of_the_first() {
         "P2 different_digests",
     ]);
 }
+
+/// The owner's node serves the commit before the lost ones, and then refuses the owner.
+fn refuse_owner(history: &mut HistoryBuilder) {
+    history.add_read(|read, log| {
+        (read.node, read.grant, read.head) = (OWNER, get_grant(OWNER), Some(get_basis(POST)));
+        (read.after, read.through) = (Some(log[POST - 1].cursor), Some(log[POST].cursor));
+        read.events = vec![log[POST]];
+    });
+    let (grant, interval) = (get_grant(OWNER), history.advance_time());
+    let code = ErrorCode::NotRealmMember;
+    history.records.push(Record::ReadRefusal { node: OWNER, grant, realm: REALM, interval, code });
+}
+
+#[test]
+fn lost_removal_justifies_a_refusal_only_of_that_person_and_before_the_loss() {
+    fn remove_owner(history: &mut HistoryBuilder) {
+        history.commit_action(OWNER, ROOT_CIRCLE, Action::MemberLeave);
+    }
+    let before_loss = |history: &mut HistoryBuilder| {
+        remove_owner(history);
+        refuse_owner(history);
+    };
+    Scenario { before_loss, ..SCENARIO }.assert_violations(&[]);
+    let before_loss = |history: &mut HistoryBuilder| {
+        history.remove_member();
+        refuse_owner(history);
+    };
+    Scenario { before_loss, ..SCENARIO }.assert_violations(&["P2 member_refused"]);
+    Scenario { before_loss: remove_owner, after_loss: refuse_owner, ..SCENARIO }
+        .assert_violations(&["P2 member_refused"]);
+}
+
+#[test]
+fn lost_commit_of_a_realm_without_a_final_log_is_no_fork() {
+    let list_rules = |scenario: Scenario| {
+        let mut history = HistoryBuilder::new();
+        scenario.build_history(&mut history);
+        let report = check_history(&history.records).unwrap();
+        Vec::from_iter(report.violations.keys().copied())
+    };
+    assert_eq!(list_rules(SCENARIO), ["liveness no_final_log"]);
+    let before_loss = |history: &mut HistoryBuilder| add_head(history, MEMBER, LOST_COMMIT);
+    let expected_rules = ["P2 different_digests", "liveness no_final_log"];
+    assert_eq!(list_rules(Scenario { before_loss, ..SCENARIO }), expected_rules);
+}

@@ -1,9 +1,9 @@
-# The checker misjudges lost commits in a repeated restore (open)
+# The checker misjudges lost commits in a repeated restore
 
 **Found by** a model that ran `realmlog check faults --seed 2 --duration 30` on a loaded machine. Another model analysed the histories.
 
 The reported forks are errors of the checker. The refused member very likely is one too, but that run's history was not kept.
-Both gaps are in `checker/lost_history`, and `realmlog-check` has not changed since 8f410c18.
+Both gaps were in `checker/lost_history`, and already in 8f410c18.
 
 ## `P1 fork`, `P2 different_digests` and `P2 older_state`
 
@@ -35,7 +35,7 @@ P1 permits these losses. The script did not read the archives.
 
 | Evidence | Meaning |
 |---|---|
-| The next loss ended at 85.12 s, so the disks were destroyed by 83.9 s | The refusals fall in the seconds in which alpha is cut off and confirms commits that it then loses. The previous recovery had ended |
+| The next loss ended at 85.12 s, so the disks were destroyed by 83.9 s | The refusals came within the last second before that. Alpha is cut off for up to 3 s before a loss, and confirms commits that it then loses |
 | Only the hot realm has that many commits, and alpha governs it. A mirror would first have asked the station | The station answered from its own state |
 | The second read began 56 µs after the first ended | That is the pair of `read_random_page`, whose readers include the persons that the load adds and removes |
 
@@ -45,9 +45,8 @@ The removal itself was not seen. A refusal without a lost removal of that person
 
 The last recovery did not end within 60 s in any of the three runs. Alpha's nodes took up to 56 s to join and kept losing their leader. Two simultaneous runs, labelled as the starting build, were stalled at the same step when they were interrupted. Starvation is the likely cause, and was not isolated.
 
-## In CI
+## Fix and test
 
-The false forks need a run that has already failed with `no_final_log`. The false refusal can fail an otherwise good run that has a lossy episode: `fault_check.rs` has one in `--seed 2 --duration 10`, since the episodes after the duration depend only on the seed.
-It needs a removal of a person of the cut-off organization from the realm, and a read by that person, within those seconds. The simulations with such episodes are deterministic, so a build passes or fails them every time.
-
-**Fix and test.** Not on main yet. Accept `not_realm_member` on a lost branch if the final log lacks an earlier removal of that person, and ignore a lost station's observations of a realm without a final log.
+The checker accepts `not_realm_member` on a lost branch if the final log lacks an earlier removal of that person. It ignores what a lost station reported between its backup and its last loss in a realm without a final log, which fails the run anyway.
+Without the fix, `lost_removal_justifies_a_refusal_only_of_that_person_and_before_the_loss` and `lost_commit_of_a_realm_without_a_final_log_is_no_fork` get the reported rules.
+The false refusal could also fail `--seed 2 --duration 10` in `fault_check.rs`, which has the same episode.
