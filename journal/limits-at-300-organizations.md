@@ -67,7 +67,9 @@ The rule now applies only to a leader that carries over 4 MiB/s, from 30% on. Th
 | With one code generation unit | 4,197; 4,640; 4,573 | 704 s |
 | Also with fat link-time optimization | 4,377; 4,659; 5,069 | 1,046 s |
 
-Neither option gains anything, so neither is used. A profile with 32 organizations is as flat as before:
+Neither option gains anything, so neither is used. With this entry's other changes and the bug fixes of the same hours, d01cad9b had 4,442 and 4,303 against 4,040 and 4,030 on another machine:
+1.10 and 1.07 times 6391ee76, where 803cc300 had 1.21 and 1.17. **So those changes probably cost about 8%, and which one was not located.**
+ A profile with 32 organizations is as flat as before:
 
 | Leaders, 66% | | Followers, 34% | |
 |---|---|---|---|
@@ -88,3 +90,13 @@ Neither option gains anything, so neither is used. A profile with 32 organizatio
 ## A second question
 
 The first runs changed the rule on steal time and led to the notice before a handover, and their build lacked a fix of the catch-up and the budget for states. Does 2475bdfc, which has all four, remove the loss against 8f410c18, and does `outage.toml` stay within 30 s?
+
+One run each, without a violation. **These machines had only AVX2, and the build lacked link-time optimization by mistake,** so the runs do not answer the first part.
+
+| Workload | Steal time, cores | Result |
+|---|---|---|
+| `consortium.toml` | 33 | 4,055 deliveries per CPU-second. Commit p99 182 ms, delivery p99 255 ms, 1,614 at the worst receiver and 995 in the burst. 26 handovers |
+| `outage.toml` | 27 | Catch-up **21.1 s**. Paths that were never cut: **10.4 s** in the worst half second, and normal after 17 s |
+| `storm.toml` | 28 | Catch-up **27.6 s**. Commit p99 beside the flood **1.2 s**. Delivery p99 in the rotation 1.5 s. Slowest enforcement **1.3 s** |
+
+Every catch-up was within 30 s, with little to spare. A restarted gateway neither paces its clients' backlog nor offloads new commits, so the catch-up after a power loss has had no change of its own.
