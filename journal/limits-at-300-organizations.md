@@ -69,6 +69,7 @@ The rule now applies only to a leader that carries over 4 MiB/s, from 30% on. Th
 
 Neither option gains anything, so neither is used. With this entry's other changes and the bug fixes of the same hours, d01cad9b had 4,442 and 4,303 against 4,040 and 4,030 on another machine:
 1.10 and 1.07 times 6391ee76, where 803cc300 had 1.21 and 1.17. **So those changes probably cost about 8%, and which one was not located.**
+In `bench replay` the station's commit p99 also rose, from 34 to about 50 ms, with and without a joining member. That was not traced either.
  A profile with 32 organizations is as flat as before:
 
 | Leaders, 66% | | Followers, 34% | |

@@ -140,7 +140,15 @@ async fn revocation_survives_at_idle_peers_that_restart_before_the_recovery() {
     let leaver = station.enroll_person("leaver").await.unwrap();
     partners.run_station_command(0, "backup backup.bin").await;
     let peer = peers[0].node(0);
-    let idle_index = peer.get_status().await.unwrap().consensus.applied_index;
+    // The entries of the peer's start must not count as the revocation's.
+    let read_idle_index = || async {
+        let index = peer.get_status().await?.consensus.applied_index;
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        let is_idle = peer.get_status().await?.consensus.applied_index == index;
+        anyhow::ensure!(is_idle, "the peer's log is still growing");
+        Ok(index)
+    };
+    let idle_index = retry_until_ok(TIMEOUT, read_idle_index).await.unwrap();
     // No later event carries this revocation, and nobody waits for the peers to store it.
     leaver.revoke_grant(leaver.credential().grant_id()).await.unwrap();
     let has_stored = || async {
