@@ -10,6 +10,7 @@ use realmlog_ledger::{ClosedRedactions, Ledger, LedgerError, LogId, RedactionCha
 use realmlog_protocol::{Entry, EvidenceId, OrganizationId, RealmId, decode, encode};
 use realmlog_store::disk::WriteClass;
 use realmlog_transport::{Link, NodeId, Session};
+use tokio::time::Instant;
 
 use crate::context::Context;
 use crate::error::{FederationError, Result};
@@ -24,12 +25,22 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const INVALID_PAGE_DELAY: Duration = Duration::from_secs(1);
 /// Separates two attempts to fetch the lost redactions of one realm.
 const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
+/// A node without room reads one redaction per event of the realm, and this many more, without a delay.
+const SURPLUS_REDACTION_COUNT: u64 = 2_048;
+/// Separates its later pages. They can still redact a stored message, but the station can make them endless.
+const SURPLUS_PAGE_INTERVAL: Duration = Duration::from_secs(60);
 /// What one stored redaction counts for in its station's quotas: the record and its index entries.
 pub(crate) const CLOSED_REDACTION_BYTES: u64 = 768;
 
 /// For each stored copy of a realm, how much of one peer's list has been judged, with and without room
 /// for all of it.
-pub(super) type RedactionCursors = HashMap<(LogId, bool), u64>;
+pub(super) type RedactionCursors = HashMap<(LogId, bool), RedactionCursor>;
+
+#[derive(Default)]
+pub(super) struct RedactionCursor {
+    next_index: u64,
+    paused_until: Option<Instant>,
+}
 
 impl Context {
     /// Returns, for each member organization, the lists of the closed realms that this one governs.
@@ -94,12 +105,14 @@ impl Context {
             }
             let Some(log_id) = mirror.get_log_id(&list.realm) else { continue };
             let lacks_room = self.lacks_redaction_room(list.realm);
-            let next_index = cursors.entry((log_id, lacks_room)).or_default();
+            let event_count = mirror.get_head(&list.realm).map_or(0, |head| head.event_count);
+            let RedactionCursor { next_index, paused_until } =
+                cursors.entry((log_id, lacks_room)).or_default();
             if *next_index > list.count {
                 // The sibling's mirror has been reset.
                 *next_index = 0;
             }
-            while *next_index < list.count {
+            while *next_index < list.count && paused_until.is_none_or(|it| it <= Instant::now()) {
                 match self
                     .fetch_selected_redactions(session, list.realm, *next_index, lacks_room)
                     .await
@@ -109,6 +122,9 @@ impl Context {
                         tracing::debug!(realm = %list.realm, %error, "cannot fetch redactions");
                         break;
                     }
+                }
+                if lacks_room && *next_index >= event_count + SURPLUS_REDACTION_COUNT {
+                    *paused_until = Some(Instant::now() + SURPLUS_PAGE_INTERVAL);
                 }
             }
             *next_index = list.count.min(*next_index);
