@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Certificate, Client, ClientBuilder, Response, Url, redirect};
+use reqwest::{Certificate, Client, ClientBuilder, Proxy, Response, Url, redirect};
 use serde::de::DeserializeOwned;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Replaces an invalid proxy, so that the request fails instead of going directly (RFC 6761).
+const INVALID_PROXY_URL: &str = "http://https-proxy-setting.invalid";
 
 fn find_ip_address(url: &Url) -> Option<IpAddr> {
     url.host_str()?.trim_matches(['[', ']']).parse().ok()
@@ -45,11 +47,22 @@ fn parse_certificates(pem: Option<&str>) -> Result<Vec<Certificate>> {
     Ok(Certificate::from_pem_bundle(pem.unwrap_or_default().as_bytes())?)
 }
 
+fn find_proxy_url(url: &Url) -> Result<Option<Url>> {
+    let (Some(host), Some(port)) = (url.host_str(), url.port_or_known_default()) else {
+        return Ok(None);
+    };
+    let proxy_url = realmlog_net::find_proxy_url(&format!("{host}:{port}"))?;
+    proxy_url.map(|text| Url::parse(&text).context("HTTPS_PROXY is no valid URL")).transpose()
+}
+
 /// Returns a client that trusts the system's certificates and those of `ca_certificate_pem`.
-/// It uses the environment's proxy unless `url`, its main destination, is a loopback address.
+/// It selects a proxy as the SDK does, and fails if that of `url`, its main destination, is invalid.
 pub fn create_http_client(url: Option<&Url>, ca_certificate_pem: Option<&str>) -> Result<Client> {
     let builder = configure_client().tls_certs_merge(parse_certificates(ca_certificate_pem)?);
-    Ok(if url.is_some_and(is_loopback_url) { builder.no_proxy() } else { builder }.build()?)
+    url.map(find_proxy_url).transpose()?;
+    let select_proxy =
+        |url: &Url| find_proxy_url(url).unwrap_or_else(|_| Url::parse(INVALID_PROXY_URL).ok());
+    Ok(builder.proxy(Proxy::custom(select_proxy)).build()?)
 }
 
 /// Like the SDK, it trusts only `ca_certificate_pem` if there is one.
@@ -87,6 +100,11 @@ impl PublicClient {
     pub fn new() -> Result<Self> {
         // A proxy would resolve the name itself.
         Ok(Self(configure_client().no_proxy().dns_resolver(PublicResolver).build()?))
+    }
+
+    /// Returns false if the environment sends other hosts' traffic through a proxy, which this client cannot use.
+    pub fn has_direct_route() -> bool {
+        matches!(realmlog_net::find_proxy_url("any-host.invalid:443"), Ok(None))
     }
 
     pub async fn fetch_json<T: DeserializeOwned>(&self, url: Url, max_bytes: usize) -> Result<T> {

@@ -8,4 +8,5 @@ mod route;
 
 #[doc(hidden)]
 pub use self::proxy::decode_proxy_input;
+pub use self::proxy::find_proxy_url;
 pub use self::route::Route;

@@ -17,11 +17,19 @@ pub(crate) struct Proxy {
     pub host_and_port: String,
     /// The value of the header `Proxy-Authorization`.
     authorization: Option<HeaderValue>,
+    /// With the user and password.
+    url: String,
 }
 
 /// Returns the proxy that the environment sets for TLS connections to `destination`, a `HOST:PORT`.
 pub(crate) fn find_proxy(destination: &str) -> io::Result<Option<Proxy>> {
     select_proxy(destination, |name| std::env::var(name).ok()).map_err(io::Error::other)
+}
+
+/// Returns the URL of the environment's proxy for `destination`, a `HOST:PORT`, for an HTTP client
+/// that opens its own tunnels. It can hold a password.
+pub fn find_proxy_url(destination: &str) -> io::Result<Option<String>> {
+    Ok(find_proxy(destination)?.map(|proxy| proxy.url))
 }
 
 fn select_proxy(
@@ -54,13 +62,13 @@ fn select_proxy(
     if match_proxy("http://proxy.invalid").is_none() {
         return Ok(None);
     }
-    let intercept = normalize_url(&url).and_then(|url| match_proxy(&url));
-    let proxy = intercept.and_then(|intercept| {
+    let proxy = normalize_url(&url).and_then(|url| {
+        let intercept = match_proxy(&url)?;
         let authority = intercept.uri().authority()?;
         let has_port = authority.as_str() != authority.host();
         let port = if has_port { authority.port_u16()? } else { 80 };
         let host_and_port = format!("{}:{port}", authority.host());
-        Some(Proxy { host_and_port, authorization: intercept.basic_auth().cloned() })
+        Some(Proxy { host_and_port, authorization: intercept.basic_auth().cloned(), url })
     });
     proxy.map(Some).ok_or_else(|| {
         format!("{name} must be http://[USER:PASSWORD@]HOST[:PORT], with USER and PASSWORD percent-encoded")

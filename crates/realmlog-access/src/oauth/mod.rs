@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 pub use self::clients::LOGIN_CLIENT_ID;
 pub use self::tokens::{AccessToken, GrantResponse, JWT_TOKEN_TYPE, TOKEN_EXCHANGE_GRANT};
 use crate::error::{AccessError, Result};
+use crate::http_client::PublicClient;
 use crate::keys::Claims;
 use crate::mcp::MCP_PATH;
 use crate::server::{Server, State};
@@ -127,6 +128,9 @@ pub fn build_router() -> Router<&'static Server> {
 
 async fn describe_server(server: State) -> Json<Value> {
     let config = &server.config;
+    // Without this offer a host registers, which needs no request from this server.
+    let can_fetch_documents = PublicClient::has_direct_route()
+        || config.mcp.as_ref().is_some_and(|mcp| !mcp.private_client_origins.is_empty());
     Json(json!({
         "issuer": config.public_url,
         "authorization_endpoint": config.build_url(AUTHORIZATION_PATH),
@@ -138,7 +142,7 @@ async fn describe_server(server: State) -> Json<Value> {
         "code_challenge_methods_supported": ["S256"],
         "token_endpoint_auth_methods_supported": ["none"],
         "revocation_endpoint_auth_methods_supported": ["none"],
-        "client_id_metadata_document_supported": true,
+        "client_id_metadata_document_supported": can_fetch_documents,
         "authorization_response_iss_parameter_supported": true,
     }))
 }
