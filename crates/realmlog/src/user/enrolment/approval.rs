@@ -15,7 +15,7 @@ use realmlog_protocol::{
 };
 use serde_json::json;
 
-use super::progress::{Progress, Status, fetch_progress};
+use super::progress::{Progress, Status, fetch_progress, fetch_views};
 use super::roster::Roster;
 use crate::user::Session;
 
@@ -98,6 +98,18 @@ pub async fn approve_enrolments(emails: &[String], session: &Session) -> Result<
         let is_reserved = roster.entries[email].approval == Some((*code_id, grant.person));
         skipped.extend((!is_reserved).then(|| (email.clone(), describe_reservation(email))));
         is_reserved
+    });
+    // A deactivation revokes the code and then reads the reservations, so it or this read sees the other.
+    let invitations =
+        candidates.iter().filter_map(|it| roster.entries[&it.email].find_invitation(it.code_id));
+    let views = fetch_views(&client, invitations.collect()).await?;
+    candidates.retain(|Candidate { email, code_id, .. }| {
+        let is_valid = views.get(code_id).is_some_and(|view| !view.is_revoked);
+        if !is_valid {
+            let reason = reject!(GrantRevoked, "the code of {email:?} has been revoked; {REMEDY}");
+            skipped.insert(email.clone(), reason);
+        }
+        is_valid
     });
 
     let requests = candidates.iter().map(|candidate| candidate.request.clone()).collect();

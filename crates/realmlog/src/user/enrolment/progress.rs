@@ -106,7 +106,7 @@ pub async fn fetch_progress(
 }
 
 /// Returns the station's view of each of `invitations` that has been offered, by code id.
-async fn fetch_views(
+pub async fn fetch_views(
     client: &Client,
     invitations: Vec<&SignedInvitation>,
 ) -> Result<BTreeMap<PublicKey, EnrolmentView>> {
