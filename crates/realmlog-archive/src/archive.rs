@@ -122,15 +122,19 @@ impl Archive {
         &self.options
     }
 
-    /// Returns why this node's last attempt to check or extend the archive failed.
+    /// Returns every distinct reason why this node's last attempts to check or extend the archive failed.
+    /// Each can last until the operator acts, so none may hide another.
     pub fn get_error(&self) -> Option<String> {
         let check_error = self.check_progress.lock().error.clone();
+        let release_error = self.release_check.get_error();
+        let write_error = self.write_error.lock().clone();
         let damage = self.damaged_volumes.lock().values().next().map(|(_, error)| error.clone());
-        check_error
-            .or(self.release_check.get_error())
-            .or(self.write_error.lock().clone())
-            .or(damage)
-            .or(self.unlisted_error.lock().clone())
+        let unlisted_error = self.unlisted_error.lock().clone();
+        let errors = [check_error, release_error, write_error, damage, unlisted_error];
+        errors.into_iter().flatten().reduce(|message, error| match message.contains(&error) {
+            true => message,
+            false => format!("{message}; also, {error}"),
+        })
     }
 
     /// Records the outcome of [`Self::erase_unlisted_bodies`].

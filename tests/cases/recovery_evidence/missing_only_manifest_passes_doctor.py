@@ -1,6 +1,7 @@
 """`doctor` must name a manifest of version 0.2.0 that was lost before the upgrade, while a backup can still save its evidence.
 
-With --control all manifests are intact, and it names none.
+The upgraded station also awaits `archive take-over`, and that failure must not hide the other. With --control all
+manifests are intact, and it names none.
 """
 
 from pathlib import Path
@@ -15,6 +16,7 @@ def run_scenario():
         path.unlink()
     fixture.alpha.start_servers()
     (node,) = fixture.alpha.nodes
+    wait_until(lambda: "archive take-over" in (get_doctor_line(node, "archive") or ""), 30, "the first failed round")
     is_reported = bool(wait_until(lambda: path.name in (get_doctor_line(node, "archive") or ""), 15))
     return is_reported != IS_CONTROL, get_doctor_line(node, "archive")
 
