@@ -145,10 +145,7 @@ pub(super) async fn redeem_invitation(
     publish_address(&node, address).await?;
     invitations.remove(&token_hash);
     let directory = node.export_directory();
-    let message_retention = node
-        .ledgers
-        .governed
-        .get_message_retention()
+    let message_retention = crate::retention::read_latest_period(&node)
         .map(|period| crate::config::Period(period).to_string());
     Ok(Json(JoinResponse { node_index, secrets, directory, archive, message_retention }))
 }

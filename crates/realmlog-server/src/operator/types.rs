@@ -173,7 +173,7 @@ pub struct JoinResponse {
     pub secrets: NodeSecrets,
     pub directory: DirectoryFile,
     pub archive: Option<ArchiveSetup>,
-    /// The inviting node's `storage.message_retention`.
+    /// The station's period of retention, as the inviting node knows it.
     pub message_retention: Option<String>,
 }
 

@@ -58,6 +58,21 @@ pub(crate) fn read_retention_record(node: &Node) -> Result<Option<RetentionRecor
     node.station.read_log_end(RECORD_LOG)?.last_value.map(|value| decode(&value)).transpose()
 }
 
+/// Returns the latest period that `node` knows. The ledgers' policy follows the record only after a
+/// poll and a read barrier, and a restored record can be older than the saved decision.
+pub(crate) fn read_latest_period(node: &Node) -> Option<Duration> {
+    let saved = read_saved_decision(&node.config.identity().get_retention_path());
+    let saved_revision = saved.map_or(0, |(decision, _)| decision.revision);
+    match read_retention_record(node) {
+        Ok(Some(RetentionRecord { decision, pending_origin: None, .. }))
+            if decision.revision >= saved_revision =>
+        {
+            decision.period_ms.map(Duration::from_millis)
+        }
+        _ => node.ledgers.governed.get_message_retention(),
+    }
+}
+
 pub(crate) fn list_members(node: &Node) -> Vec<NodeIndex> {
     let members = node.station.get_consensus().get_status().members;
     members.iter().map(|member| member.node_index).collect()
