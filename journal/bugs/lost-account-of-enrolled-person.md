@@ -11,3 +11,5 @@
 **Test.** `recovery/lost_account_of_enrolled_person_not_revoked`.
 
 **Cost.** One more request per creation, and one listing of persons per request for a lost id. Ids that were issued earlier, or before a `replace-key`, identify nobody.
+
+**Open.** `recovery/lost_account_of_former_key_not_revoked` is expected to fail. `keys.json` could keep the former keys to recognize their ids; that was not built. An id of 6391ee76 is random, so nothing that survives the recovery connects it with a person.

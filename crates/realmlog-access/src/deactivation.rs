@@ -9,7 +9,7 @@ use realmlog_client::{GrantQuery, PersonStatus};
 use realmlog_protocol::{ControlAction, ErrorCode, Grant, GrantKind, Hash, PersonId};
 use realmlog_tools::offboarding::is_temporary_grant;
 
-use crate::accounts::{Account, AccountKey, AccountState};
+use crate::accounts::{ACCOUNT_PREFIX, Account, AccountKey, AccountState};
 use crate::directory::{Directory, MAX_WRITE_ATTEMPTS, report_contention};
 use crate::error::Result;
 
@@ -79,6 +79,30 @@ impl Directory {
             account.state = AccountState::Inactive;
         }
         Ok(())
+    }
+
+    /// Stores the records of each deactivation of which a recovery has kept only the revocation.
+    pub async fn repeat_lost_deactivations(&self) -> Result<()> {
+        // A reactivation after this read changes the account's version, which fails the write below.
+        let entries = self.store.list_entries::<Account>(ACCOUNT_PREFIX).await?;
+        let views = self.enroller.list_person_grants(None).await?.into_iter();
+        let grants = views.map(|view| view.grant).filter(|grant| !is_temporary_grant(grant));
+        let live_persons = BTreeSet::from_iter(grants.map(|grant| grant.person));
+        let mut is_complete = true;
+        for entry in entries {
+            let is_suspect = |it: &Account| it.is_active() && !live_persons.contains(&it.person);
+            let Some(stored) = entry.value.filter(is_suspect) else { continue };
+            let mut account = stored.clone();
+            let status = self.enroller.get_person_status(account.person).await?;
+            self.apply_deactivation(&mut account, status).await?;
+            if !account.is_active() {
+                // Its addresses may belong to a later user by now.
+                self.schedule_offboarding(&account, &[]).await?;
+                is_complete &=
+                    self.store.save_account(&account, Some(&stored), entry.version).await?;
+            }
+        }
+        is_complete.then_some(()).ok_or_else(report_contention)
     }
 
     /// Revokes `person` unless their account is active, and returns that inactive account.

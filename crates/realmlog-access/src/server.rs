@@ -42,6 +42,7 @@ const MAX_GRANTS_PER_TOKEN: u32 = 10;
 const MAX_KEYLESS_SESSIONS: u32 = 100;
 const MAX_READINESS_AGE: Duration = Duration::from_secs(1);
 const OFFBOARDING_INTERVAL: Duration = Duration::from_secs(1);
+const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(10 * 60);
 
 pub type State = axum::extract::State<&'static Server>;
@@ -142,13 +143,23 @@ pub async fn run_server(config: Config) -> Result<()> {
     let continue_offboardings = repeat_task("offboarding", OFFBOARDING_INTERVAL, async || {
         server.directory.continue_offboardings(keep_memberships).await
     });
+    let checked_generation = tokio::sync::Mutex::new(None);
+    let repeat_lost_deactivations = repeat_task("recovery", RECOVERY_CHECK_INTERVAL, async || {
+        let (directory, mut checked) = (&server.directory, checked_generation.lock().await);
+        let head = directory.store.client.get_station_head(directory.store.realm).await?;
+        if *checked != Some(head.generation) {
+            directory.repeat_lost_deactivations().await?;
+            *checked = Some(head.generation);
+        }
+        Ok(())
+    });
     let delete_expired_state = repeat_task("cleanup", CLEANUP_INTERVAL, async || {
         server.hosted_agents.remove_idle_agents();
         Ok(server.directory.store.delete_expired_records().await?)
     });
     tokio::select! {
         result = listener::serve_connections(&server.config, build_router(server)) => result,
-        _ = futures::future::join3(complete_revocations, continue_offboardings, delete_expired_state) => Ok(()),
+        _ = futures::future::join4(complete_revocations, continue_offboardings, repeat_lost_deactivations, delete_expired_state) => Ok(()),
     }
 }
 
