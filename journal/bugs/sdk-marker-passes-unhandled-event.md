@@ -10,6 +10,4 @@
 
 **Rejected.** Advancing the marker only after the yield: a program that saves the map in its handler would get the event again after a restart.
 
-**Open.** A program that stores only the realms' cursors, and none of the markers, gets the realm's later events again if it stops after a backlog event: `clients/realm_cursor_alone_repeats_events`. It misses none. Giving a backlog event the realm's position as its `cursor` would end that, but the cursor would no longer name the event, and the program would lose the rest of the backlog. No fix was built.
-
 **Tests.** `clients/failed_handler_loses_backlog_event`, and for repeats `sdk/behaviour/cases/reading.toml`.

@@ -82,8 +82,9 @@ export async function* followAllRealms(
       yield { ...parseEvent(view), realm: view.realm };
     } else if (message?.event === "backlog") {
       const view = parseJson<EventView & { realm: string; marker: string }>(message.data);
-      stored.recordEvent(view.realm, view.cursor, view.marker);
-      yield { ...parseEvent(view), realm: view.realm };
+      const position = realms[view.realm]?.after;
+      const cursor = stored.recordBacklogEvent(view.realm, view.marker, view.cursor, position);
+      yield { ...parseEvent(view), cursor, realm: view.realm };
       setMarker(view.marker, view.cursor);
     } else if (message?.event === "markers") {
       const markers: Record<string, string | null> = JSON.parse(message.data);

@@ -71,9 +71,11 @@ async def follow_all_realms(
                 yield view["realm"], parse_event(view)
             elif name == b"backlog":
                 view = json.loads(data)
-                stored.record_event(view["realm"], view["cursor"], view["marker"])
-                yield view["realm"], parse_event(view)
-                set_marker(view["marker"], view["cursor"])
+                realm, marker = view["realm"], view["cursor"]
+                position = positions.get(realm, {}).get("after")
+                cursor = stored.record_backlog_event(realm, view["marker"], marker, position)
+                yield realm, parse_event({**view, "cursor": cursor})
+                set_marker(view["marker"], marker)
             elif name == b"markers":
                 for marker_id, cursor in json.loads(data).items():
                     set_marker(marker_id, cursor)
