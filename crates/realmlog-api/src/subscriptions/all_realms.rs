@@ -19,12 +19,12 @@ use realmlog_client::{
     AllRealmsRequest, EventQuery, HEARTBEAT_INTERVAL, InRealm, Problem, Progress, StaleReason,
     StreamPosition, get_marker_ids, is_marker_id,
 };
-use realmlog_protocol::{Cursor, ErrorCode, RealmId, Rejection, reject, require};
+use realmlog_protocol::{Cursor, ErrorCode, Generation, RealmId, Rejection, reject, require};
 use tokio::sync::broadcast;
 use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior};
 
-use super::circle_markers::CircleMarkers;
+use super::circle_markers::{CircleMarkers, is_lost_token};
 use super::idle_realms::IdleRealms;
 use super::messages::{MAX_CHUNK_BYTES, add_realm_field, render_message};
 use super::start_marker::START_MARKER_ID;
@@ -343,7 +343,17 @@ impl AllRealmsStream {
 
     fn open_subscriber(&mut self, realm: RealmId) {
         let StreamPosition { after, min_commit } = self.get_entry(realm).position;
-        let after = self.get_markers(realm).find_start(realm, after);
+        let (mut markers, generation) =
+            (self.get_markers(realm), self.api.station.get_generation(&realm));
+        let commit_count = self.api.hub.get_commit_count(&realm);
+        // A client that has a cursor of this generation has already been told of the lost history.
+        if after.is_some_and(|after| {
+            Generation::has_offset(after.commit_number)
+                && !is_lost_token(after, generation, commit_count)
+        }) {
+            Arc::make_mut(&mut markers).replace_lost_tokens(generation, commit_count);
+        }
+        let after = markers.find_start(realm, after);
         let query = EventQuery { after, min_commit, ..EventQuery::default() };
         let subscriber = Subscriber::open(self.api.clone(), self.reader.clone(), realm, query);
         self.opening.spawn(subscriber.map(move |result| (realm, result)));
@@ -453,6 +463,13 @@ impl AllRealmsStream {
             }
             Forbidden | UpgradeRequired => StaleReason::RealmStopped,
             ReplicaBehind => StaleReason::CatchingUp,
+            // The realm needs dropped history, which this node has also asked its siblings for.
+            StorageUnavailable
+                if self.api.hub.get_stale_reason(&realm)
+                    == Some(StaleReason::StationUnreachable) =>
+            {
+                StaleReason::StationUnreachable
+            }
             code => {
                 return Err(
                     Rejection::new(code, format!("realm {realm}: {}", error.message)).into()

@@ -16,7 +16,8 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use foldhash::HashSet;
 use realmlog_client::derive_marker_id;
-use realmlog_protocol::{CircleId, Cursor, RealmId};
+use realmlog_protocol::limits::MAX_ENTRIES_PER_COMMIT;
+use realmlog_protocol::{CircleId, Cursor, Generation, RealmId};
 
 use super::messages::render_message;
 
@@ -48,7 +49,25 @@ impl SharedMarkers {
     }
 }
 
+/// Returns whether `token` is of another history than the `commit_count` commits of `generation`.
+pub(super) fn is_lost_token(token: Cursor, generation: Generation, commit_count: u64) -> bool {
+    let number = generation.decode_commit(token.commit_number);
+    token > UNSENT && number.and_then(|it| generation.check_distance(it, commit_count)).is_err()
+}
+
 impl CircleMarkers {
+    /// Moves each marker that a recovery has invalidated back to the last valid token, through which its
+    /// circle has been sent. A client replaces the realm's cursor after `invalid_cursor`, and keeps these.
+    pub fn replace_lost_tokens(&mut self, generation: Generation, commit_count: u64) {
+        let last_token = Cursor {
+            commit_number: generation.first_commit.saturating_sub(1),
+            entry_index: MAX_ENTRIES_PER_COMMIT as u32 - 1,
+        };
+        let lost_markers =
+            self.0.values_mut().filter(|it| is_lost_token(**it, generation, commit_count));
+        lost_markers.for_each(|marker| *marker = last_token);
+    }
+
     /// Returns the cursor with which a request's `after` continues.
     pub fn find_start(&self, realm: RealmId, after: Option<Cursor>) -> Option<Cursor> {
         let floor = self.0.get(&derive_marker_id(realm, realm.get_root_circle()));
@@ -138,6 +157,23 @@ mod tests {
         assert_eq!((get_marker(&markers), has_backlog), (UNSENT.to_string(), true));
         assert_eq!(markers.find_start(REALM, "2.0".parse().ok()), "9.0".parse().ok());
         assert_eq!(markers.find_start(REALM, None), None);
+    }
+
+    #[test]
+    fn lost_marker_returns_to_last_valid_token() {
+        let generation = Generation { first_commit: 8, offset: 7_000_000_000 };
+        let replace = |token: &str| {
+            let id = derive_marker_id(REALM, CIRCLE);
+            let mut markers = CircleMarkers(BTreeMap::from([(id, token.parse().unwrap())]));
+            markers.replace_lost_tokens(generation, 20);
+            get_marker(&markers)
+        };
+        for token in ["0.0", "0.1", "7.2", "7000000009.0"] {
+            assert_eq!(replace(token), token);
+        }
+        for token in ["8.0", "6000000009.0", "8000000009.0"] {
+            assert_eq!(replace(token), "7.4095");
+        }
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashSet;
 use realmlog_client::derive_marker_id;
+use realmlog_ledger::LedgerError;
 use realmlog_protocol::{CircleId, Cursor, EventId};
 
 use super::{ReadMode, Subscriber};
@@ -30,7 +31,11 @@ pub(super) struct Backlog {
 
 impl Subscriber {
     /// Makes the subscriber also return `markers` and `backlog` messages, to a client that has `markers`.
-    pub fn track_circles(&mut self, markers: Arc<CircleMarkers>) {
+    pub fn track_circles(&mut self, mut markers: Arc<CircleMarkers>) {
+        if !self.generation.is_original() {
+            Arc::make_mut(&mut markers)
+                .replace_lost_tokens(self.generation, self.release.end_commit);
+        }
         self.backlog =
             Some(Backlog { markers, authority_change: None, circles: Vec::new(), position: None });
     }
@@ -122,7 +127,7 @@ impl Subscriber {
             (None, Some(&marker)) if marker != UNSENT => {
                 find_start(Some(self.generation.decode_cursor(marker)?))?
             }
-            (None, _) => self.find_creation(source, circle)?,
+            (None, _) => find_creation(source, circle)?,
         };
         let (mut messages, mut next, mut is_waiting_for_body) = (Vec::new(), start, false);
         if start < end {
@@ -153,8 +158,14 @@ impl Subscriber {
         }
         Ok(messages)
     }
+}
 
-    fn find_creation(&self, source: &RealmSource<'_>, circle: CircleId) -> Result<Cursor> {
-        Ok(source.read_event_as(&self.reader.bundle, EventId(circle.0))?.position)
+/// Returns a position at or before the first event of `circle`. It does not judge the reader's access
+/// again, because a removal since the stream's check must end only this backlog.
+fn find_creation(source: &RealmSource<'_>, circle: CircleId) -> Result<Cursor> {
+    match source.ledger.read_event(&source.realm, &EventId(circle.0)) {
+        Ok(Some(creation)) => Ok(creation.position),
+        Ok(None) | Err(LedgerError::UnverifiedAbsence) => Ok(Cursor::default()),
+        Err(error) => Err(error.into()),
     }
 }
