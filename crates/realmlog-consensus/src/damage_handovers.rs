@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use crate::ConsensusError;
 use crate::membership::{hand_over_to_voter, select_successor};
+use crate::raft::RaftCore;
 use crate::records::{RaftId, get_node_index};
 use crate::replica::{Replica, RunningReplica};
 
@@ -21,7 +22,7 @@ pub(crate) fn has_untried_voter(replica: &Replica, target: RaftId) -> bool {
 }
 
 /// Hands over to a reachable voter with the fewest attempts for `target`. Fails if only unreachable
-/// ones are untried.
+/// ones are untried, unless this leader cannot commit: a failed attempt need not mean damage.
 pub(crate) async fn hand_over_to_next_voter(
     running: &RunningReplica,
     target: RaftId,
@@ -31,14 +32,29 @@ pub(crate) async fn hand_over_to_next_voter(
     let Ok(_guard) = replica.handover_lock.try_lock() else { return Ok(()) };
     let (mut counts, has_untried) =
         (count_handovers(replica, target), has_untried_voter(replica, target));
+    let is_blocked = !has_quorum_without_snapshots(replica);
     counts.retain(|id, count| {
-        replica.is_connected_to(*id) && (*count < MAX_HANDOVERS_PER_VOTER || !has_untried)
+        replica.is_connected_to(*id)
+            && (*count < MAX_HANDOVERS_PER_VOTER || !has_untried || is_blocked)
     });
     let min_count = counts.values().copied().min().unwrap_or(0);
     let successor = select_successor(running, |id| counts.get(&id) == Some(&min_count)).await?;
+    if is_blocked {
+        replica.step_raft(RaftCore::suspend_candidacy);
+    }
     let result = hand_over_to_voter(running, successor).await;
     *replica.handover_counts.lock().entry((target, successor)).or_default() += 1;
     result
+}
+
+/// Returns whether this leader and the reachable voters that its log can continue are a quorum.
+fn has_quorum_without_snapshots(replica: &Replica) -> bool {
+    let purged_index = replica.wal.read_state(|state| state.purged).map(|last| last.index);
+    replica.get_membership().has_quorum(|id| {
+        id == replica.raft_id
+            || (replica.peers.is_reachable(id)
+                && replica.raft.get_matched_index(id) >= purged_index)
+    })
 }
 
 /// Returns whether the node of `id` reports no history, as after the loss of its disk or the recovery of

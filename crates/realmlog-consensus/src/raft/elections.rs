@@ -15,8 +15,13 @@ use crate::message::{Body, RaftRequest, Response, generate_request_id};
 use crate::records::{Ballot, LogId, RaftId, Vote, get_next_index};
 use crate::replica::{Replica, Requester};
 
+/// Covers a successor's longest backoff and its election, for which restarted voters may wait 3 s.
+const CANDIDACY_SUSPENSION: Duration = MAX_BACKOFF.saturating_add(Duration::from_secs(4));
+
 pub(super) struct ElectionState {
     pub deadline: Instant,
+    /// Until then, this replica campaigns only at a leader's request.
+    suspension_end: Instant,
     /// Until then, a follower ignores candidates.
     lease_end: Instant,
     /// The random part of the election timeout.
@@ -40,6 +45,7 @@ impl ElectionState {
     pub fn new(now: Instant) -> Self {
         Self {
             deadline: now,
+            suspension_end: now,
             lease_end: now,
             random_delay: Duration::ZERO,
             ballot_changed_at: now,
@@ -126,9 +132,16 @@ impl RaftCore {
             && replica.may_vote_for(own_id, replica.wal.get_last_id())
     }
 
-    /// Starts a pre-vote, unless a leader is known to be alive.
+    /// Leaves the next election to the other voters, because this replica could not commit as leader.
+    pub fn suspend_candidacy(&mut self) {
+        self.election.suspension_end = self.now + CANDIDACY_SUSPENSION;
+    }
+
+    /// Starts a pre-vote, unless a leader is known to be alive or the candidacy is suspended.
     pub fn start_election(&mut self, replica: &Replica) {
-        if self.now >= self.election.lease_end && self.may_campaign(replica) {
+        if self.now >= self.election.lease_end.max(self.election.suspension_end)
+            && self.may_campaign(replica)
+        {
             (self.election.request_id, self.election.transfer_from) = (generate_request_id(), None);
             self.step_message(replica, create_message(MessageType::MsgHup, self.raft.id));
         }

@@ -1,8 +1,9 @@
 //! Restarts, and recovery from empty, stale and damaged disks.
 
 use std::fs;
+use std::time::Duration;
 
-use realmlog_consensus::{NodeIndex, RecoveryReason, Role};
+use realmlog_consensus::{ConsensusConfig, NodeIndex, RecoveryReason, Role};
 
 use crate::machine::DAMAGE_MARKER_NAME;
 use crate::station::{DiskImage, Station};
@@ -161,8 +162,9 @@ async fn corrupt_state_machine_is_replaced() {
     assert_eq!(station.get_status(follower).recovery_reason, Some(RecoveryReason::Corrupt));
 }
 
-#[tokio::test]
-async fn elected_node_with_a_damaged_snapshot_hands_over_before_its_first_commit() {
+/// Returns five nodes, of which a damaged one is elected and needs two lagging ones for a quorum. The
+/// other two are stopped, and the returned index is that of an intact one.
+async fn elect_node_with_a_damaged_snapshot() -> (Station, NodeIndex) {
     let station = Station::start(5).await;
     let leader = station.wait_for_leader().await;
     station.wait_until_converged().await;
@@ -186,8 +188,46 @@ async fn elected_node_with_a_damaged_snapshot_hands_over_before_its_first_commit
     }
     let is_elected = || station.get_status(lagging[0]).health.leader == Some(damaged);
     station.wait_until("the damaged node's election", is_elected).await;
+    (station, intact)
+}
+
+#[tokio::test]
+async fn elected_node_with_a_damaged_snapshot_hands_over_before_its_first_commit() {
+    let (station, intact) = elect_node_with_a_damaged_snapshot().await;
 
     station.start_node(intact).await;
+
+    station.commit_payload("after the handover").await;
+}
+
+#[tokio::test]
+async fn damaged_node_without_a_quorum_does_not_campaign_against_its_successor() {
+    let (station, intact) = elect_node_with_a_damaged_snapshot().await;
+    let statuses = station.list_statuses();
+    let last_index = statuses.iter().map(|status| status.last_log_index).max().unwrap();
+
+    // The lagging nodes refuse votes for 3 s, and the damaged node has the shorter election timeout.
+    let lengthen_timeouts = |config: &mut ConsensusConfig| {
+        config.heartbeat_interval = Duration::from_millis(2_500);
+        config.leader_timeout = Duration::from_millis(5_200);
+    };
+    station.start_node_with(intact, lengthen_timeouts).await;
+
+    let has_won = || station.get_status(intact).members.iter().any(|it| it.matched_index.is_some());
+    station.wait_until("the intact node's election", has_won).await;
+    // Each election appends one entry.
+    assert_eq!(station.get_status(intact).last_log_index, last_index + 1);
+}
+
+#[tokio::test]
+async fn damaged_node_without_a_quorum_repeats_failed_handovers() {
+    let (station, intact) = elect_node_with_a_damaged_snapshot().await;
+    station.links.lock().drops_entries = true;
+    station.start_node(intact).await;
+
+    // Each of the 8 attempts, two per lagging node and reachable successor, times out after 1.3 s.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    station.links.lock().drops_entries = false;
 
     station.commit_payload("after the handover").await;
 }
