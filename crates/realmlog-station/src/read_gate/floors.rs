@@ -248,15 +248,17 @@ pub(super) async fn run_floor_syncs(node: Arc<Node>) {
             tokio::time::sleep(delay).await;
         }
         let (started_at, shared_gate) = (Instant::now(), gate.clone());
-        let mirror = node.ledgers.mirror.clone();
-        // The page cache outlives a killed process, which then still reaches its floors.
-        let sync = move || shared_gate.sync_floors(|| mirror.flush().map_err(io::Error::other));
+        let (mirror, counters) = (node.ledgers.mirror.clone(), node.counters.clone());
+        let prepare_sync = move || {
+            // A sync is counted before any answer that waits for it.
+            counters.read_gate_syncs.add(1);
+            // The page cache outlives a killed process, which then still reaches its floors.
+            mirror.flush().map_err(io::Error::other)
+        };
+        let sync = move || shared_gate.sync_floors(prepare_sync);
         match tokio::task::spawn_blocking(sync).await {
             Ok(Ok(false)) => {}
-            Ok(Ok(true)) => {
-                pacer.charge_batch(started_at, 0);
-                node.counters.read_gate_syncs.add(1);
-            }
+            Ok(Ok(true)) => pacer.charge_batch(started_at, 0),
             Ok(Err(_)) => {
                 tokio::time::sleep(RETRY_DELAY).await;
                 gate.sync_requested.notify_one();
