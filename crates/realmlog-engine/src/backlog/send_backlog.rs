@@ -169,13 +169,20 @@ mod tests {
         backlog
     }
 
-    /// Sends 60,000 events of `sender_count` organizations to a station that commits `rate` per second.
-    /// Each answer takes `extra_delay` longer. Returns the seconds until the last answer, and the longest
-    /// wait at the station.
-    fn simulate_drain(sender_count: usize, rate: u32, extra_delay: Duration) -> (f64, Duration) {
-        let (start_time, event_count) = (Instant::now() + OUTAGE_DURATION, 60_000 / sender_count);
-        let create_sender =
-            |_| (create_backlog(OUTAGE_DURATION, event_count, start_time), event_count, 0);
+    /// Sends `held_count` events of an outage and `live_count` later ones, of `sender_count`
+    /// organizations, to a station that commits `rate` per second. Each answer takes `extra_delay`
+    /// longer. Returns the seconds until the last answer, and the longest wait at the station.
+    fn simulate_drain(
+        (held_count, live_count): (usize, usize),
+        sender_count: usize,
+        rate: u32,
+        extra_delay: Duration,
+    ) -> (f64, Duration) {
+        let start_time = Instant::now() + OUTAGE_DURATION;
+        let create_sender = |_| {
+            let backlog = create_backlog(OUTAGE_DURATION, held_count / sender_count, start_time);
+            (backlog, (held_count + live_count) / sender_count, 0)
+        };
         let mut senders = Vec::from_iter((0..sender_count).map(create_sender));
         senders.iter_mut().for_each(|(backlog, ..)| backlog.start_draining(start_time));
         let (mut answers, mut ready_indexes) = (VecDeque::new(), Vec::from_iter(0..sender_count));
@@ -207,7 +214,8 @@ mod tests {
         for (sender_count, rate) in
             [(1, 8_000), (4, 8_000), (100, 8_000), (4, 40_000), (100, 40_000)]
         {
-            let (seconds, max_wait) = simulate_drain(sender_count, rate, Duration::ZERO);
+            let (seconds, max_wait) =
+                simulate_drain((60_000, 0), sender_count, rate, Duration::ZERO);
             let min_seconds = 60_000.0 / f64::from(rate);
             assert!(seconds < min_seconds + 0.5, "{sender_count} senders at {rate}/s: {seconds} s");
             assert!(max_wait.as_millis() < 150, "{sender_count} senders at {rate}/s: {max_wait:?}");
@@ -216,8 +224,21 @@ mod tests {
 
     #[test]
     fn a_delay_of_another_cause_does_not_stop_a_backlog() {
-        let (seconds, _) = simulate_drain(4, 40_000, MAX_LATENCY - BASE_LATENCY);
+        let (seconds, _) = simulate_drain((60_000, 0), 4, 40_000, MAX_LATENCY - BASE_LATENCY);
         assert!(seconds < MAX_DRAIN_DURATION.as_secs_f64(), "{seconds} s");
+    }
+
+    #[test]
+    fn the_smallest_window_also_sends_the_events_that_arrive_during_the_drain() {
+        // 1,000 events per second arrive in the 60 s of the outage and the 10 s of the drain.
+        let (seconds, _) = simulate_drain((60_000, 10_000), 4, 40_000, MAX_LATENCY - BASE_LATENCY);
+        assert!(seconds < MAX_DRAIN_DURATION.as_secs_f64() + 1.0, "{seconds} s");
+    }
+
+    #[test]
+    fn a_small_backlog_of_a_long_outage_leaves_within_six_round_trips() {
+        let (seconds, _) = simulate_drain((200, 0), 1, 8_000, Duration::ZERO);
+        assert!(seconds < 6.5 * BASE_LATENCY.as_secs_f64(), "{seconds} s");
     }
 
     #[test]

@@ -90,8 +90,8 @@ fn responses_wait_for_the_tick_unless_one_is_late() {
     assert_eq!(Vec::from_iter(harness.response_batches.iter().map(Vec::len)), [3, 1]);
 }
 
-#[test]
-fn the_backlog_of_an_outage_leaves_as_fast_as_its_station_answers() {
+/// Returns a harness whose station has just returned from an outage, with a backlog of 6 MB.
+fn create_harness_with_backlog() -> Harness {
     let mut harness = create_forwarding_harness(TickState::Unpaced);
     for _ in 0..6 {
         (0..200).for_each(|reply| harness.submit_post(reply, 4 << 10));
@@ -104,8 +104,26 @@ fn the_backlog_of_an_outage_leaves_as_fast_as_its_station_answers() {
     }
     assert_eq!(harness.take_reply_codes().len(), 1_200);
     harness.send_input(Input::ConnectEnded { organization: STATION, is_connected: true });
+    harness
+}
 
-    // The backlog of 6 MB starts with a window of about 140 kB.
+#[test]
+fn events_beyond_the_waiting_budget_of_a_backlog_are_refused() {
+    let mut harness = create_harness_with_backlog();
+
+    // One event fills the window, and a signer may use half of the 24 MiB for waiting events.
+    (0..20).for_each(|reply| forward_post(&mut harness, reply, 1 << 20));
+
+    assert_eq!(harness.messages.len(), 1);
+    let expected = Vec::from_iter((14..20).map(|reply| (reply, vec![ErrorCode::Overloaded])));
+    assert_eq!(harness.take_reply_codes(), expected);
+}
+
+#[test]
+fn the_backlog_of_an_outage_leaves_as_fast_as_its_station_answers() {
+    let mut harness = create_harness_with_backlog();
+
+    // The backlog starts with a window of about 140 kB.
     (0..40).for_each(|reply| forward_post(&mut harness, reply, 60_000));
     let (fast, slow) = (50 * MILLISECOND, 400 * MILLISECOND);
     for (latency, expected_count) in [(fast, 3), (slow, 6), (fast, 3)] {
@@ -135,6 +153,10 @@ fn the_backlog_of_an_outage_leaves_as_fast_as_its_station_answers() {
         harness.end_barriers(0);
         harness.advance_time(MILLISECOND);
     }
+    while let Some(message) = harness.messages.pop() {
+        harness.refuse_jobs(message.jobs);
+        harness.end_barriers(0);
+    }
     (0..15).for_each(|reply| forward_post(&mut harness, reply, 60_000));
-    assert!(harness.messages.len() >= 15, "{} messages", harness.messages.len());
+    assert_eq!(harness.messages.len(), 15);
 }
