@@ -78,6 +78,12 @@ impl Station {
             station.start_node(index).await;
         }
         station.wait_until_converged().await;
+        // Each node but the seed deletes an empty segment in the background, which lowers its disk use.
+        let has_first_segment = |index: &&NodeIndex| {
+            station.get_directory(**index).join("raft/log/000000000000.wal").exists()
+        };
+        let is_deleted = || voters.iter().filter(has_first_segment).count() <= 1;
+        station.wait_until("the deletion of the empty segments", is_deleted).await;
         station
     }
 

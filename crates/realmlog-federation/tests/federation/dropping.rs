@@ -328,6 +328,12 @@ async fn bundle_is_released_with_its_commits_and_returns_with_them() {
         consortium.commit_posts(&mut realm, 0, 10);
         consortium.wait_for_head(&realm, &[1]).await;
         tokio::time::sleep(Duration::from_millis(30)).await;
+        // A round waits for no fsync, so on a slow disk all rounds could pass within two releases.
+        let has_short_backlog = |mirror: &Ledger| {
+            let head = mirror.get_head(&realm.id).unwrap();
+            head.number < mirror.count_remote_commits(&realm.id) + 700
+        };
+        wait_until("the mirrors release", || mirrors.iter().all(|it| has_short_backlog(it))).await;
     }
     // The commit that creates a circle stays.
     assert_eq!(count_copies(founder.evidence_id), 2);

@@ -99,13 +99,17 @@ pub fn reopen_over_budget(ledger: &mut TestLedger, source: &Arc<MemorySource>) {
     ledger.disk.get_budget().set_usage(u64::MAX, 1 << 40);
 }
 
+/// Waits until only packs are left. Each span takes about 30 fsyncs, and so has its own timeout.
 pub fn wait_for_release(ledger: &TestLedger) {
-    wait_until("only packs are left", || {
+    let count_segments = || {
         ledger.write_checkpoint("");
         ledger.confirm_remote_prefixes(ledger.mark_remote_prefixes());
         let paths = ledger.list_files(".records");
-        paths.iter().all(|path| path.to_string_lossy().ends_with(".pack.records"))
-    });
+        paths.iter().filter(|path| !path.to_string_lossy().ends_with(".pack.records")).count()
+    };
+    for max_count in (0..count_segments()).rev() {
+        wait_until("another span is released", || count_segments() <= max_count);
+    }
 }
 
 /// Moves the whole log of the governed ledger to `source`.

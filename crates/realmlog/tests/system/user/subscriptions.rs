@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use realmlog_client::{
-    Client, Connection, ConnectionOptions, Draft, HEARTBEAT_INTERVAL, Subscription,
+    Client, Connection, ConnectionOptions, Draft, HEARTBEAT_INTERVAL, StaleReason, Subscription,
     SubscriptionItem,
 };
 use realmlog_protocol::{Action, CircleId, ErrorCode, Permission, Role};
@@ -22,8 +22,13 @@ async fn open_subscription(
     circle: Option<CircleId>,
 ) -> Subscription {
     let mut subscription = reader.subscribe(project.realm, project.create_live_query(circle).await);
-    assert!(matches!(subscription.next_item().await.unwrap(), SubscriptionItem::Progress(_)));
-    subscription
+    // The SDK reports a failed attempt as progress too, and then has no stream.
+    loop {
+        assert!(matches!(subscription.next_item().await.unwrap(), SubscriptionItem::Progress(_)));
+        if subscription.get_stale_reason() != Some(StaleReason::Reconnecting) {
+            return subscription;
+        }
+    }
 }
 
 async fn read_text(subscription: &mut Subscription) -> String {
