@@ -14,6 +14,6 @@
 
 A model that reviewed this cost finds it smaller than the bug, which forks a realm, but larger than a halt: the recovery that the thief forces also takes the thief's revocations. No rule on the commit avoids it, since a thief can forge the first commit of a new realm. It could be narrowed: a station whose majority has never restarted together under the retired key was not rolled back, short of memory snapshots, and need ask nobody. After a theft, have the consortium withdraw a suspect that does not answer.
 
-**What remains.** A membership's version serves as the admission time, so a newcomer that is renamed after the rotation, or has no dated membership, is not asked. As without a rotation, a realm forks if it takes a commit before the member returns.
+**What remains.** A membership's version serves as the admission time, so a newcomer without a dated membership is not asked. A [renamed one](rename-hides-newcomer.md) is. As without a rotation, a realm forks if it takes a commit before the member returns.
 
 **Tests.** These cases, and `rotation_log.rs`.

@@ -13,6 +13,12 @@ use crate::link::NodeIndex;
 const MAX_NAME_BYTES: usize = 63;
 const MAX_ADDRESS_BYTES: usize = 300;
 const MAX_NODES_PER_ORGANIZATION: usize = 16;
+/// Set in the version of each membership that replaces an earlier one.
+const REPLACEMENT_BITS: u64 = 0x3ff;
+
+fn has_replacement_bits(version: u64) -> bool {
+    version & REPLACEMENT_BITS == REPLACEMENT_BITS
+}
 
 /// The consortium's statement that an organization is a member under a name.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -25,6 +31,20 @@ pub struct ConsortiumMembership {
 }
 
 impl ConsortiumMembership {
+    /// Returns the version for a statement from `min_version` on. It also tells whether the statement
+    /// replaces an earlier one, since the format of release 0.3.0 has no field for that.
+    pub fn select_version(min_version: u64, is_replacement: bool) -> u64 {
+        match is_replacement {
+            true => min_version | REPLACEMENT_BITS,
+            false => min_version.saturating_add(u64::from(has_replacement_bits(min_version))),
+        }
+    }
+
+    /// Returns whether the consortium may have admitted the organization before this statement.
+    pub fn is_replacement(&self) -> bool {
+        has_replacement_bits(self.version)
+    }
+
     /// Returns whether this statement ends the membership.
     pub fn is_withdrawal(&self) -> bool {
         self.name.is_empty()

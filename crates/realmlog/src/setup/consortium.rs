@@ -350,10 +350,12 @@ fn set_membership(
     key: &SigningKey,
 ) {
     let memberships = directory.entries.iter().filter_map(|entry| entry.membership.as_ref());
-    let version = memberships
+    let organization = entry.addresses.identity.genesis.compute_id();
+    let is_replacement = memberships.clone().any(|it| it.organization == organization);
+    let min_version = memberships
         .map(|membership| membership.version.saturating_add(1))
         .fold(get_current_time(), u64::max);
-    let organization = entry.addresses.identity.genesis.compute_id();
+    let version = ConsortiumMembership::select_version(min_version, is_replacement);
     let membership = ConsortiumMembership { organization, name, version }.sign(key);
     directory.entries.retain(|entry| entry.addresses.identity.genesis.compute_id() != organization);
     directory.entries.push(DirectoryEntry { membership: Some(membership), ..entry });

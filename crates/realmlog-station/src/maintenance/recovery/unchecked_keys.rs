@@ -54,10 +54,11 @@ pub(super) async fn run_key_checks(node: Arc<Node>) {
 }
 
 /// The consortium's statements have their time as their version. Without one, nothing shows that the
-/// organization preceded a rotation that did not know it.
+/// organization preceded a rotation that did not know it. After a rename or readmission, nothing shows that
+/// it did not.
 fn get_admission_time(record: &OrganizationRecord) -> Timestamp {
-    let version = record.entry.membership.as_ref().map(|membership| membership.version);
-    version.filter(|version| *version > 0).unwrap_or(Timestamp::MAX)
+    let membership = record.entry.membership.as_ref().filter(|membership| membership.version > 0);
+    membership.map_or(Timestamp::MAX, |it| if it.is_replacement() { 0 } else { it.version })
 }
 
 impl Node {
