@@ -8,4 +8,7 @@
 
 **Fix.** A copy that ends with the transfer to this station counts as governed, both at the end of an import and at the start of a recovery. The second, for a backup that is taken in that state, has no case.
 
-**Cost.** This changes what a replica applies, so it needs version 7 of the state machine. A station that recovers while it still has a node of 0.3.0 keeps the bug.
+**Cost.** This changes what a replica applies, so it needs version 7 of the state machine.
+
+**With a node of 0.3.0.** Commit 6391ee76 has version 6, which was enough for a recovery, so one such node brought the bug back (`upgrade/recovery_with_6391ee76_reuses_tokens`). The documents already demanded that every node be upgraded.
+Openings now change only under version 7, and `station recover` refuses to begin beside an older node, which could otherwise lead the recovery. A recovery that 6391ee76 has begun pauses under an upgraded leader until the upgrade is complete.

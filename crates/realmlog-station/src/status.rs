@@ -32,6 +32,9 @@ pub struct StationStatus {
     /// Whether every replica has agreed to the newest rules of the state machine.
     #[serde(default)]
     pub is_upgrade_complete: bool,
+    /// The highest version of the state machine that this node supports. Release 0.3.0 omits it.
+    #[serde(default)]
+    pub max_machine_version: Option<u32>,
     /// Station time at the last applied Raft entry.
     pub station_time: Timestamp,
     /// The estimated size of the submissions that this node has not answered.
@@ -160,6 +163,7 @@ impl Node {
             control_commit: state.control.get_head().map(|head| head.header.number),
             rules_version: state.rules_version,
             is_upgrade_complete,
+            max_machine_version: Some(self.config.max_machine_version),
             station_time,
             queued_bytes: self.inbox.get_unanswered_bytes(),
             is_halted: state.is_halted,

@@ -138,6 +138,17 @@ impl StationNodes {
         get_station_status(self.get_primary_node().0).await
     }
 
+    /// Fails if a node runs release 0.3.0, whose recovery can reuse the cursor of a lost commit.
+    pub fn check_recovery_support(&self) -> Result<()> {
+        for (index, _, status) in &self.0 {
+            ensure!(
+                status.max_machine_version.is_some(),
+                "node {index} runs version 0.3.0; upgrade every node before `station recover`"
+            );
+        }
+        Ok(())
+    }
+
     pub async fn check_key(&self, key: &CertifiedKey) -> Result<()> {
         self.post_key("/operator/station/key-check", key).await
     }

@@ -77,6 +77,7 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
         );
     }
     let mut nodes = StationNodes::connect(&config).await?;
+    nodes.check_recovery_support()?;
     nodes.wait_for_election().await?;
     let (node, status) = nodes.get_primary_node();
     let key_epoch = key.get_key_epoch();

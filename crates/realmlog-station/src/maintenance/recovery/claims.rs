@@ -39,7 +39,7 @@ impl Node {
         update: OpeningUpdate,
     ) -> Result<(), Rejection> {
         require!(
-            self.has_machine_version(StationState::SUCCESSION_VERSION)?,
+            self.has_machine_version(StationState::RELEASE_0_4_VERSION)?,
             StationUnavailable,
             "a recovery continues once every node of the station runs this version"
         );
