@@ -17,6 +17,9 @@ No commit wakes the hub, so it compares the counts of the closed realms that hav
 
 A closed realm can erase a current value, so `watch_records` reads the put that such a redaction names, and compares the message ids: a closed realm also stores redactions that name the wrong author.
 
-**Limit.** A cursor of a different list passes the checksum once in 4,096 times.
+**A longer checksum.** With 12 bits, a cursor of a different list passed once in 4,096 times (`deletion/similar_list_hides_closed_redaction`). The index now spends 24 bits on the checksum through the 64th redaction, 20 through the 1,088th, and then 12.
+A cursor of the other release matches nothing, which repeats the list. The highest count has fallen from 1,048,575 to 525,375.
+
+**Limit.** Released clients parse a 32-bit index, and a closed realm can commit no generation. There are more lists than indexes, and a recovered station does not know the lost ones, so some cursor always matches two lists: now once in 17 million recoveries that change a short list. Only repeating the list at each start avoids that, with which `wait` never advances.
 
 **Tests.** `deletion/closed_redaction_reaches_no_subscriber`, `deletion/closed_redaction_resumes_in_every_interface` and `deletion/closed_redaction_reaches_record_watchers`.

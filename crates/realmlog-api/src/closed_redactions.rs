@@ -2,7 +2,8 @@
 //!
 //! Their cursors have that commit's number, and an index above those of entries: the number of passed
 //! redactions, followed by a checksum of their message ids. Lists can differ between nodes and after a
-//! recovery, so a cursor that does not match this node's list continues at the start of that list.
+//! recovery, so a cursor that does not match this node's list continues at the start of that list. The index
+//! has 32 bits, so the checksum gets shorter as the list grows.
 
 use realmlog_client::EventView;
 use realmlog_ledger::{BodyStatus, StoredEntry};
@@ -12,18 +13,20 @@ use realmlog_protocol::{Action, CircleId, Cursor, Entry, Event, require};
 use crate::error::{ApiError, Result};
 use crate::reader::RealmSource;
 
-const CHECKSUM_MODULUS: u32 = MAX_ENTRIES_PER_COMMIT as u32;
+const FIRST_INDEX: u32 = MAX_ENTRIES_PER_COMMIT as u32;
+/// Consecutive ranges of counts from 1 on: the length of each, and the bits of its checksums.
+const COUNT_RANGES: [(u32, u32); 3] = [(64, 24), (1024, 20), ((1 << 19) - 1, 12)];
 /// The highest count that a cursor can hold. Later redactions repeat the cursor of that count.
-const MAX_CURSOR_COUNT: u64 = (u32::MAX / CHECKSUM_MODULUS) as u64;
+const MAX_CURSOR_COUNT: u64 = (COUNT_RANGES[0].0 + COUNT_RANGES[1].0 + COUNT_RANGES[2].0) as u64;
 const REDACTIONS_PER_READ: usize = 1024;
 
 /// Returns whether `cursor` is that of a closed realm's redaction.
 pub(crate) fn is_redaction_cursor(cursor: &Cursor) -> bool {
-    cursor.entry_index >= CHECKSUM_MODULUS
+    cursor.entry_index >= FIRST_INDEX
 }
 
 fn compute_checksum(hash: &[u8; 32]) -> u32 {
-    u32::from(u16::from_le_bytes([hash[0], hash[1]])) % CHECKSUM_MODULUS
+    u32::from_le_bytes([hash[0], hash[1], hash[2], 0])
 }
 
 /// A prefix of a realm's list of redactions.
@@ -35,17 +38,29 @@ pub(crate) struct RedactionPosition {
 }
 
 impl RedactionPosition {
-    fn from_cursor(Cursor { entry_index, .. }: Cursor) -> Self {
-        let count = u64::from(entry_index / CHECKSUM_MODULUS);
-        Self { count, checksum: entry_index % CHECKSUM_MODULUS }
+    /// Returns the count that a redaction's `cursor` holds.
+    fn decode_count(cursor: Cursor) -> u64 {
+        let (mut offset, mut count) = (cursor.entry_index.saturating_sub(FIRST_INDEX), 1);
+        for (length, bit_count) in COUNT_RANGES {
+            count += length.min(offset >> bit_count);
+            offset = offset.saturating_sub(length << bit_count);
+        }
+        count.into()
     }
 
     /// Returns the cursor of this position in a realm whose last commit is `commit_number`.
     pub fn to_cursor(self, commit_number: u64) -> Cursor {
-        let entry_index = match self.count.min(MAX_CURSOR_COUNT) as u32 {
-            0 => CHECKSUM_MODULUS - 1,
-            count => count * CHECKSUM_MODULUS + self.checksum,
-        };
+        let (mut count, mut entry_index) = (self.count.min(MAX_CURSOR_COUNT) as u32, FIRST_INDEX);
+        if count == 0 {
+            return Cursor { commit_number, entry_index: FIRST_INDEX - 1 };
+        }
+        for (length, bit_count) in COUNT_RANGES {
+            if count <= length {
+                entry_index += ((count - 1) << bit_count) + self.checksum % (1 << bit_count);
+                break;
+            }
+            (count, entry_index) = (count - length, entry_index + (length << bit_count));
+        }
         Cursor { commit_number, entry_index }
     }
 
@@ -80,17 +95,19 @@ impl RealmSource<'_> {
         let list = self.ledger.get_closed_redactions(&self.realm);
         let claimed = after
             .filter(|cursor| is_redaction_cursor(cursor) && cursor.commit_number == last_commit)
-            .map(RedactionPosition::from_cursor)
-            .filter(|position| position.count <= list.count);
-        let Some(claimed) = claimed else { return Ok(RedactionPosition::default()) };
+            .map(RedactionPosition::decode_count)
+            .filter(|count| *count <= list.count);
+        let Some(count) = claimed else { return Ok(RedactionPosition::default()) };
         // The digest covers the whole list, so a reader who is current causes no read.
         let mut checksum = compute_checksum(&list.digest.0);
-        for index in (claimed.count..list.count).step_by(REDACTIONS_PER_READ) {
+        for index in (count..list.count).step_by(REDACTIONS_PER_READ) {
             for entry in self.read_redactions(index, list.count, REDACTIONS_PER_READ)? {
                 checksum ^= compute_message_checksum(&entry.event);
             }
         }
-        Ok(if checksum == claimed.checksum { claimed } else { RedactionPosition::default() })
+        let position = RedactionPosition { count, checksum };
+        let is_match = after == Some(position.to_cursor(last_commit));
+        Ok(if is_match { position } else { RedactionPosition::default() })
     }
 
     /// Advances `position` by at most `max_count`, up to `end_count`. Returns the passed redactions
@@ -138,12 +155,14 @@ mod tests {
     fn cursors_increase_and_convert_back_to_positions() {
         let mut position = RedactionPosition::default();
         assert_eq!(position.to_cursor(7).to_string(), "7.4095");
-        for checksum in [4095, 4095, 1] {
+        for checksum in
+            [0xff_ffff, 0xff_ffff, 1].into_iter().cycle().take(MAX_CURSOR_COUNT as usize)
+        {
             let previous_cursor = position.to_cursor(7);
             position.append_checksum(checksum);
             let cursor = position.to_cursor(7);
             assert!(is_redaction_cursor(&cursor) && cursor > previous_cursor, "{cursor}");
-            assert_eq!(RedactionPosition::from_cursor(cursor), position);
+            assert_eq!(RedactionPosition::decode_count(cursor), position.count);
         }
     }
 
@@ -152,6 +171,7 @@ mod tests {
         let last = RedactionPosition { count: MAX_CURSOR_COUNT, checksum: 4095 };
         let mut position = last;
         position.append_checksum(9);
-        assert_eq!(RedactionPosition::from_cursor(position.to_cursor(7)), last);
+        assert_eq!(position.to_cursor(7), last.to_cursor(7));
+        assert_eq!(last.to_cursor(7).entry_index, u32::MAX);
     }
 }
