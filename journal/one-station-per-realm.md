@@ -57,5 +57,5 @@ The model has no withdrawal, so only cases test this rule.
 ## What remains
 
 - A lying former station, or since rule 3 any organization that knows the realm's id, can close a transferred realm during a recovery, as it can by silence. `--reopen REALM_ID@COUNT` ends both.
-- A denial that arrives after `--reopen` and a commit stops nothing. Stopping then would give each former station that stays silent for a while a permanent veto. Both stations warn.
-- A former station of 0.3.0 [answers only through its heads](bugs/released-former-station-denies-nothing.md).
+- Between `--reopen` and a [late denial](bugs/late-denial-stops-nothing.md), both stations take commits.
+- A former station of 0.3.0 [answers through its heads and its record of the transfer](bugs/released-former-station-denies-nothing.md).

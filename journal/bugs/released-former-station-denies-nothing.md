@@ -10,7 +10,10 @@
 
 **Cost.** One more call. If that station is halted, its report waits for the call's timeout.
 
-## Open
+## A branch from before the first member
 
-- Such a station lists only the realms in which the caller has had a member. A branch from before that membership stays hidden.
-- `forks/skipped_former_station_denies_too_late`: the operator reopens the realm without the former station, and it takes a commit. A late denial is unsigned, and an idle branch has no commit that could prove it. An honest former station and one that lies after a silence therefore look the same, and `@COUNT` cannot reopen a realm with a chosen history. Stopping would give each former station a permanent veto. Left to try: stop the realm, and add an override that resumes it. That needs a new state of the opening in the model.
+`forks/released_former_station_hides_early_branch`: such a station lists only the realms in which the caller has had a member, so the realm was missing from its heads and counted as not denied.
+
+Both releases answer a request for a transfer's certificate from anyone who knows its hash. For an unlisted realm, "not found" is now a denial. [Rule 2](../one-station-per-realm.md) had rejected that evidence, because a station that is about to import the transfer has none either. So the report fails, and is repeated, while that station's heads say that it is recovering.
+
+**Cost.** One call per unlisted realm. If a former station of 0.3.0 has no record of a real transfer, as after restoring a backup of 0.1, the realm needs `--reopen REALM_ID@COUNT`.

@@ -265,6 +265,16 @@ impl Federation {
         &self,
         link: Link,
         realm: RealmId,
+    /// Returns whether the node at `link` answers with any certificate of `transfer`.
+    pub async fn has_transfer_certificate(
+        &self,
+        link: Link,
+        realm: RealmId,
+        transfer: CommitId,
+    ) -> Result<bool> {
+        self.0.has_transfer_certificate(link, realm, transfer).await
+    }
+
         number: u64,
     ) -> Result<CertifiedCommit> {
         self.0.fetch_certified_commit(link, realm, number).await

@@ -195,7 +195,7 @@ impl State {
         match event {
             Event::Post => {}
             Event::Invite(member) => {
-                require(commit.members & (1 << member) == 0)?;
+                require(commit.members & (1 << member) == 0 && !rules.has_fixed_members)?;
                 commit.members |= 1 << member;
             }
             Event::Transfer | Event::TransferAndLeave | Event::TransferToGamma => {
@@ -393,10 +393,13 @@ impl State {
         false
     }
 
-    /// A report after the realm's first commit includes the answer to its claim.
+    /// A report after the realm's first commit includes a denial, and the answer to its claim.
     fn report_late(&mut self, rules: &Rules, station: u8, reporter: u8) -> Option<()> {
         require(self.get_node(station).late_sources & (1 << reporter) != 0)?;
         require(self.forged_commit == 0)?;
+        if !rules.has_bug(Bug::IgnoresLateDenials) && self.ask_former_station(station, reporter) {
+            self.get_node_mut(station).is_denied_late = true;
+        }
         self.answer_late_claim(rules, station, reporter);
         self.fence_keys(station, reporter);
         self.get_node_mut(station).late_sources &= !(1 << reporter);

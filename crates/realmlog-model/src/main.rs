@@ -16,20 +16,28 @@ use crate::rules::{Bug, PLANTED_BUGS, Rules};
 use crate::search::{Report, search_states};
 use crate::state::MAX_LOG_LENGTH;
 
-const DEFAULT_RULES: Rules =
-    Rules { bug: None, max_commit_count: 4, max_restore_count: 2, has_third_station: false };
+const DEFAULT_RULES: Rules = Rules {
+    bug: None,
+    max_commit_count: 4,
+    max_restore_count: 2,
+    has_third_station: false,
+    has_fixed_members: false,
+};
 /// Lets both branches of a reopened realm be transferred.
 const THIRD_STATION_RULES: Rules =
     Rules { max_restore_count: 1, has_third_station: true, ..DEFAULT_RULES };
 /// Lets one station restore an older and then a newer backup, beside the other one's recovery.
 const THIRD_RESTORE_RULES: Rules =
     Rules { max_commit_count: 2, max_restore_count: 3, ..DEFAULT_RULES };
+/// Leaves one of those commits for the tenure that the newer backup revives.
+const LATE_DENIAL_RULES: Rules = Rules { has_fixed_members: true, ..THIRD_RESTORE_RULES };
 
 /// Returns the rules with `bug`, and bounds within which it shows.
 fn plant_bug(bug: Bug) -> Rules {
     let rules = match bug {
         Bug::TransfersDuringRecovery => THIRD_STATION_RULES,
         Bug::RevivesDeniedTenure => THIRD_RESTORE_RULES,
+        Bug::IgnoresLateDenials => LATE_DENIAL_RULES,
         _ => DEFAULT_RULES,
     };
     Rules { bug: Some(bug), ..rules }
@@ -65,6 +73,7 @@ fn main() -> ExitCode {
     for (name, rules) in [
         ("design with a third station", THIRD_STATION_RULES),
         ("design with a third restore", THIRD_RESTORE_RULES),
+        ("design with a third restore and fixed members", LATE_DENIAL_RULES),
         ("design", rules),
     ] {
         let report = search_states(&rules, None);

@@ -33,6 +33,8 @@ pub enum Bug {
     TransfersDuringRecovery,
     /// A recovery does not ask the former station about the transfer in its backup.
     RevivesDeniedTenure,
+    /// A denial after the reopened realm's first commit stops nothing.
+    IgnoresLateDenials,
 }
 
 /// What a search can find wrong.
@@ -58,7 +60,7 @@ pub enum Violation {
 }
 
 /// Each bug, and a violation that it causes.
-pub const PLANTED_BUGS: [(Bug, Violation); 18] = [
+pub const PLANTED_BUGS: [(Bug, Violation); 19] = [
     (Bug::ImportsOnReport, Violation::StoppedWithoutCause),
     (Bug::AsksRestoredDirectory, Violation::TwoStationsWithoutOverride),
     (Bug::KeepsGenerationBesideLog, Violation::TokenNamesTwoCommits),
@@ -77,6 +79,7 @@ pub const PLANTED_BUGS: [(Bug, Violation); 18] = [
     (Bug::DropsClaimsBesideMirror, Violation::LieCostsCommit),
     (Bug::TransfersDuringRecovery, Violation::TwoStationsAfterReports),
     (Bug::RevivesDeniedTenure, Violation::TwoStationsWithoutOverride),
+    (Bug::IgnoresLateDenials, Violation::TwoStationsAfterReports),
 ];
 
 /// The rules and bounds of one search.
@@ -88,6 +91,8 @@ pub struct Rules {
     pub max_restore_count: u8,
     /// Whether alpha can transfer the realm to gamma.
     pub has_third_station: bool,
+    /// Whether beta is a member from the genesis on, and nobody can be invited.
+    pub has_fixed_members: bool,
 }
 
 impl Rules {

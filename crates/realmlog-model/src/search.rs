@@ -96,7 +96,7 @@ pub fn search_states(rules: &Rules, goal: Option<Violation>) -> Report {
     let search = Search { rules, actions: list_actions(), fingerprints, traces: Mutex::default() };
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
     let trace = Trace { length: 0, action_indexes: [0; MAX_TRACE_LENGTH] };
-    let (mut level, mut state_count) = (vec![vec![(State::create_initial(), trace)]], 0);
+    let (mut level, mut state_count) = (vec![vec![(State::create_initial(rules), trace)]], 0);
     let lock_traces = || search.traces.lock().expect("no thread has panicked");
     while !level.is_empty() && goal.is_none_or(|goal| !lock_traces().contains_key(&goal)) {
         state_count += level.iter().map(Vec::len).sum::<usize>();

@@ -78,6 +78,8 @@ pub struct Node {
     pub late_transfer: u8,
     pub is_late_transfer_confirmed: bool,
     pub is_diverged: bool,
+    /// Whether a denial has stopped this station after its opening had ended.
+    pub is_denied_late: bool,
     /// The sources that have yet to report to a recovery whose opening has ended.
     pub late_sources: u8,
 }
@@ -124,9 +126,10 @@ pub struct State {
 
 impl State {
     /// Returns the state in which alpha has committed the genesis.
-    pub fn create_initial() -> Self {
+    pub fn create_initial(rules: &Rules) -> Self {
+        let members = if rules.has_fixed_members { 0b11 } else { 0b1 };
         Self {
-            commits: [Commit { members: 1, ..Commit::default() }; MAX_LOG_LENGTH],
+            commits: [Commit { members, ..Commit::default() }; MAX_LOG_LENGTH],
             commit_count: 1,
             nodes: [Node::default(); 3],
             backup: None,
@@ -255,6 +258,7 @@ impl State {
         let node = self.get_node(id);
         self.get_commit(node.head).station == id
             && node.late_transfer == 0
+            && !node.is_denied_late
             && self.is_open(rules, id)
     }
 

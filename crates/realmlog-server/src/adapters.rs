@@ -231,6 +231,15 @@ impl PeerServices for FederationAdapter {
         &self,
         link: Link,
         realm: RealmId,
+    fn has_transfer_certificate(
+        &self,
+        link: Link,
+        realm: RealmId,
+        transfer: CommitId,
+    ) -> PeerCall<'_, bool> {
+        convert_call(self.0.has_transfer_certificate(link, realm, transfer))
+    }
+
         number: u64,
     ) -> PeerCall<'_, CertifiedCommit> {
         convert_call(self.0.fetch_certified_commit(link, realm, number))

@@ -100,7 +100,7 @@ pub trait PeerServices: Send + Sync + 'static {
     ) -> BoxFuture<'a, Option<u64>>;
 
     /// Returns the number of the last commit of this station's tenures in each realm at `link`. Like
-    /// the next four methods, it fails with `station_unavailable` if that node does not answer, and
+    /// the next methods, it fails with `station_unavailable` if that node does not answer, and
     /// with `replica_behind` for any other cause.
     fn fetch_mirrored_heads(&self, link: Link) -> PeerCall<'_, Vec<(RealmId, u64)>>;
 
@@ -117,6 +117,14 @@ pub trait PeerServices: Send + Sync + 'static {
 
     /// Returns the uncertified hash of commit `number` at `link`. Fails for a node of version 0.3.0.
     fn fetch_commit_hash(&self, link: Link, realm: RealmId, number: u64) -> PeerCall<'_, Hash>;
+
+    /// Returns whether the node at `link` answers with any certificate of `transfer`.
+    fn has_transfer_certificate(
+        &self,
+        link: Link,
+        realm: RealmId,
+        transfer: CommitId,
+    ) -> PeerCall<'_, bool>;
 
     /// Extends the mirror through commit `number` at `link`, with evidence and bodies. Stops before
     /// commits that the node has dropped, or that only own keys below `min_key_epoch` certify.

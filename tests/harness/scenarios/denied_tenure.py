@@ -2,14 +2,16 @@
 
 import json
 
-from harness import create_realm, retry_cli, run_cli, run_recovery, transfer_realm
+from harness import create_realm, invite_person, retry_cli, run_cli, run_recovery, transfer_realm
 
 
-def resume_at_former_station(alpha, beta):
+def resume_at_former_station(alpha, beta, invites_after_backup=False):
     """Return a realm that `alpha` has resumed after both have lost its transfer, and its commit count in `newer.backup`."""
-    realm = create_realm("project", "alpha", "beta")
+    realm = create_realm("project", "alpha", *([] if invites_after_backup else ["beta"]))
     alpha.nodes[0].run_command("station", "backup", "alpha.backup")
     beta.nodes[0].run_command("station", "backup", "older.backup")
+    if invites_after_backup:
+        invite_person("beta", "project", "alpha")
     transfer_realm(realm, beta.nodes[0], "alpha")
     retry_cli("post", realm, "at beta", "-c", "beta")
     commit_count = beta.nodes[0].get_operator_json(f"/realms/{realm}/head")["commit_number"] + 1

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use realmlog_core::{SignaturePolicy, VerifiedStation, Verifier};
-use realmlog_ledger::TransferCommit;
+use realmlog_ledger::{CommitId, TransferCommit};
 use realmlog_protocol::{
     CommitCertificate, Hash, KeyEpoch, OrganizationId, RealmId, decode, encode,
 };
@@ -149,6 +149,23 @@ impl Context {
         let key =
             certificate.and_then(|certificate| self.verify_confirmation(transfer, &certificate));
         Ok(key.is_some_and(|key| self.covers_history(source.route, &key)))
+    }
+
+    /// See [`crate::Federation::has_transfer_certificate`].
+    pub async fn has_transfer_certificate(
+        &self,
+        link: Link,
+        realm: RealmId,
+        CommitId { number, hash }: CommitId,
+    ) -> Result<bool> {
+        let request =
+            Request::TransferCertificate { commit: CommitReference { realm, number }, hash };
+        match self.call_peer(link, &request, REQUEST_TIMEOUT).await {
+            Ok(Response::TransferCertificate(_)) => Ok(true),
+            Ok(_) => Err(build_variant_error()),
+            Err(FederationError::NotFound) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the unverified certificate that `link` has for `transfer`.

@@ -38,7 +38,7 @@ pub(crate) use grouping::GroupedEntries;
 pub(crate) use incoming_copies::IncomingCopy;
 pub(crate) use openings::{
     Claim, Opening, OpeningUpdate, Openings, RealmPhase, read_halt_key_epoch,
-    read_unchecked_key_epoch,
+    read_overruled_denials, read_unchecked_key_epoch,
 };
 pub(crate) use proposal::{
     Applied, Command, EntryPosition, EntryWithBody, Proposal, ProposalContext, list_entry_evidence,

@@ -5,12 +5,17 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_ledger::{CommitId, Ledger, LedgerBatch, LedgerError, RealmHead};
-use realmlog_protocol::{Hash, KeyEpoch, OrganizationId, RealmId, Rejection, decode, reject};
+use realmlog_protocol::{
+    Hash, KeyEpoch, OrganizationId, RealmId, Rejection, decode, encode, reject,
+};
 
 use super::{Machine, MarkKind, RealmMark, RecordKey, StationState, read_last_recovery};
 
 /// The most organizations that one claim names.
 const MAX_HOLDER_COUNT: usize = 16;
+/// Stands for the commit that replaces a denied transfer, which may not exist yet.
+const DENIAL_HASH: Hash = Hash([0xff; 32]);
+const OVERRULED_DENIALS_METADATA_NAME: &str = "recovery_overruled_denials";
 
 /// The last commit of this station's tenures that a node holds, or a transfer to this station.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,6 +46,21 @@ impl Claim {
             holders: BTreeSet::new(),
             is_dropped: false,
         }
+    }
+
+    /// Returns a claim that conflicts with the transfer in commit `number`, and that no key outranks.
+    pub fn create_denial(station: OrganizationId, number: u64) -> Self {
+        let commit = CommitId { number, hash: DENIAL_HASH };
+        Self {
+            fork: Some(commit),
+            last_transfer: Some(commit),
+            holders: BTreeSet::from([station]),
+            ..Self::new(commit, KeyEpoch::default())
+        }
+    }
+
+    pub fn is_denial(&self) -> bool {
+        self.commit.hash == DENIAL_HASH
     }
 
     /// Returns the value by which claims are ordered. The hash only breaks ties.
@@ -121,6 +141,11 @@ impl Opening {
 
     fn add_claim(&mut self, claim: Claim) {
         match self.claims.iter_mut().find(|known| known.commit == claim.commit) {
+            // The operator has overruled only the stations that had denied the transfer by then.
+            Some(known) if known.is_denial() && known.is_dropped => {
+                *known = Claim { is_dropped: false, ..claim };
+                self.restart_decision();
+            }
             Some(known) => *known = known.merge(&claim),
             None => {
                 self.claims.push(claim);
@@ -180,7 +205,7 @@ pub(crate) enum OpeningUpdate {
     /// Gives an opening to each realm of [`StationState::list_legacy_claims`].
     ConvertLegacyClaims,
     ListMembers(BTreeSet<OrganizationId>),
-    /// Has no effect on a realm that this station governs without an opening.
+    /// Only a denial affects a realm that this station governs without an opening, and gives it one.
     AddClaims(RealmId, Vec<Claim>),
     /// Gives up every claim except that of `kept_commit`, and sets [`RealmMark::KeptCount`].
     DropClaims {
@@ -260,6 +285,16 @@ pub(crate) fn read_halt_key_epoch(governed: &Ledger) -> Result<KeyEpoch, LedgerE
     Ok(value.and_then(|value| decode(&value).ok()).unwrap_or_default())
 }
 
+/// Returns each station whose denial of a transfer of `realm` the operator has overruled in the last
+/// recovery, with the number of that commit.
+pub(crate) fn read_overruled_denials(
+    governed: &Ledger,
+    realm: &RealmId,
+) -> BTreeSet<(OrganizationId, u64)> {
+    let value = governed.get_realm_metadata(realm, OVERRULED_DENIALS_METADATA_NAME);
+    value.and_then(|value| decode(&value).ok()).unwrap_or_default()
+}
+
 /// See [`RecordKey::UncheckedKeyEpoch`].
 pub(crate) fn read_unchecked_key_epoch(governed: &Ledger) -> Result<Option<KeyEpoch>, LedgerError> {
     let value = RecordKey::UncheckedKeyEpoch.read_value(governed)?;
@@ -281,7 +316,7 @@ impl Machine {
                     state.openings.listed_members.get_or_insert_default().extend(members);
                 }
             }
-            OpeningUpdate::AddClaims(realm, claims) => self.add_claims(realm, claims)?,
+            OpeningUpdate::AddClaims(realm, claims) => self.add_claims(batch, realm, claims)?,
             OpeningUpdate::DropClaims {
                 realm,
                 revision,
@@ -298,6 +333,7 @@ impl Machine {
                     };
                     let mark = RealmMark::KeptCount { commit_count: kept_count, abandoned_head };
                     self.add_marks(batch, mark, &[realm])?;
+                    self.overrule_denials(batch, &realm)?;
                 }
                 self.change_opening(&realm, revision, |opening| {
                     for claim in &mut opening.claims {
@@ -325,7 +361,9 @@ impl Machine {
                             opening.phase = RealmPhase::Open { needs_succession };
                         }
                     });
-                    if self.has_phase(&realm, revision, RealmPhase::Open { needs_succession }) {
+                    if self.has_phase(&realm, revision, RealmPhase::Open { needs_succession })
+                        && !MarkKind::LateDenial.has_mark(&self.ledger, &realm)
+                    {
                         self.record_late_opening(batch, realm)?;
                     }
                 }
@@ -386,8 +424,12 @@ impl Machine {
         drop(state);
         let Some(recovery) = recovery else { return Ok(()) };
         self.convert_legacy_claims(batch)?;
-        let overridden_realms = MarkKind::KeptCount.list_realms(&self.ledger);
-        self.remove_marks(batch, MarkKind::KeptCount, &overridden_realms)?;
+        for kind in [MarkKind::KeptCount, MarkKind::LateDenial] {
+            self.remove_marks(batch, kind, &kind.list_realms(&self.ledger))?;
+        }
+        for (realm, _) in self.ledger.list_realm_metadata(OVERRULED_DENIALS_METADATA_NAME) {
+            batch.set_realm_metadata(&realm, OVERRULED_DENIALS_METADATA_NAME, None)?;
+        }
         let state = &mut *self.shared.state.write();
         let mut openings = std::mem::take(&mut state.openings.realms);
         // The claims of an earlier recovery still count. Its overrides do not.
@@ -440,13 +482,58 @@ impl Machine {
         self.remove_marks(batch, MarkKind::Awaited, &MarkKind::Awaited.list_realms(&self.ledger))
     }
 
-    fn add_claims(&self, realm: RealmId, claims: Vec<Claim>) -> Result<(), LedgerError> {
+    /// Records the denials in the opening of `realm`, which their stations repeat in each report.
+    fn overrule_denials(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: &RealmId,
+    ) -> Result<(), LedgerError> {
+        let state = self.shared.state.read();
+        let claims = state.openings.realms.get(realm).into_iter().flat_map(|it| &it.claims);
+        let denials = claims.filter(|claim| claim.is_denial());
+        let mut denials = BTreeSet::from_iter(
+            denials.flat_map(|it| it.holders.iter().map(|id| (*id, it.commit.number))),
+        );
+        if denials.is_empty()
+            || !state.has_machine_version(&self.ledger, StationState::RELEASE_0_4_VERSION)?
+        {
+            return Ok(());
+        }
+        drop(state);
+        denials.extend(read_overruled_denials(&self.ledger, realm));
+        batch.set_realm_metadata(
+            realm,
+            OVERRULED_DENIALS_METADATA_NAME,
+            Some(encode(&denials).into()),
+        )
+    }
+
+    fn add_claims(
+        &self,
+        batch: &mut LedgerBatch<'_>,
+        realm: RealmId,
+        mut claims: Vec<Claim>,
+    ) -> Result<(), LedgerError> {
+        let overruled = read_overruled_denials(&self.ledger, &realm);
+        claims.retain(|claim| {
+            !claim.is_denial()
+                || claim.holders.iter().any(|id| !overruled.contains(&(*id, claim.commit.number)))
+        });
+        if claims.is_empty() && !overruled.is_empty() {
+            return Ok(());
+        }
         let state = &mut *self.shared.state.write();
         if !state.openings.realms.contains_key(&realm) {
             if self.ledger.get_head(&realm).is_some_and(|head| head.station == self.organization)
                 && !state.incomplete_realms.contains_key(&realm)
             {
-                return Ok(());
+                if !claims.iter().any(Claim::is_denial)
+                    || !state
+                        .has_machine_version(&self.ledger, StationState::RELEASE_0_4_VERSION)?
+                {
+                    return Ok(());
+                }
+                self.add_marks(batch, RealmMark::LateDenial, &[realm])?;
             }
             state.openings.realms.insert(realm, self.create_opening(&realm)?);
         }
@@ -490,8 +577,6 @@ impl Machine {
 
 #[cfg(test)]
 mod tests {
-    use realmlog_protocol::encode;
-
     use super::*;
 
     #[test]

@@ -39,6 +39,9 @@ pub(crate) enum RealmMark {
     /// In the last recovery, the operator has kept `commit_count` commits. That has also given up the
     /// heads through `abandoned_head` that their nodes cannot send.
     KeptCount { commit_count: u64, abandoned_head: Option<u64> },
+    /// The realm's opening stems from a denial that has followed its first commit after the recovery, so
+    /// the log lacks nothing. It needs [`StationState::RELEASE_0_4_VERSION`].
+    LateDenial,
 }
 
 /// The variant of a [`RealmMark`]. A realm has at most one mark of each kind.
@@ -54,6 +57,7 @@ pub(crate) enum MarkKind {
     Forked,
     ExpiredBeforeTransfer,
     KeptCount,
+    LateDenial,
 }
 
 impl RealmMark {
@@ -80,6 +84,7 @@ impl RealmMark {
             Self::Forked => MarkKind::Forked,
             Self::ExpiredBeforeTransfer(_) => MarkKind::ExpiredBeforeTransfer,
             Self::KeptCount { .. } => MarkKind::KeptCount,
+            Self::LateDenial => MarkKind::LateDenial,
         }
     }
 }
@@ -113,6 +118,7 @@ impl MarkKind {
             Self::Forked => "forked_by_former_station",
             Self::ExpiredBeforeTransfer => "expired_before_transfer",
             Self::KeptCount => "recovery_kept_count",
+            Self::LateDenial => "recovery_late_denial",
         }
     }
 }
@@ -169,6 +175,9 @@ impl Machine {
         if state.openings.realms.contains_key(&realm) {
             drop(state);
             self.shared.state.write().openings.realms.remove(&realm);
+            if MarkKind::LateDenial.has_mark(&self.ledger, &realm) {
+                self.remove_marks(batch, MarkKind::LateDenial, &[realm])?;
+            }
             return Ok(());
         }
         let needs_mark = state.recovery.is_some()

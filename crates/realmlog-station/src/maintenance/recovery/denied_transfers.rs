@@ -3,18 +3,15 @@
 //! That takes two restores of the new station: an older backup, with which it reports no transfer to the
 //! former station's recovery, and then a newer one.
 
-use std::collections::BTreeSet;
-
 use realmlog_ledger::{CommitId, Ledgers};
-use realmlog_protocol::{
-    Hash, KeyEpoch, OrganizationId, RealmId, Rejection, decode, encode, reject,
-};
+use realmlog_protocol::{OrganizationId, RealmId, Rejection, decode, encode, reject, require};
 use realmlog_transport::{Link, TransportError};
 
 use super::local_log::list_tenures;
 use crate::errors::convert_ledger_error;
 use crate::machine::{
-    Claim, RealmMark, RecoveryProgress, read_late_transfers, read_succession_headers,
+    Claim, RealmMark, RecoveryProgress, read_late_transfers, read_overruled_denials,
+    read_succession_headers,
 };
 use crate::maintenance::transfer_messages::{SOURCE_CHANNEL, SourceRequest, SourceResponse};
 use crate::maintenance::transfer_records::SignedLeaf;
@@ -22,31 +19,12 @@ use crate::node::Node;
 
 /// Keeps a request within the channel's payload limit.
 pub(super) const MAX_TRANSFERS_PER_REQUEST: usize = 128;
-/// Stands for the commit that replaces a denied transfer, which may not exist yet.
-const DENIAL_HASH: Hash = Hash([0xff; 32]);
-
-impl Claim {
-    /// Returns a claim that conflicts with the transfer in commit `number`, and that no key outranks.
-    fn create_denial(station: OrganizationId, number: u64) -> Self {
-        let commit = CommitId { number, hash: DENIAL_HASH };
-        Self {
-            fork: Some(commit),
-            last_transfer: Some(commit),
-            holders: BTreeSet::from([station]),
-            ..Self::new(commit, KeyEpoch::default())
-        }
-    }
-
-    pub(super) fn is_denial(&self) -> bool {
-        self.commit.hash == DENIAL_HASH
-    }
-}
 
 impl Node {
-    /// Stops each closed realm of this station whose transfer `peer`, a former station, denies.
+    /// Stops each realm of this station whose transfer `peer`, a former station, denies.
     pub(super) async fn collect_denials(&self, peer: OrganizationId) -> Result<(), Rejection> {
         let mut transfers = Vec::new();
-        for realm in self.list_openings(|_| true) {
+        for (realm, _) in self.list_received_realms() {
             transfers.extend(self.find_transfer_by(realm, peer).await.map(|it| (realm, it)));
         }
         for transfers in transfers.chunks(MAX_TRANSFERS_PER_REQUEST) {
@@ -72,15 +50,24 @@ impl Node {
         let Some(heads) = self.poll_station_heads(peer).await else { return Ok(Vec::new()) };
         let (peers, link, mut realms) = (self.get_peers()?, Link::Organization(peer), Vec::new());
         for (realm, transfer) in transfers {
-            let Some((_, count)) = heads.commit_counts.iter().find(|(id, _)| id == realm) else {
-                continue;
+            let is_denied = match heads.commit_counts.iter().find(|(id, _)| id == realm) {
+                Some((_, count)) => {
+                    *count <= transfer.number
+                        || peers.fetch_certified_commit(link, *realm, transfer.number).await?.id
+                            != *transfer
+                }
+                // Its heads omit a branch in which this organization has never had a member.
+                None if peers.has_transfer_certificate(link, *realm, *transfer).await? => false,
+                None => {
+                    require!(
+                        heads.is_complete,
+                        StationUnavailable,
+                        "organization {peer} is recovering, and has yet to import its transfer of realm {realm}"
+                    );
+                    true
+                }
             };
-            if *count <= transfer.number
-                || peers.fetch_certified_commit(link, *realm, transfer.number).await?.id
-                    != *transfer
-            {
-                realms.push(*realm);
-            }
+            realms.extend(is_denied.then_some(*realm));
         }
         Ok(realms)
     }
@@ -112,18 +99,20 @@ impl Node {
         peer: OrganizationId,
         number: u64,
     ) -> Result<(), Rejection> {
+        if read_overruled_denials(&self.ledgers.governed, &realm).contains(&(peer, number)) {
+            return Ok(());
+        }
         tracing::error!(%realm, %peer, number, "another station has continued a realm without its transfer");
         let _guard = self.maintenance.recovery.lock_realm(realm).await;
         self.add_claims(realm, [Claim::create_denial(peer, number)]).await
     }
 
-    /// Returns the commit that ends the last tenure of `former_station`, if this station governs `realm`.
+    /// Returns the commit that ends the last tenure of `former_station` in the governed `realm`.
     async fn find_transfer_by(
         &self,
         realm: RealmId,
         former_station: OrganizationId,
     ) -> Option<CommitId> {
-        self.ledgers.governed.is_governed_by(&realm, &self.organization).then_some(())?;
         let tenures = list_tenures(&self.ledgers.governed, &realm);
         let number = tenures.windows(2).rfind(|pair| pair[0].1 == former_station)?[1].0 - 1;
         // The operator can have skipped the archive that holds the commit.

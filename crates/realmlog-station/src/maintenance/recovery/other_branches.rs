@@ -30,7 +30,7 @@ impl TenureDigest {
 }
 
 impl Node {
-    /// Stops each realm with an opening that `peer` orders on a conflicting branch.
+    /// Stops each realm that `peer` orders on a conflicting branch.
     pub(super) async fn collect_other_branches(
         &self,
         peer: OrganizationId,
@@ -38,9 +38,7 @@ impl Node {
         if peer == self.organization {
             return Ok(());
         }
-        let realms = self.list_openings(|_| true).into_iter();
-        let realms = realms.filter_map(|realm| Some((realm, self.list_received_tenures(&realm)?)));
-        for realms in Vec::from_iter(realms).chunks(MAX_TRANSFERS_PER_REQUEST) {
+        for realms in self.list_received_realms().chunks(MAX_TRANSFERS_PER_REQUEST) {
             let digests = realms.iter().map(|(realm, tenures)| {
                 (hash_tenures(*realm, &[]), TenureDigest::new(*realm, tenures))
             });
@@ -77,6 +75,13 @@ impl Node {
                 .then(|| (realm, TenureDigest::new(realm, &tenures)))
         };
         governed.list_heads().into_iter().filter_map(|head| find_branch(head.realm)).collect()
+    }
+
+    /// Lists the realms that this station governs since a transfer, with their tenures. Those that have
+    /// taken a commit since an override are included.
+    pub(super) fn list_received_realms(&self) -> Vec<(RealmId, Vec<Tenure>)> {
+        let realms = self.ledgers.governed.list_heads().into_iter().map(|head| head.realm);
+        realms.filter_map(|realm| Some((realm, self.list_received_tenures(&realm)?))).collect()
     }
 
     /// Returns the tenures of `realm`, if this station governs it since a transfer.

@@ -368,7 +368,9 @@ impl Node {
         for realm in steps.keys() {
             let commit_count = self.ledgers.governed.get_commit_count(realm);
             let Some(opening) = self.get_opening(realm) else { continue };
-            if !self.ends_with_later_takeover(&opening, commit_count)? {
+            if !self.ends_with_later_takeover(&opening, commit_count)?
+                && !MarkKind::LateDenial.has_mark(&self.ledgers.governed, realm)
+            {
                 lost_counts.insert(*realm, commit_count);
             }
         }
