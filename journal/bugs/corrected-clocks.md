@@ -15,6 +15,7 @@
 | Let station time follow the clocks back | Expired grants return, and an event that was refused as expired can commit |
 | Ignore a long gap at start | After real downtime, commits get old timestamps, so holds do not end and the archive expires messages early |
 | Propose nothing after a long gap until peers or the operator confirm the time | It can work. It needs a durable time of the last run and a new command, and stops an unattended start |
+| Keep the jump filter's reference across restarts in one boot, [as retention does](retention-trusts-stale-evidence.md) | It would pass the case, which does not reboot, and miss the usual cause, a wrong clock at boot. A restart is also the documented way to accept a true jump |
 
 **Cost.** None.
 

@@ -13,12 +13,14 @@
 
 **Tests.** These cases, and the unit tests of `retention/record.rs`. In `recovery_keeps_the_start_only_with_an_original_identity_directory` both nodes now hold the file, and `originals_of_a_minority_count_as_copies` covers the rest.
 
-## Open
+## Steps while the station is stopped
 
-`retention/clock_steps_at_restarts_expire_early` steps the clocks while the station is stopped. Its node sees exactly what that of `retention/recurring_downtime_stops_retention` sees: starts that are more than one validity apart, with seconds of uptime between them.
-One case demands that nothing of those gaps counts, and the other that they add up to a period, so no rule on the station's own clocks passes both. A single such step within the validity is believed for the same reason. Only a time from outside, such as the peers' or an operator's, could tell them apart.
+`retention/clock_steps_at_restarts_expire_early` steps the clocks between two processes. Each node now saves the boot id and the time of that boot in `identity/boot-time.bin`, and starts from that reading, so the kernel's uptime shows the step. A step that is corrected during a restart is measured too.
+It costs one write per boot and step. A node that was down during a step can add it again from the last renewal, which postpones expiry by at most 12 hours.
 
-A model that checked this argument accepts it only across reboots. Within one boot, the kernel's boot time tells a process's downtime from a step, and both cases restart only the process: the second one merely does not fake that clock. Left to try: save the boot id and boot time with the decision, and give the second case a faked boot time.
-The first case is also a weak witness. Its period is below the validity, so counting at most half a period of each gap would pass both cases and fix nothing.
+`retention/recurring_downtime_stops_retention` had faked its downtimes with exactly such steps. Each of its starts now has a new boot id, as after a weekend without power.
+
+**Across reboots there is no fix.** A station whose machines all boot with clocks that are further and further ahead sees what that case's station sees: starts that are more than one validity apart, with little uptime between them.
+One must expire nothing, and the other must expire messages, so no rule on the station's own clocks serves both. A single such step within the validity is believed for the same reason. Another model has checked this argument. Only a time from outside, such as an operator's, could tell them apart.
 
 A snapshot of a majority that is started without `--restored` still counts as original.

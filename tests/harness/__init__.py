@@ -19,7 +19,13 @@ from harness.cli import (
     run_shell_script,
     set_default_binary,
 )
-from harness.clocks import build_faketime_environment, create_faketime_environment, enable_faketime, set_clock_offset
+from harness.clocks import (
+    build_faketime_environment,
+    create_faketime_environment,
+    enable_faketime,
+    set_clock_offset,
+    simulate_reboot,
+)
 from harness.delayed_link import DelayedLink
 from harness.environment import (
     BINARY,

@@ -7,7 +7,7 @@ use rustix::time::{ClockId, clock_gettime};
 const MAX_PLAUSIBLE_JUMP_MS: u64 = 24 * 3_600_000 + 60_000;
 
 /// Returns the milliseconds since the machine started, including the time that it was suspended.
-pub(crate) fn get_uptime_ms() -> u64 {
+pub fn get_uptime_ms() -> u64 {
     Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default().as_millis() as u64
 }
 

@@ -43,6 +43,7 @@ mod wal;
 
 pub use barrier::{PayloadFilter, ReadBarrier};
 pub use clock::Clock;
+pub use clock_jumps::get_uptime_ms;
 pub use config::ConsensusConfig;
 pub use disk_room::has_legacy_erasure_room;
 pub use error::ConsensusError;

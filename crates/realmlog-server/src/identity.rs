@@ -25,6 +25,7 @@ const ROOTS_FILE: &str = "roots.bin";
 const HEAD_LOG_FILE: &str = "heads.log";
 const RAFT_WITNESS_FILE: &str = "raft.witness";
 const RETENTION_FILE: &str = "retention.bin";
+const BOOT_TIME_FILE: &str = "boot-time.bin";
 const MIN_TOKEN_LENGTH: usize = 32;
 
 /// The station key with the objects that certify it.
@@ -134,6 +135,10 @@ impl IdentityDirectory {
 
     pub(crate) fn get_retention_path(&self) -> PathBuf {
         self.0.join(RETENTION_FILE)
+    }
+
+    pub(crate) fn get_boot_time_path(&self) -> PathBuf {
+        self.0.join(BOOT_TIME_FILE)
     }
 
     pub fn load_secrets(&self) -> Result<NodeSecrets> {

@@ -1,7 +1,7 @@
 """A message must expire at a station that is stopped for more than a day once in every period, such as on weekends.
 
 Promise: AUTH-12, RET-1. The retention is 3 days, and the clock is always correct: libfaketime only shortens the waits.
-The node is stopped eight times for 25 hours. The control stops it for 23 hours each time.
+The machine is off eight times for 25 hours, so each start has a new boot id. In the control it is off for 23 hours.
 """
 
 import time
@@ -16,6 +16,7 @@ from harness import (
     run_case,
     run_json,
     set_clock_offset,
+    simulate_reboot,
     wait_until,
 )
 
@@ -31,6 +32,7 @@ def run_scenario():
         time.sleep(3)
         node.stop_server()
         set_clock_offset(node, f"+{downtime_count * DOWNTIME_HOURS}h")
+        simulate_reboot(node)
         node.restart_server()
     is_erased = wait_until(lambda: not find_files_with(node.data_directory, MARKER), 20, interval_seconds=1)
     return bool(is_erased), f"erased: {bool(is_erased)}; doctor: {get_doctor_line(node, 'retention')}"

@@ -13,7 +13,7 @@ pub(crate) struct ClockGaps(Vec<Gap>);
 struct Gap {
     start: Timestamp,
     end: Timestamp,
-    /// Whether a running node has measured it as a step of the clocks. Otherwise it may be a downtime.
+    /// Whether a node has measured it as a step of the clocks. Otherwise it may be a downtime.
     is_step: bool,
 }
 

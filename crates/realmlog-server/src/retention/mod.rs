@@ -2,6 +2,7 @@
 
 mod clock_gaps;
 mod record;
+mod saved_boot_time;
 mod saved_decision;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use tokio::time::Instant;
 
 use self::record::{Decision, NodeInput, Origin};
 pub(crate) use self::record::{Proposal, RetentionRecord};
+use self::saved_boot_time::SavedBootTime;
 pub(crate) use self::saved_decision::mark_as_copy;
 use self::saved_decision::{read_saved_decision, write_saved_decision};
 use crate::config::{NodeConfig, Period};
@@ -81,8 +83,10 @@ pub(crate) fn list_members(node: &Node) -> Vec<NodeIndex> {
 /// Keeps the record and the ledgers' policy current for as long as the node runs.
 pub(crate) async fn follow_retention(node: Arc<Node>) {
     let saved = read_saved_decision(&node.config.identity().get_retention_path());
-    let mut follower =
-        RecordFollower { proposal: build_proposal(&node.config), saved, node, last_reading: None };
+    let boot_time = SavedBootTime::read(node.config.identity().get_boot_time_path());
+    let last_reading = boot_time.compute_expected_time().map(|time| (time, Instant::now()));
+    let proposal = build_proposal(&node.config);
+    let mut follower = RecordFollower { proposal, saved, node, last_reading, boot_time };
     loop {
         // Without a new barrier, expiry stops after `MAX_RECORD_AGE_MS`.
         let is_expiring = follower.update_policy().await.unwrap_or(false);
@@ -96,6 +100,8 @@ struct RecordFollower {
     saved: Option<(Decision, Origin)>,
     /// The last time by the clocks that the record accounts for, and when this node has read it.
     last_reading: Option<(Timestamp, Instant)>,
+    /// Keeps `last_reading` across a restart.
+    boot_time: SavedBootTime,
 }
 
 impl RecordFollower {
@@ -163,6 +169,7 @@ impl RecordFollower {
                     expected_time.map_or(min_time, |it| it.min(*clocks.end()).max(min_time));
                 self.last_reading = Some((reading, now));
                 self.set_policy(policy);
+                self.boot_time.update(reading + now.elapsed().as_millis() as u64).await;
                 if record.pending_origin.is_none() {
                     self.save_decision(record.decision).await;
                 }
