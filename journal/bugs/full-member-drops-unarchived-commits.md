@@ -1,4 +1,4 @@
-# A full member drops commits that its station has not archived (open without an archive)
+# A full member drops commits that its station has not archived or backed up
 
 **Found by** a model acting as tester: `recovery_archive/full_member_drops_unarchived_commits`.
 
@@ -14,6 +14,14 @@ A station has no archive by default. Its members could then never join or follow
 The kept commits [took the shares of other stations](unarchived-commits-take-other-shares.md) at first. The test is `recovery_archive/full_member_drops_during_archive_outage`, whose control shows that the member catches up.
 
 **Cost.** A member whose budget is below 25 minutes of writes lags by up to that time. During a long outage of the store, a full member serves none of that station's paused realms.
+
+**Fix for a station with backups.** Without an archive, the station replicates the time of its last backup and announces it as its archived time, so the same rule applies. A restore of the last backup then gets back every commit that a member has applied. The test is the case.
+The first backup records its time before its checkpoint, so that a station restored from it still announces one. Later ones record it once they have been sent.
+
+**Cost.** This is the table's second row. A member whose budget is below the traffic between two backups pauses until the next one, for good if none follows. Backed-up commits go from 60% of the budget instead of 80%, which matters for the restore of an earlier backup.
+The cases that need a member to drop commits after a backup now inject `hides_backups`, which is what a station of 0.3.0 does.
+
+**What remains.** The restore of an earlier backup, or of none, as argued below. A member with its own archive could keep those commits there: it would upload each block of `dropping/fetch.rs` before the drop and use the store as one more source, which the anchors already verify. Redactions would have to rewrite those objects. That was not built.
 
 ## Without an archive, no rule keeps both promises
 
@@ -34,4 +42,4 @@ The argument uses no property of the protocol, so no announcement helps. A rule 
 | The member writes the commits to its own archive | Keeps both where it has one, since `B` is then unbounded. It needs volumes, erasure and recovery for foreign realms, which is a new feature, and the case has no such archive |
 | Members share the history among themselves | Raises `B` to the sum of the budgets |
 
-The loss is visible: `recover` fails and names the realm. An archive at the station, `kept_realms` at one member, or more frequent backups each remove a premise.
+The remaining loss is visible: `recover` fails and names the realm. An archive at the station, `kept_realms` at one member, or more frequent backups each remove a premise.

@@ -109,6 +109,7 @@ from harness.throttled_link import ThrottledLink, count_lagging_realms, create_l
 from harness.transfer_faults import (
     commit_transfers_before_copy,
     enable_fault_injection,
+    hide_backups,
     set_faults,
     transfer_during_recoveries,
 )

@@ -28,3 +28,8 @@ def set_faults(nodes, **faults):
             status, body = node.send_request("POST", "/operator/faults", json.dumps(faults), headers)
             if status != 200:
                 raise RuntimeError(f"POST /operator/faults returned status {status}: {body}")
+
+
+def hide_backups():
+    """Make every later node announce no backup, as version 0.3.0 does, so that its members drop later commits too."""
+    default_server_options.append('--fault-injection={"hides_backups":true}')

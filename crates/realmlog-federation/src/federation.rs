@@ -52,6 +52,11 @@ pub trait StationLink: Send + Sync + 'static {
     /// have lost commits of that realm and has not transferred it since.
     fn find_last_kept_commit(&self, realm: &RealmId) -> Option<u64>;
 
+    /// Returns the commit time through which the station's last backup has every commit, or zero without one.
+    fn read_backup_time(&self) -> realmlog_protocol::Timestamp {
+        0
+    }
+
     /// Returns whether every node of this organization decodes a commit with a succession.
     fn has_succession_support(&self) -> bool;
 
@@ -260,11 +265,6 @@ impl Federation {
         self.0.fetch_commit_hash(link, realm, number).await
     }
 
-    /// Returns commit `number` of the log at `link`, with the key that has certified it.
-    pub async fn fetch_certified_commit(
-        &self,
-        link: Link,
-        realm: RealmId,
     /// Returns whether the node at `link` answers with any certificate of `transfer`.
     pub async fn has_transfer_certificate(
         &self,
@@ -275,6 +275,11 @@ impl Federation {
         self.0.has_transfer_certificate(link, realm, transfer).await
     }
 
+    /// Returns commit `number` of the log at `link`, with the key that has certified it.
+    pub async fn fetch_certified_commit(
+        &self,
+        link: Link,
+        realm: RealmId,
         number: u64,
     ) -> Result<CertifiedCommit> {
         self.0.fetch_certified_commit(link, realm, number).await

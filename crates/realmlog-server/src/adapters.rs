@@ -68,6 +68,10 @@ impl StationLink for StationAdapter {
         self.0.find_unreported_key_epochs(peer)
     }
 
+    fn read_backup_time(&self) -> realmlog_protocol::Timestamp {
+        crate::backup_time::read_backup_time(&self.0)
+    }
+
     fn has_succession_support(&self) -> bool {
         self.0.has_succession_support()
     }
@@ -227,10 +231,6 @@ impl PeerServices for FederationAdapter {
         convert_call(self.0.fetch_commit_hash(link, realm, number))
     }
 
-    fn fetch_certified_commit(
-        &self,
-        link: Link,
-        realm: RealmId,
     fn has_transfer_certificate(
         &self,
         link: Link,
@@ -240,6 +240,10 @@ impl PeerServices for FederationAdapter {
         convert_call(self.0.has_transfer_certificate(link, realm, transfer))
     }
 
+    fn fetch_certified_commit(
+        &self,
+        link: Link,
+        realm: RealmId,
         number: u64,
     ) -> PeerCall<'_, CertifiedCommit> {
         convert_call(self.0.fetch_certified_commit(link, realm, number))

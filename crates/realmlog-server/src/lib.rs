@@ -5,6 +5,7 @@
 mod adapters;
 mod archive_config;
 pub mod backup;
+mod backup_time;
 mod client_tls;
 pub mod config;
 pub mod data_lock;

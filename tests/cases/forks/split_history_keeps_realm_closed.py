@@ -15,6 +15,7 @@ from harness import (
     create_organization,
     create_realm,
     find_files_with,
+    hide_backups,
     post_filler,
     read_body_status,
     restore_backup,
@@ -29,6 +30,7 @@ GAMMA_TABLE = '[storage]\ndisk_budget = "48 MiB"\nmin_local_history = "2s"\nchec
 
 
 def run_scenario():
+    hide_backups()
     (station,), (beta,) = create_organization("alpha"), create_organization("beta")
     (gamma,) = create_organization("gamma", tables=GAMMA_TABLE)
     realm = create_realm("project", "alpha", "beta", "gamma")

@@ -11,6 +11,7 @@ from harness import (
     IS_CONTROL,
     create_organization,
     find_files_with,
+    hide_backups,
     invite_person,
     post_filler,
     recover_station,
@@ -32,6 +33,7 @@ def restore_backup(node, path):
 
 
 def run_scenario():
+    hide_backups()
     (station,), (member,) = create_organization("alpha"), create_organization("beta", tables=MEMBER_TABLES)
     run_cli("realm", "create", "project", "-c", "alpha")
     invite_person("beta", "project", "alpha")

@@ -14,6 +14,7 @@ from harness import (
     IS_CONTROL,
     create_organization,
     find_files_with,
+    hide_backups,
     invite_person,
     log_progress,
     post_filler,
@@ -31,6 +32,7 @@ DROPPED_MARKER, KEPT_MARKER = "DROPPED-MARKER", "KEPT-MARKER"
 
 
 def run_scenario():
+    hide_backups()
     (station,) = create_organization("alpha")
     (member,) = create_organization("beta", tables="" if IS_CONTROL else MEMBER_TABLES)
     (other_member,) = create_organization("gamma")

@@ -14,6 +14,7 @@ from harness import (
     create_organization,
     create_realm,
     find_files_with,
+    hide_backups,
     log_progress,
     post_filler,
     read_body_status,
@@ -30,6 +31,7 @@ DROPPED_MARKER, REDACTED_MARKER = "DROPPED-MARKER", "REDACTED-MARKER"
 
 
 def run_scenario():
+    hide_backups()
     (node,) = create_organization("alpha")
     (member,) = create_organization("beta", tables="" if IS_CONTROL else MEMBER_TABLES)
     (other_member,) = create_organization("gamma")

@@ -12,6 +12,7 @@ from harness import (
     create_organization,
     find_files_with,
     get_doctor_line,
+    hide_backups,
     invite_person,
     post_filler,
     read_body_status,
@@ -36,6 +37,7 @@ def transfer_realm(realm, new_station):
 
 
 def run_scenario():
+    hide_backups()
     (station,), (member,) = create_organization("alpha"), create_organization("beta", tables=MEMBER_TABLES)
     realm = run_json("realm", "create", "project", "-c", "alpha")["realm"]
     invite_person("beta", "project", "alpha")

@@ -12,6 +12,7 @@ from harness import (
     create_organization,
     create_realm,
     find_files_with,
+    hide_backups,
     post_filler,
     read_body_status,
     recover_station,
@@ -27,6 +28,7 @@ SMALL_TABLE = '[storage]\ndisk_budget = "48 MiB"\nmin_local_history = "2s"\nchec
 
 
 def run_scenario():
+    hide_backups()
     (station,) = create_organization("alpha")
     *small_nodes, holder = create_organization("beta", 3, SMALL_TABLE)
     realm = create_realm("project", "alpha", "beta")

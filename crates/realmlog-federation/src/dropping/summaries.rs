@@ -142,9 +142,13 @@ impl Context {
         }
     }
 
-    /// A station that is halted or recovering may need its members' copies.
+    /// A station that is halted or recovering may need its members' copies. Without an archive, its last
+    /// backup stands for one.
     fn build_station_summary(&self) -> DroppingSummary {
-        let archived_time = self.ledgers.governed.get_archived_time(&self.organization);
+        let archived_time = match self.ledgers.governed.get_archived_time(&self.organization) {
+            0 => self.station.get().map_or(0, |station| station.read_backup_time()),
+            time => time,
+        };
         let own_entry = self.certify_commits(&[]).map(|_| (self.organization, archived_time));
         DroppingSummary { stations: Vec::from_iter(own_entry), ..Default::default() }
     }

@@ -23,6 +23,7 @@ use tokio::sync::mpsc;
 use super::routes::{NodeState, RouteError, RouteResult, run_blocking};
 use super::transfer_retention::check_transferred_retention;
 use crate::backup::write_backup;
+use crate::backup_time::{read_backup_time, record_backup_time};
 use crate::identity::StationSecret;
 use crate::node::Node;
 
@@ -203,6 +204,10 @@ async fn stream_backup(
     let erasure_suspension = node.ledgers.governed.suspend_erasure();
     let write_checkpoint = async {
         let barrier = consensus.wait_for_read_barrier().await?;
+        // A station that is restored from its first backup must know of one too.
+        if read_backup_time(&node.station) == 0 {
+            record_backup_time(&node, barrier.time_ms).await;
+        }
         consensus.compact_log().await.map(|()| barrier.time_ms)
     };
     let hint =
@@ -222,10 +227,16 @@ async fn stream_backup(
     };
     let files = run_blocking(export_files).await?;
     let (sender, mut receiver) = mpsc::channel(MAX_BUFFERED_CHUNKS);
+    let weak_node = Arc::downgrade(&node);
     tokio::task::spawn_blocking(move || {
-        if let Err(error) = write_backup(ChunkWriter(sender.clone()), organization, time, files) {
+        match write_backup(ChunkWriter(sender.clone()), organization, time, files) {
             // This fails only if the client has gone.
-            let _ = sender.blocking_send(Err(error));
+            Err(error) => drop(sender.blocking_send(Err(error))),
+            Ok(_) => {
+                if let Some(node) = weak_node.upgrade() {
+                    Handle::current().block_on(record_backup_time(&node, time));
+                }
+            }
         }
     });
     Ok(Body::from_stream(futures::stream::poll_fn(move |context| receiver.poll_recv(context))))

@@ -96,6 +96,9 @@ pub struct Faults {
     pub clock_offset_ms: i64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub transfer: Option<TransferFault>,
+    /// Whether the members learn of no backup that this node takes, as with version 0.3.0.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub hides_backups: bool,
 }
 
 /// A record of `GET /operator/feed`, in Borsh. The feed starts with one record per realm for its
