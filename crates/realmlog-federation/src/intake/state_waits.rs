@@ -15,6 +15,9 @@ use crate::workers::run_by_size;
 
 impl VerifiedDelivery {
     pub fn get_state_use(&self) -> StateUse {
+        if self.origin.route.is_recovery() {
+            return StateUse::Recovery;
+        }
         let entries = self.run.commits.iter().flat_map(|commit| commit.get_entries());
         entries
             .map(|entry| StateUse::from_event(entry.get_event()))

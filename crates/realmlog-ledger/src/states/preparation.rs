@@ -31,6 +31,8 @@ pub enum StateUse {
     Access,
     /// To apply commits that can add items.
     Growth,
+    /// To apply commits that the own station has lost, which may take all the memory that they had.
+    Recovery,
 }
 
 impl StateUse {
@@ -55,6 +57,7 @@ impl Content {
             StateUse::Access => limit / 16 * (12 - mirror_share),
             // A checkpoint of a changing state needs up to half of its memory again.
             StateUse::Growth => subtract_buffer_bytes(limit) / 16 * (11 - mirror_share),
+            StateUse::Recovery => limit / 16 * 12,
         }
     }
 
@@ -63,7 +66,7 @@ impl Content {
         let is_needed = match &realm.state {
             ResidentState::Unloaded(unloaded) => unloaded.is_large() || budget.is_above_target(),
             ResidentState::Loaded(_) => {
-                state_use == StateUse::Growth
+                state_use != StateUse::Access
                     && realm.has_large_state()
                     && budget.get_used_bytes() > self.get_memory_limit(state_use)
             }
