@@ -1,4 +1,4 @@
-//! Follows the realms whose commits the mirror refuses for lack of space, without storing them.
+//! Follows the realms whose commits the mirror refuses for lack of disk space or memory, without storing them.
 //!
 //! The node reads the certified commits from the station, erases what their valid redactions cover, and
 //! keeps the last head, which its clients need as a basis.
@@ -45,6 +45,15 @@ struct PausedRealm {
     /// The last commit whose redactions have been carried out.
     scanned_head: RealmHead,
     changes: Arc<MissedChanges>,
+    refusal: Option<Refusal>,
+}
+
+/// Why the commit after the mirror's head is missing, where only an attempt to get it shows that.
+/// Pulls go on, and end the pause if one succeeds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Refusal {
+    Gateway,
+    Memory,
 }
 
 impl PausedRealm {
@@ -55,6 +64,7 @@ impl PausedRealm {
             claimed_number: head.number,
             scanned_head: head,
             changes: Arc::default(),
+            refusal: None,
         }
     }
 }
@@ -63,33 +73,72 @@ impl Context {
     /// Notes that commit `number` of `realm` exists, if a lack of space is why it was refused.
     pub fn record_refused_head(&self, realm: RealmId, number: u64) {
         let head = self.ledgers.mirror.get_head(&realm);
-        let Some(head) = head.filter(|head| self.lacks_space(head)) else { return };
+        if let Some(head) = head.filter(|head| self.lacks_space(head)) {
+            self.record_paused_realm(head, number, None);
+        }
+    }
+
+    /// Notes that the state of `realm` has no memory for the commit after its head. Only a claim of the
+    /// station or a sibling shows that such a commit exists.
+    pub fn record_memory_refusal(&self, realm: RealmId) {
+        if let Some(head) = self.ledgers.mirror.get_head(&realm) {
+            let claims = self.catch_up.list_claims(&realm).into_iter();
+            let claims = claims.filter(|(source, _)| self.is_authoritative_source(&realm, *source));
+            let number = claims.map(|(_, number)| number).max().unwrap_or(head.number);
+            self.record_paused_realm(head, number, Some(Refusal::Memory));
+        }
+    }
+
+    /// Notes that the gateway has no room for commit `number` of `realm`, and so does not copy it.
+    pub fn record_gateway_refusal(&self, realm: RealmId, number: u64) {
+        if let Some(head) = self.ledgers.mirror.get_head(&realm).filter(|it| it.number < number) {
+            self.record_paused_realm(head, number, Some(Refusal::Gateway));
+        }
+    }
+
+    fn record_paused_realm(&self, head: RealmHead, number: u64, refusal: Option<Refusal>) {
         let mut realms = self.erasures.missed_commits.realms.lock();
-        let paused = realms.entry(realm).or_insert_with(|| PausedRealm::new(head));
+        let paused = realms.entry(head.realm).or_insert_with(|| PausedRealm::new(head));
         if paused.stored_hash != head.commit_hash {
             *paused = PausedRealm::new(head);
         }
         paused.claimed_number = paused.claimed_number.max(number);
+        paused.refusal = paused.refusal.max(refusal);
     }
 
     fn lacks_space(&self, head: &RealmHead) -> bool {
+        self.lacks_disk_space(head) || self.has_refused_commit(head)
+    }
+
+    pub(super) fn lacks_disk_space(&self, head: &RealmHead) -> bool {
         self.is_paused_for_space(&head.realm) || self.is_paused_for_quota(head)
     }
 
-    /// Returns the condition of a realm that has missed a commit for lack of disk space.
+    /// Returns whether the commit after `head` has met a [`Refusal`].
+    pub fn has_refused_commit(&self, head: &RealmHead) -> bool {
+        let realms = self.erasures.missed_commits.realms.lock();
+        let paused = realms.get(&head.realm);
+        paused.is_some_and(|it| it.refusal.is_some() && it.stored_hash == head.commit_hash)
+    }
+
+    /// Returns the condition of a realm that has missed a commit for lack of disk space or memory.
     pub fn get_space_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
         let realms = &self.erasures.missed_commits.realms;
-        let (number, paused_at) =
-            realms.lock().get(realm).map(|paused| (paused.claimed_number, paused.paused_at))?;
+        let describe = |it: &PausedRealm| (it.claimed_number, it.paused_at, it.refusal);
+        let (number, paused_at, refusal) = realms.lock().get(realm).map(describe)?;
         let applied_commit_count = self.get_next_number(realm);
         let cause = if applied_commit_count > number || self.is_refused_by_policy(realm) {
             return None;
         } else if self.is_share_exhausted(realm) {
             "its station has used its share of this node's disk_budget"
-        } else if paused_at.elapsed() >= MAX_BUDGET_PAUSE {
-            "this node's disk_budget is used up"
-        } else {
+        } else if paused_at.elapsed() < MAX_BUDGET_PAUSE {
             return None;
+        } else if refusal == Some(Refusal::Memory) {
+            "this node's memory has no room for the realm's state"
+        } else if refusal == Some(Refusal::Gateway) && !self.is_paused_for_space(realm) {
+            "the leader, which receives the commits for this node, has no room for them"
+        } else {
+            "this node's disk_budget is used up"
         };
         Some(RealmCondition::CatchingUp {
             applied_commit_count,
@@ -138,7 +187,7 @@ impl Context {
                 }
                 // The siblings learn of commits only from their gateway.
                 if self.is_gateway() && scanned_head.number > head.number {
-                    self.announce_head_to_siblings(&scanned_head);
+                    self.announce_refused_head(&scanned_head);
                 }
             }
         }
@@ -181,7 +230,7 @@ impl Context {
         let changes = realms.lock().get(&realm).map(|it| it.changes.clone()).unwrap_or_default();
         let context = self.clone();
         let select = move || context.select_missed_entries(&realm, commits, &changes);
-        let entries = run_by_size(true, select).await.ok_or(FederationError::ShuttingDown)?;
+        let entries = run_by_size(true, select).await.ok_or(FederationError::ShuttingDown)??;
         self.resolve_missed_evidence(link, realm, &entries).await?;
         let context = self.clone();
         let carry_out = move || context.carry_out_entries(start, entries, end);

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use realmlog_core::{CheckError, Pending, RealmState, SignaturePolicy, VerifiedEntry, Verifier};
+use realmlog_ledger::LedgerHistory;
 use realmlog_protocol::{
     Action, CircleId, Commit, Entry, Event, Identity, MessageReference, OrganizationId, RealmId,
     RecordKey, Role,
@@ -70,6 +71,10 @@ impl MissedChanges {
     }
 }
 
+fn is_record_write(event: &Event) -> bool {
+    matches!(event.action, Action::RecordPut { .. } | Action::RecordDelete { .. })
+}
+
 impl Context {
     /// Returns the entries of `commits` that can redact, replace or end something that is stored. Blocks.
     pub(super) fn select_missed_entries(
@@ -77,7 +82,7 @@ impl Context {
         realm: &RealmId,
         commits: Vec<Commit>,
         changes: &MissedChanges,
-    ) -> Vec<Entry> {
+    ) -> Result<Vec<Entry>> {
         let is_relevant = |state: &RealmState, event: &Event| match event.action {
             Action::RecordPut { key, .. } | Action::RecordDelete { key, .. } => {
                 state.get_record(event.circle, key).is_some()
@@ -87,10 +92,19 @@ impl Context {
             ref action => action.is_removal(),
         };
         let entries = commits.into_iter().flat_map(|commit| commit.entries);
-        let select = |state: &RealmState| {
-            Vec::from_iter(entries.filter(|entry| is_relevant(state, &entry.event)))
+        let select = |state: &RealmState, uses_records: bool| {
+            Vec::from_iter(entries.filter(|Entry { event, .. }| {
+                (uses_records || !is_record_write(event)) && is_relevant(state, event)
+            }))
         };
-        self.ledgers.mirror.read_state(realm, select).unwrap_or_default()
+        let mirror = &self.ledgers.mirror;
+        let may_lack_memory =
+            |head| self.has_refused_commit(&head) && !self.lacks_disk_space(&head);
+        Ok(match mirror.get_head(realm).is_some_and(may_lack_memory) {
+            // Loading the records for every page would take the memory from the realms that can advance.
+            true => mirror.read_partial_state_with_history(realm, |state, _| select(state, false)),
+            false => mirror.read_state_with_history(realm, |state, _| select(state, true)),
+        }?)
     }
 
     /// Fetches the evidence of `entries` as far as its quota allows. Fails if a repetition can get more.
@@ -129,18 +143,24 @@ impl Context {
                     let event = &unverified.input.event;
                     let bundle = self.evidence_cache.get_bundle(&event.evidence_id).ok();
                     let signer = bundle.map(|bundle| bundle.get_identity());
-                    mirror.read_state(realm, |it| changes.record_lost_rights(it, event, signer));
+                    mirror.read_partial_state(realm, |it| {
+                        changes.record_lost_rights(it, event, signer)
+                    });
                     last_error = Some(unverified.error);
                     continue;
                 }
             };
             let (event, signer) = (entry.get_event(), entry.get_bundle().get_identity());
             let judge = |changes: &mut MissedChanges| {
-                mirror.read_state_with_history(realm, |state, history| {
+                let check = |state: &RealmState, history: &LedgerHistory| {
                     changes.record_lost_rights(state, event, Some(signer));
                     let verdict = state.check_later_entry(&entry, history);
                     verdict.map(|()| changes.has_kept_role(state, &entry))
-                })
+                };
+                match is_record_write(event) {
+                    true => mirror.read_state_with_history(realm, check),
+                    false => mirror.read_partial_state_with_history(realm, check),
+                }
             };
             let mut verdict = judge(changes)?;
             if let Err(CheckError::Pending(Pending::MissingEvidence(id))) = &verdict

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use realmlog_engine::mirror_intake::Run;
-use realmlog_ledger::StateUse;
+use realmlog_ledger::{LedgerError, StateUse};
 use realmlog_protocol::RealmId;
 
 use super::{Input, VerifiedDelivery};
@@ -36,7 +36,11 @@ impl Context {
 
     pub async fn prepare_mirror_state(&self, realm: RealmId, state_use: StateUse) -> Result<()> {
         if self.ledgers.mirror.needs_state_preparation(&realm, state_use) {
-            self.ledgers.mirror.prepare_state(realm, state_use).await?;
+            let result = self.ledgers.mirror.prepare_state(realm, state_use).await;
+            if matches!(result, Err(LedgerError::InsufficientMemory { .. })) {
+                self.record_memory_refusal(realm);
+            }
+            result?;
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use realmlog_ledger::{AppliedBatch, LedgerBatch, RealmHead};
 use realmlog_protocol::{HashedSegment, RevocationSegment, encode};
-use realmlog_transport::{Channel, Link, Priority, create_frame_handler};
+use realmlog_transport::{Channel, Link, Priority, ProtocolVersion, create_frame_handler};
 
 use crate::context::Context;
 use crate::evidence::SharedObject;
@@ -80,9 +80,16 @@ impl Context {
         runs.for_each(|run| self.siblings.pending.lock().heads.push((&run.head).into()));
     }
 
-    /// Tells the siblings of a `head` that this node has not stored.
-    pub fn announce_head_to_siblings(&self, head: &RealmHead) {
-        self.siblings.pending.lock().heads.push(head.into());
+    /// Tells the siblings of a `head` that this node has no room for.
+    pub fn announce_refused_head(&self, head: &RealmHead) {
+        for link in self.list_sibling_links() {
+            let Some(session) = self.transport.get_session(link) else { continue };
+            let kind = match session.protocol_version() >= ProtocolVersion::V4 {
+                true => HeadsKind::Refused,
+                false => HeadsKind::Changed,
+            };
+            self.send_message(link, &Message::Heads { kind, heads: vec![head.into()] });
+        }
     }
 
     pub fn record_commits_from_sibling(&self) {

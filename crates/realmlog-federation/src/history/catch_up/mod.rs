@@ -265,6 +265,11 @@ impl Context {
             }
             return false;
         }
+        if own_head.is_some_and(|own| self.has_refused_commit(&own))
+            && self.is_authoritative_source(&realm, source)
+        {
+            self.record_refused_head(realm, head.number);
+        }
         let state = &mut *self.catch_up.0.lock();
         if !state.realms.get(&realm).is_some_and(|tracked| tracked.machine.has_source(source)) {
             let realm_count = state.realm_counts.entry(source).or_default();
@@ -305,7 +310,7 @@ impl Context {
         tracked.and_then(|tracked| tracked.machine.get_claimed_number(source)) >= Some(next_number)
     }
 
-    fn is_authoritative_source(&self, realm: &RealmId, source: Link) -> bool {
+    pub fn is_authoritative_source(&self, realm: &RealmId, source: Link) -> bool {
         matches!(source, Link::Sibling(_))
             || self.get_mirrored_station(realm).map(Link::Organization) == Some(source)
     }
