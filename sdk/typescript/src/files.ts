@@ -42,6 +42,9 @@ function resolveTarget(path: string): { target: string; previous?: Stats; linkOw
  */
 export function writePrivateFile(path: string, text: string): void {
   const { target, previous, linkOwners } = resolveTarget(path);
+  if (previous && !previous.isFile() && !previous.isDirectory()) {
+    throw new Error(`${path} is not a regular file`);
+  }
   const temporaryPath = `${target}.${generateHex(8)}`;
   const descriptor = openSync(temporaryPath, "wx", 0o600);
   try {

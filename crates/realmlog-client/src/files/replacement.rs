@@ -130,6 +130,10 @@ fn resolve_target(path: &Path) -> io::Result<Target> {
             result => Some(result?),
         };
         let Some(link) = metadata.as_ref().filter(|metadata| metadata.is_symlink()) else {
+            // A replacement would delete a device or a pipe, and write nothing to it.
+            if metadata.as_ref().is_some_and(|it| !it.is_file() && !it.is_dir()) {
+                return Err(io::Error::other("the path is not a regular file"));
+            }
             return Ok(Target { path, metadata, link_owners });
         };
         link_owners.push(link.uid());
@@ -166,6 +170,15 @@ mod tests {
         });
         assert_eq!(fs::read_to_string(&paths[1]).unwrap(), "16");
         assert!(paths[0].is_symlink());
+    }
+
+    #[test]
+    fn special_file_is_not_replaced() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("socket");
+        let _listener = std::os::unix::net::UnixListener::bind(&path).unwrap();
+        let error = replace_file(&path, b"0", Access::Private).unwrap_err();
+        assert!(error.to_string().contains("not a regular file") && !path.is_file(), "{error}");
     }
 
     #[test]

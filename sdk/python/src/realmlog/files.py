@@ -29,6 +29,8 @@ def write_private_file(path: Path, text: str) -> None:
     """
     target, link_owners = resolve_target(path)
     previous = target.lstat() if target.exists() else None
+    if previous and not target.is_file() and not target.is_dir():
+        raise OSError(f"{path} is not a regular file")
     descriptor, temporary_path = tempfile.mkstemp(dir=target.parent)
     try:
         with open(descriptor, "w") as file:
