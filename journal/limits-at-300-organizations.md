@@ -68,7 +68,8 @@ The rule now applies only to a leader that carries over 4 MiB/s, from 30% on. Th
 | Also with fat link-time optimization | 4,377; 4,659; 5,069 | 1,046 s |
 
 Neither option gains anything, so neither is used. With this entry's other changes and the bug fixes of the same hours, d01cad9b had 4,442 and 4,303 against 4,040 and 4,030 on another machine:
-1.10 and 1.07 times 6391ee76, where 803cc300 had 1.21 and 1.17. **So those changes probably cost about 8%, and which one was not located.**
+1.10 and 1.07 times 6391ee76, where 803cc300 had 1.21 and 1.17. That looked like a cost of 8%. But three later pairs without steal time gave e5fc01e4 1.16, 1.09 and 1.17 times 6391ee76, or 1.17 by the medians, so most of it was the runs' spread.
+The collapse under 14 cores of steal time did not repeat under `taskset` on 14 cores (docs/performance.md). That limit takes cores away evenly, whereas a hypervisor stops single threads.
 In `bench replay` the station's commit p99 also rose, from 34 to about 50 ms, with and without a joining member. That was not traced either.
  A profile with 32 organizations is as flat as before:
 
