@@ -328,6 +328,49 @@ describe("console", { skip: !executablePath }, () => {
     await page.close();
   });
 
+  test("a write is not reported as refused while its first copy can commit", async () => {
+    await createMember(devUrl, "wanda");
+    await runAs("bob@beta", "record", "put", "wanda/tasks", "note", "other");
+    const page = await signIn(devUrl, "wanda");
+    await pressButton(page, "tasks");
+    await page.check("#show-records");
+    const requests = [];
+    await page.route("**/v1/events", (route) =>
+      requests.push(route.request()) === 1 ? route.abort() : route.continue(),
+    );
+    await page.fill("#record-key", "note");
+    await page.fill("#record-value", "mine");
+    await pressButton(page, "Create in wanda/tasks");
+    // The third request shows that the page has judged the refusal of the second.
+    const getResult = () => page.textContent("#result");
+    await waitUntil(async () => requests.length > 2 || (await getResult()).includes("Not saved"));
+    await runAs("bob@beta", "record", "delete", "wanda/tasks", "note");
+    const headers = { ...requests[0].headers(), origin: devUrl };
+    const delayedCopy = await page.request.fetch(requests[0], { headers });
+    assert.equal((await delayedCopy.json()).status, "committed");
+    await waitForText(page, "#result", /^Saved\.$|Not saved/);
+    assert.equal(await getResult(), "Saved.");
+    await page.close();
+  });
+
+  test("a conflict with the version that was read settles a write without an answer", async () => {
+    await createMember(devUrl, "xenia");
+    await runAs("bob@beta", "record", "put", "xenia/tasks", "note", "first");
+    const page = await signIn(devUrl, "xenia");
+    await pressButton(page, "tasks");
+    await page.check("#show-records");
+    await page.locator("#timeline button", { hasText: "first" }).click();
+    await pressButton(page, "Edit");
+    const endFault = await interruptSubmissions(page, "drop");
+    await page.fill("#record-value", "mine");
+    await pressButton(page, "Save in xenia/tasks");
+    await waitForText(page, ".pending-write", "has no answer yet");
+    await runAs("bob@beta", "record", "put", "xenia/tasks", "note", "second");
+    await endFault();
+    await waitForText(page, "#result", "Not saved");
+    await page.close();
+  });
+
   test("a write without an answer does not block the form after a new sign-in", async () => {
     await createMember(devUrl, "vita");
     const page = await signIn(devUrl, "vita");

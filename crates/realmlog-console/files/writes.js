@@ -1,7 +1,7 @@
 // Signs events with this browser's key and submits them.
 
 import { getJson, postJson, sleep } from "./api.js";
-import { Buffer, EVENT, RECORD_BODY, RECORD_KEY, computeBodyDigest, computeHash, encode } from "./sdk.js";
+import { Buffer, EVENT, PERMANENT_CODES, RECORD_BODY, RECORD_KEY, computeBodyDigest, computeHash, decode, defineSigned, encode } from "./sdk.js";
 import { generateKey, getSigner, signObject } from "./session.js";
 
 const RETRY_INTERVAL_MS = 1000;
@@ -27,6 +27,14 @@ async function signRequest(realm, circle, action, content) {
   return { event: event.toString("base64"), body: { salt, content: { base64: content.toString("base64") } } };
 }
 
+/** Returns whether the refusal of `request` with `error` also holds for a copy that is still in transit. */
+function isRefusalPermanent(request, error) {
+  // The error of a whole request is no verdict on its event.
+  if (error.status !== undefined) return false;
+  const { action } = decode(defineSigned(EVENT), Buffer.from(request.event, "base64")).content;
+  return error.code === "version_conflict" ? typeof action.expected === "number" : PERMANENT_CODES.has(error.code);
+}
+
 /**
  * Repeats `request`, which commits at most once, until the station's log decides it or `signal` aborts.
  * `mayCommit` says that an earlier copy was sent. Returns `{ status, error, receipt }`, and passes each failure's message to `reportCause`.
@@ -35,8 +43,7 @@ export async function waitForVerdict(request, mayCommit, signal, reportCause) {
   for (; !signal.aborted; mayCommit = true) {
     const convertFailure = (error) => ({ status: error.status < 500 ? "refused" : "unknown", error });
     const { status, error, receipt } = await postJson("/v1/events", request).catch(convertFailure);
-    // A refusal is no verdict on an earlier copy that is still in transit.
-    if (status === "committed" || status === "expired" || (status === "refused" && (!mayCommit || error.code === "version_conflict"))) {
+    if (status === "committed" || status === "expired" || (status === "refused" && (!mayCommit || isRefusalPermanent(request, error)))) {
       return { status, error, receipt };
     }
     // The key of an earlier sign-in gets no other answer.

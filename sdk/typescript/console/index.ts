@@ -2,6 +2,7 @@
 
 export { Buffer } from "buffer/index.js";
 export { decode, encode } from "../src/borsh.js";
+export { PERMANENT_CODES } from "../src/error-codes.js";
 export {
   BUNDLE,
   computeBodyDigest,

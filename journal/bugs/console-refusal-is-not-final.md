@@ -1,0 +1,15 @@
+# The console said "Not saved" for a write that then committed
+
+**Found by** a model reading the code.
+
+**How it showed.** The request that created a record was delayed, and its repetition got `version_conflict` because the record existed. After the record's deletion the first copy committed.
+
+**Cause.** The console had a rule of its own, which took every `version_conflict` for permanent. That holds only for an exact version. It also repeated an event without end after the permanent refusals.
+
+**Fix.** It uses the SDK's table of permanent refusals, and takes no error of a whole request for a verdict.
+
+**Test.** "a write is not reported as refused while its first copy can commit" in `tests/access/console.js`.
+
+**Cost.** After a lost request, the form repeats such a creation until it commits or the user stops waiting.
+
+**Not covered.** A browser can send a POST again after a connection reset, without telling the page. If a proxy also delays the first copy, the page takes the refusal for that of its only copy.
