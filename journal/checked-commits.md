@@ -18,7 +18,7 @@ Only the third option was built.
 | The basis names that commit | A client signs again on a newer basis, and the station could not tell an invitation from a plain `member add` |
 | The station refuses every duplicate name | It reads up to 4,096 bodies per creation, and `realm continue` could not copy existing duplicates |
 
-The leader judges additions and creations before it proposes them, from its ledger and its undecided proposals, as it does redactions. That needs no state-machine level, and keeps the scan off the thread that applies commits. An event that meets an undecided rival gets `overloaded`, and its repetition gets the verdict. The put is judged in the state machine, beside the existing rule for claims.
+The leader judges additions and creations before it proposes them, from its ledger and its undecided proposals, as it does redactions. That needs no state-machine level, and keeps the scan off the thread that applies commits. An event that meets an undecided rival [is judged again](bugs/concurrent-loser-gets-unknown-outcome.md) after its proposal. The put is judged in the state machine, beside the existing rule for claims.
 
 **Cost.** One comparison per event. A checked event makes its proposal run on a worker, and a proposal scans at most 65,536 entries; beyond that an invitation fails with `limit_exceeded`. A write to a circle that is being opened can get one `overloaded`. One random nonce in 2^32 has the prefix.
 

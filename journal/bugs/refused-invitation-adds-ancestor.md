@@ -6,8 +6,10 @@
 
 **Cause.** The leader judged each [checked](../checked-commits.md) `member.add` alone.
 
-**Fix.** The additions of that member which directly precede a refused or postponed one in its request share its verdict.
+**Fix.** The adjacent additions of that member in the request share the verdict of a refused or postponed one. The first fix covered only those before it, so a guest who was already in the realm was still added to a later branch.
 
-**What remains.** Additions that reach the leader in separate requests or proposals are judged separately. The guest then stays in circles that were listed or empty.
+The SDKs send an invitation as one request, and by reading the sequencer keeps a request in one proposal. A realm has at most 4,096 circles, which fit in one part of a request.
 
-**Test.** `privacy/refused_invitation_adds_ancestor`.
+**What remains.** If the realm's rules refuse one addition, as after the inviter's concurrent demotion, the others commit. The guest is then in circles that were listed or empty.
+
+**Tests.** `privacy/refused_invitation_adds_ancestor` and `privacy/refused_invitation_adds_later_branch`.

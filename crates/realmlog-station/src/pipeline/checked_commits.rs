@@ -8,10 +8,11 @@
 //! The realm's rules accept both, so the leader judges them by its ledger and its undecided proposals.
 
 use realmlog_core::{RealmState, VerifiedEntry};
+use realmlog_engine::sequencer::{BatchId, Slot};
 use realmlog_ledger::{EntryAccess, EntryRequest};
 use realmlog_protocol::{
-    Action, Body, CircleDescriptor, CircleId, Cursor, Event, EventId, Identity, RealmId, Rejection,
-    Role, decode, reject, require,
+    Action, Body, CircleDescriptor, CircleId, Cursor, Event, EventId, EvidenceId, Identity,
+    RealmId, Rejection, Role, decode, reject, require,
 };
 
 use super::redaction_rules::{RedactionRules, convert_read_error};
@@ -48,14 +49,24 @@ impl CheckedEvent {
     }
 }
 
-/// Returns whether `later` is a checked `member.add`, and `earlier` adds the same member for the same signer.
-pub(super) fn is_same_invitation(earlier: &VerifiedEntry, later: &VerifiedEntry) -> bool {
-    let describe = |event: &Event| match event.action {
-        Action::MemberAdd { member, .. } => Some((event.realm, event.evidence_id, member)),
-        _ => None,
-    };
-    let addition = later.get_event().get_checked_commit().and(describe(later.get_event()));
-    addition.is_some() && addition == describe(earlier.get_event())
+/// What the consecutive additions of one invitation have in common.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Invitation(BatchId, RealmId, EvidenceId, Identity);
+
+impl Invitation {
+    #[inline]
+    pub fn from_event(event: &Event, slot: &Slot) -> Option<Self> {
+        let Action::MemberAdd { member, .. } = event.action else { return None };
+        Some(Self(slot.get_batch_id(), event.realm, event.evidence_id, member))
+    }
+}
+
+/// Returns the number that ends in `low_bits`. A follower can have served a commit of the
+/// `undecided_count` proposals that this leader has yet to apply.
+fn expand_commit_number(low_bits: u32, head_number: u64, undecided_count: usize) -> Option<u64> {
+    // A proposal makes a second commit after `realm.upgrade`.
+    let max_number = head_number + 2 * undecided_count as u64;
+    max_number.checked_sub((max_number as u32).wrapping_sub(low_bits).into())
 }
 
 fn decode_name(body: &Body) -> Option<String> {
@@ -139,13 +150,15 @@ impl<'a> CheckedCommitRules<'a> {
         else {
             return Ok(());
         };
-        let distance = (head_number as u32).wrapping_sub(low_bits);
-        let number = head_number.checked_sub(distance.into()).ok_or_else(|| {
-            reject!(
-                InvalidRequest,
-                "the event's nonce names commit {low_bits}, which the realm lacks"
-            )
-        })?;
+        let undecided_count = self.proposals.count_concurrent_proposals();
+        let number =
+            expand_commit_number(low_bits, head_number, undecided_count).ok_or_else(|| {
+                reject!(
+                    InvalidRequest,
+                    "the event's nonce names commit {low_bits}, which the realm lacks"
+                )
+            })?;
+        let number = number.min(head_number);
         match &checked.name {
             None => self.check_addition(&checked, number, earlier_entries),
             Some(name) => {
@@ -251,5 +264,20 @@ fn reject_excess(earlier_count: usize, number: u64) -> Rejection {
             "over {MAX_SCANNED_ENTRIES} events have committed since the check at commit {number}; repeat the operation"
         ),
         _ => reject!(Overloaded, "the station is checking other invitations and circles"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checked_commit_can_be_one_that_the_leader_has_yet_to_apply() {
+        assert_eq!(expand_commit_number(7, 9, 0), Some(7));
+        assert_eq!(expand_commit_number(10, 9, 0), None);
+        assert_eq!(expand_commit_number(10, 9, 1), Some(10));
+        assert_eq!(expand_commit_number(12, 9, 1), None);
+        assert_eq!(expand_commit_number(0, u32::MAX.into(), 1), Some(1 << 32));
+        assert_eq!(expand_commit_number(u32::MAX, 1 << 32, 1), Some(u32::MAX.into()));
     }
 }

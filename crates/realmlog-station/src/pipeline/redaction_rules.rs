@@ -102,6 +102,10 @@ impl RedactionRules {
         !self.own.checked_events.is_empty()
     }
 
+    pub fn count_concurrent_proposals(&self) -> usize {
+        self.concurrent.len()
+    }
+
     pub fn list_concurrent_checked_events(&self) -> impl Iterator<Item = &CheckedEvent> {
         self.concurrent.iter().flat_map(|proposal| &proposal.checked_events)
     }

@@ -12,7 +12,7 @@ use realmlog_protocol::{Action, ErrorCode, EvidenceId, RealmId, Rejection, rejec
 use tokio::time::Instant;
 
 use super::Input;
-use super::checked_commits::{CheckedCommitRules, is_same_invitation};
+use super::checked_commits::{CheckedCommitRules, Invitation};
 use super::full_disk::{enforce_disk_limits, identify_repeatable_erasure};
 use super::local_rules::{check_basis_tenure, check_hold, check_succession_support};
 use super::ordering::Ordering;
@@ -85,6 +85,8 @@ pub(super) fn assemble_sequence(
         }
     };
     let mut checked_commit_rules = CheckedCommitRules::new(node, &redaction_rules);
+    let (mut refused_invitation, now) =
+        (None::<(Invitation, Rejection)>, Instant::now().into_std());
     for job in jobs {
         let Some(Job { item: entry, body, slot }) = transfers.hold_successor(job) else { continue };
         // The events of a request keep their order in each realm.
@@ -126,6 +128,12 @@ pub(super) fn assemble_sequence(
             dependent_jobs.push(Job { item: entry, body, slot });
             continue;
         }
+        let invitation = Invitation::from_event(entry.get_event(), &slot);
+        refused_invitation.take_if(|(other, _)| invitation != Some(*other));
+        if let Some((_, rejection)) = &refused_invitation {
+            lookups.push(Job { item: Lookup::from_entry(&entry, rejection.clone()), body, slot });
+            continue;
+        }
         let evidence_verdict =
             if has_all_evidence { Ok(()) } else { add_evidence(node, &mut evidence, &entry) };
         let verdict = evidence_verdict
@@ -139,22 +147,33 @@ pub(super) fn assemble_sequence(
         if let Err(rejection) = verdict {
             let is_postponed =
                 matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable);
-            // The additions to the circles above share the verdict, so that an invitation adds nothing.
-            while slots.last().is_some_and(|(_, other)| slot.is_in_batch_of(other))
-                && let Some((other, body)) =
-                    entries.pop_if(|(other, _)| is_same_invitation(other, &entry))
-                && let Some((_, slot)) = slots.pop()
+            let is_checked = entry.get_event().get_checked_commit().is_some();
+            // An invitation's additions share the verdict, so that it adds all or nothing.
+            let invitation = invitation.filter(|_| is_checked || is_postponed);
+            let is_addition = |((other, _), (_, slot)): &(&EntryWithBody, &(EventKey, Slot))| {
+                invitation.is_some()
+                    && Invitation::from_event(other.get_event(), slot) == invitation
+            };
+            let start =
+                entries.len() - entries.iter().zip(&slots).rev().take_while(is_addition).count();
+            let additions = (entries.drain(start..).zip(slots.drain(start..)))
+                .map(|((item, body), (_, slot))| Job { item, body, slot });
+            // After `unknown`, the client could not take the rival's effect for a final refusal.
+            if is_checked
+                && rejection.code == ErrorCode::Overloaded
+                && slot.get_age(now) < node.config.request_timeout
             {
-                let item = Lookup::from_entry(&other, rejection.clone());
-                match is_postponed {
-                    true => postponed.push((realm, slot, rejection.clone())),
-                    false => lookups.push(Job { item, body, slot }),
-                }
-            }
-            if is_postponed {
-                postponed.push((realm, slot, rejection));
+                dependent_realms.insert((slot.get_batch_id(), realm));
+                dependent_jobs.extend(additions.chain([Job { item: entry, body, slot }]));
+                continue;
+            } else if is_postponed {
+                let slots = additions.map(|job| job.slot).chain([slot]);
+                postponed.extend(slots.map(|slot| (realm, slot, rejection.clone())));
                 continue;
             }
+            let refuse_entry = |entry| Lookup::from_entry(&entry, rejection.clone());
+            lookups.extend(additions.map(|job| job.map_item(refuse_entry)));
+            refused_invitation = invitation.map(|invitation| (invitation, rejection.clone()));
             let earlier = entries.iter().zip(&slots).rev();
             let mut earlier = earlier.take_while(|(_, (_, other))| slot.is_in_batch_of(other));
             if earlier.any(|((other, _), _)| may_allow_redaction(other, &entry)) {
