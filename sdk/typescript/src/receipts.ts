@@ -12,6 +12,12 @@ import type { RealmSession } from "./session.js";
 import { type Outcome, type Submission, submitEvents } from "./submission.js";
 import type { Generation } from "./types.js";
 
+/**
+ * During a longer submission, a realm can have been transferred, recovered and returned. Its receipt
+ * then has a known certificate and an unknown generation.
+ */
+const SLOW_SUBMISSION_MS = 1000;
+
 /** Returns the outcomes, and the generation of the unverified receipts among them. */
 export async function submitSigned(
   session: RealmSession,
@@ -20,7 +26,11 @@ export async function submitSigned(
   queueTime: number,
 ): Promise<{ outcomes: Outcome[]; generation?: Generation }> {
   const { connection, generation: previous } = session;
+  const startTime = performance.now();
   const outcomes = await submitEvents(connection, station, submissions, queueTime);
+  const isSlow = performance.now() - startTime >= SLOW_SUBMISSION_MS;
+  if (isSlow && outcomes.some(({ type }) => type === "committed"))
+    await session.refreshGeneration();
   const generation = await observeCertificates(session, station, outcomes);
   if (isSameGeneration(generation, previous)) return { outcomes, generation };
   const firstCommit = generation?.first_commit ?? 0;

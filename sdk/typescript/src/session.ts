@@ -194,7 +194,7 @@ export class RealmSession {
   /** Lets later calls succeed if `error` may mean that this session's position is lost. */
   async observeFailure(error: unknown): Promise<void> {
     if (error instanceof RealmlogError && LOST_POSITION_CODES.includes(error.code)) {
-      await this.#refreshGeneration();
+      await this.refreshGeneration();
     }
   }
 
@@ -307,7 +307,7 @@ export class RealmSession {
   }
 
   /** Returns whether the node has answered. Otherwise an old token's error leads here again. */
-  #refreshGeneration(): Promise<boolean> {
+  refreshGeneration(): Promise<boolean> {
     return this.refreshHead().then(
       () => true,
       () => false,
@@ -324,7 +324,7 @@ export class RealmSession {
   async observeCertificate(certificateId: string): Promise<void> {
     if (certificateId === this.#certificateId) return;
     const { isFirstKey } = await this.connection.getStation(certificateId);
-    if (isFirstKey || (await this.#refreshGeneration())) this.#certificateId = certificateId;
+    if (isFirstKey || (await this.refreshGeneration())) this.#certificateId = certificateId;
   }
 
   observeHead(head: Head): void {

@@ -67,6 +67,7 @@ pub struct Client {
     state: Arc<Mutex<ClientState>>,
     head_reads: Arc<SharedReads<RealmPosition>>,
     secret_reads: Arc<SharedReads<()>>,
+    generation_reads: Arc<SharedReads<bool>>,
     unresolved_transactions: Arc<Mutex<UnresolvedTransactions>>,
 }
 
@@ -104,6 +105,7 @@ impl Client {
             state: Arc::default(),
             head_reads: Arc::default(),
             secret_reads: Arc::default(),
+            generation_reads: Arc::default(),
             unresolved_transactions: Arc::default(),
         }
     }

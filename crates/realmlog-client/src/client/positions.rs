@@ -181,7 +181,7 @@ impl Client {
 
     /// Returns whether the node has answered. Otherwise a token of the old generation gets an error,
     /// and another attempt.
-    async fn refresh_generation(&self, realm: RealmId) -> bool {
+    pub(super) async fn refresh_generation(&self, realm: RealmId) -> bool {
         let Ok(request) = Request::get(&format!("/v1/realms/{realm}/head"), &()) else {
             return false;
         };

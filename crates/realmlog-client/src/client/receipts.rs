@@ -4,6 +4,8 @@
 //! then would give it the token of another event. A generation therefore counts only if the client
 //! knew it both before the request and after the receipt.
 
+use std::time::Duration;
+
 use realmlog_protocol::{
     Generation, OrganizationId, Outcome, RealmId, Receipt, Submission, reject,
 };
@@ -11,6 +13,10 @@ use tokio::time::Instant;
 
 use crate::connection::Order;
 use crate::{Client, Result};
+
+/// During a longer submission, a realm can have been transferred, recovered and returned. Its receipt
+/// then has a known certificate and an unknown generation.
+const SLOW_SUBMISSION_DURATION: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Submits the events of one realm, or one transaction. Returns their outcomes, and the
@@ -62,16 +68,21 @@ impl Client {
         station: OrganizationId,
         submissions: &[Submission],
     ) -> (Vec<Outcome>, Generation) {
-        let connection = &self.connection;
+        let (connection, start_time) = (&self.connection, Instant::now());
         let mut outcomes = match submissions {
             [first, ..] if first.event.transaction.is_some() => {
                 connection.submit_batched_transaction(station, submissions).await
             }
             [only] => vec![connection.submit_batched(station, only.clone()).await],
-            all => {
-                connection.submit_to_station(Some(station), all, Order::Kept, Instant::now()).await
-            }
+            all => connection.submit_to_station(Some(station), all, Order::Kept, start_time).await,
         };
+        if start_time.elapsed() >= SLOW_SUBMISSION_DURATION
+            && outcomes.iter().any(|outcome| matches!(outcome, Outcome::Committed(_)))
+            && self.get_position(realm).is_some()
+        {
+            let read = async { Ok(self.refresh_generation(realm).await) };
+            _ = Box::pin(self.generation_reads.run_read(realm, read)).await;
+        }
         let mut observed_certificate = None;
         for outcome in &mut outcomes {
             let Outcome::Committed(receipt) = outcome else { continue };

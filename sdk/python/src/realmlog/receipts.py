@@ -13,13 +13,20 @@ from .protocol import Fields
 from .session import RealmSession
 from .submission import Failure, Submission, submit_events
 
+# During a longer submission, a realm can have been transferred, recovered and returned. Its receipt
+# then has a known certificate and an unknown generation.
+SLOW_SUBMISSION_SECONDS = 1
+
 
 async def submit_signed(
     session: RealmSession, station: str, submissions: list[Submission], queue_time: float
 ) -> tuple[list[Fields | Failure], Generation]:
     """Return the outcomes, and the generation of the unverified receipts among them."""
-    previous = session.generation
+    previous, start_time = session.generation, time.monotonic()
     outcomes = await submit_events(session.connection, station, submissions, queue_time)
+    is_slow = time.monotonic() - start_time >= SLOW_SUBMISSION_SECONDS
+    if is_slow and not all(isinstance(outcome, Failure) for outcome in outcomes):
+        await session.refresh_generation()
     generation = await observe_certificates(session, station, outcomes)
     if generation == previous:
         return outcomes, generation

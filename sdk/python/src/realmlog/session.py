@@ -158,9 +158,9 @@ class RealmSession:
     async def observe_failure(self, error: RealmlogError) -> None:
         """Let later calls succeed if `error` may mean that this session's position is lost."""
         if error.code in LOST_POSITION_CODES:
-            await self._refresh_generation()
+            await self.refresh_generation()
 
-    async def _refresh_generation(self) -> bool:
+    async def refresh_generation(self) -> bool:
         """Return whether the node has answered. Otherwise an old token's error leads here again."""
         with suppress(RealmlogError):
             await self.refresh_head()
@@ -187,7 +187,7 @@ class RealmSession:
         """A receipt names no generation. Only a recovery starts one, always under a new key."""
         if certificate_id != self._certificate_id:
             station = await self.connection.get_station(certificate_id)
-            if station.is_first_key or await self._refresh_generation():
+            if station.is_first_key or await self.refresh_generation():
                 self._certificate_id = certificate_id
 
     async def get_realm_time(self) -> int:
