@@ -16,6 +16,7 @@ Eviction, an invalid file and a failed save keep that fact, the last in an empty
 put is now refused, so it confirms no increment; `workers::concurrent_shells_lose_no_increment` shows that named workers make progress. The files grow by 8 bytes per record ever read.
 
 **Not fixable in the client.** Concurrent jobs that share one name or one MCP server declare themselves one worker. A read under another `REALMLOG_HOME` or SDK client leaves no trace.
+`records/shared_worker_state_loses_update` shows both, and fails. The node gets the same requests from `get, get, put, put` by two jobs as by one worker, and from a put after a read elsewhere as from a plain overwrite. Both are documented uses in 6391ee76, so only requiring `--expect` for every existing record would end the loss.
 The files are not synced, so a power loss can drop the latest reads, along with the workers that made them.
 
 **Tests.** The cases, `user::workers`, `user::mcp::late_result_does_not_overwrite_another_with_the_same_credential` and `sdk/behaviour/cases/claims.toml`.
