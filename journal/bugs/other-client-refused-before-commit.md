@@ -1,15 +1,23 @@
-# Open: another client's repetition is refused while the first call can still commit
+# Another client's repetition was refused while the first call could still commit
 
-**Found by** a model's review. **Test:** `writes/other_client_refused_before_commit`.
+**Found by** a model's review.
 
-**Cause.** A refusal leaves the key free, and only the first client knows that a copy of its transaction is still in transit.
+**Cause.** A refusal leaves the key free, and only the first client knows that a copy of its transaction is still in transit. The station must refuse that copy and still take a later call. On an idle realm both have the same basis, and a hold ends without a commit.
 
-No client can fix this: the second one sees the same answers with and without that copy. The station must refuse the delayed copy and still take a later call under the key. On an idle realm both have the same basis, and a hold ends without a commit, so nothing in today's events separates them.
+**Fix.** The state machine records a fence in the realm's metadata, one of 256 per organization. A transaction passes it with a later basis, or with a token that the station has dictated since. Any other is `expired`, and the message has the token. A transfer or restore loses the fences, so every earlier basis then needs a token.
 
-None of these was built:
-
-| Option | Assessment |
+| Rejected | Why |
 |---|---|
 | A refusal takes the key | It breaks the promise that a refused transaction leaves its key free |
-| The nonce holds the signing time, and the leader refuses what was signed before a refused call | It depends on the clients' clocks, and a new leader forgets it |
-| The station stores a counter per refused key. A transaction names the counter in its nonce, and one that names an older value is signed again | It is a full fix for new clients. It needs a replicated record per refusal, with expiry, disk accounting and a rule for transfers and recoveries |
+| The nonce holds the signing time | It depends on the clients' clocks |
+| Only a later basis passes | It needs no client change, but on an idle realm the key would stay refused after the hold's end |
+| A fence in the leader's memory | A proposal can pass it before the refusal is applied |
+| A control record per key | Each keyed transaction would search the store's index |
+| One value per realm, with the last 64 keys | I built that first. Each refusal appended up to 1.6 KB to the log, and one partner could keep ending the others' tokens |
+| A fence after a conflict with an exact version too | Each repeated run of a function would cost a round trip, and no call with that version can commit |
+
+**Tests.** `writes/other_client_refused_before_commit`, `writes/key_fence_outlasts_station_changes`, and `transactions.toml` in `sdk/behaviour`.
+
+**Cost** (not measured). A state read per keyed transaction. Such a refusal appends about 100 bytes to the ledger's log, which no organization's disk share counts. The next call under that key on an idle realm takes one more round trip and backoff, as does a keyed transaction whose basis precedes a transfer or recovery.
+
+**Not covered.** Clients of 6391ee76 set no such nonce. A failure that does not reach the realm's rules sets no fence: an unreachable or overloaded station, an ended grant, a function's exception. Neither does a conflict with an exact default version that is older than the first call's.

@@ -26,4 +26,4 @@ and `deletion/refused_http_redaction_takes_effect`; `outcomes.toml` and `transac
 
 **Cost:** one more pass over a response's outcomes. A client keeps up to 64 MiB of unknown transactions.
 
-**Not covered:** a repetition by another SDK process or another remote MCP instance, a copy that a proxy makes without the client's knowledge, and `idempotency_conflict` in the last minutes of a key's 24 hours.
+**Not covered:** what [fences](other-client-refused-before-commit.md) leave of a repetition by another client, a copy that a proxy makes without the client's knowledge, and `idempotency_conflict` in the last minutes of a key's 24 hours.

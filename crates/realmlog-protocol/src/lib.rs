@@ -72,8 +72,8 @@ pub use state::{
 };
 pub use task::{TaskAttempt, TaskState};
 pub use transaction::{
-    Idempotency, IdempotencyRecord, TransactionLink, check_transaction, find_failed_operation,
-    link_transaction,
+    Idempotency, IdempotencyRecord, TransactionLink, build_fence_rejection, check_transaction,
+    encode_fence_token, find_failed_operation, find_fence_token, link_transaction,
 };
 
 /// Milliseconds since the Unix epoch.

@@ -87,6 +87,34 @@ impl TransactionLink {
     }
 }
 
+/// Starts the nonce of a keyed transaction's operation 0 if its signer follows [`find_fence_token`].
+const FENCE_NONCE_PREFIX: [u8; 4] = *b"fenc";
+const FENCE_MESSAGE: &str = "the transaction may precede a refusal under its idempotency key; sign it again with fence token ";
+
+/// Returns a nonce that subjects a keyed transaction to the station's fences. `token` is random,
+/// unless the station has dictated one.
+pub fn encode_fence_token(token: u32) -> [u8; 8] {
+    (u64::from(u32::from_be_bytes(FENCE_NONCE_PREFIX)) << 32 | u64::from(token)).to_be_bytes()
+}
+
+/// Returns the expiry of a transaction behind a fence, which dictates `token` for its replacement.
+pub fn build_fence_rejection(token: u32) -> Rejection {
+    reject!(StaleBasis, "{FENCE_MESSAGE}{token:08x}")
+}
+
+/// Returns the token of a [`build_fence_rejection`].
+pub fn find_fence_token(rejection: &Rejection) -> Option<u32> {
+    let digits = rejection.message.strip_prefix(FENCE_MESSAGE)?;
+    u32::from_str_radix(digits, 16).ok().filter(|_| rejection.code == ErrorCode::StaleBasis)
+}
+
+impl Event {
+    /// Returns the token that [`encode_fence_token`] has put in the nonce.
+    pub fn get_fence_token(&self) -> Option<u32> {
+        self.nonce.strip_prefix(&FENCE_NONCE_PREFIX)?.try_into().ok().map(u32::from_be_bytes)
+    }
+}
+
 /// Encodes as the `Vec<Event>` of the events without their links.
 struct UnlinkedEvents<Events>(Events);
 

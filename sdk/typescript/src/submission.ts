@@ -51,9 +51,18 @@ export interface Draft {
   claimCommit?: number;
   /** The station refuses the event if a later commit has changed what the caller has checked. */
   checkedCommit?: number;
+  /** For a keyed transaction, the token that the station has dictated. */
+  fenceToken?: string;
 }
 
-function createNonce({ checkedCommit }: Draft): string {
+/** Returns the token that an expiry dictates for the replacement of a keyed transaction. */
+export function findFenceToken(outcome: Outcome): string | undefined {
+  if (outcome.type !== "expired") return undefined;
+  return /fence token ([0-9a-f]{8})$/.exec(outcome.error.message)?.[1];
+}
+
+function createNonce({ checkedCommit, fenceToken }: Draft): string {
+  if (fenceToken !== undefined) return Buffer.from("fenc").toString("hex") + fenceToken;
   if (checkedCommit === undefined) return generateHex(8);
   const nonce = Buffer.alloc(8, "chck");
   nonce.writeUInt32BE(checkedCommit % 2 ** 32, 4);
@@ -133,7 +142,10 @@ export function signDraft(
       ...common,
     };
   }
-  const items = draft.operations.map((item) => buildEvent(credential, realm, basis, item));
+  const fenceToken = draft.idempotency && (draft.fenceToken ?? generateHex(4));
+  const items = draft.operations.map((item, index) =>
+    buildEvent(credential, realm, basis, index === 0 ? { ...item, fenceToken } : item),
+  );
   const events = linkTransaction(
     items.map((item) => item.event),
     draft.idempotency ?? null,

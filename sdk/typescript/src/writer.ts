@@ -12,6 +12,7 @@ import {
   countDraftBytes,
   type Draft,
   extendBatch,
+  findFenceToken,
   measureDraftCost,
   type Outcome,
   type Submission,
@@ -162,6 +163,9 @@ export class Writer {
     const replaced = [];
     for (const [index, { write, submission }] of signed.entries()) {
       if (canReplace && needsReplacement(submission, outcomes[index], wasRenewed)) {
+        if (write.draft.idempotency) {
+          write.draft.fenceToken = findFenceToken(outcomes[index]) ?? write.draft.fenceToken;
+        }
         replaced.push(write);
       } else {
         const result: Promise<Committed | CommittedTransaction> = submission.transaction

@@ -3,12 +3,14 @@
 Promise: transactions.md: "After `unknown_outcome`, repeat the call with its key."
 Trigger: another person holds the record, and the first call's request is delayed. Each call is a new process. The
 delayed request commits once the hold has ended. In the control the first request is not delayed.
+The station is of a release without fences, so its refusal does not end the first call.
 """
 
 import json
 from pathlib import Path
 
 from harness import (
+    BINARY_6391EE76,
     IS_CONTROL,
     FaultProxy,
     McpServer,
@@ -33,7 +35,7 @@ def call_mcp(url, realm, operations):
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = Organization("alpha", binary=BINARY_6391EE76)
     alpha.add_person("holder")
     realm = create_realm("project", "alpha", "holder")
     run_cli("grant", "issue", "agent", "-o", "agent.json", "-c", "alpha")

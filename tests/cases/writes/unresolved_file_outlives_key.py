@@ -2,6 +2,7 @@
 
 Two keyed transactions end with `unknown_outcome`, and their files are made 25 hours old. One is then repeated while
 another person still holds its record. In the control the files are 23 hours old.
+The station is of a release without fences, so its refusal does not end the first call.
 """
 
 import json
@@ -9,7 +10,16 @@ import os
 import time
 from pathlib import Path
 
-from harness import IS_CONTROL, FaultProxy, Organization, create_realm, fail_first_batch, run_cli, run_comparison_case
+from harness import (
+    BINARY_6391EE76,
+    IS_CONTROL,
+    FaultProxy,
+    Organization,
+    create_realm,
+    fail_first_batch,
+    run_cli,
+    run_comparison_case,
+)
 
 
 def run_transaction(url, realm, key):
@@ -23,7 +33,7 @@ def list_files():
 
 
 def run_scenario():
-    alpha = Organization("alpha")
+    alpha = Organization("alpha", binary=BINARY_6391EE76)
     alpha.add_person("holder")
     realm = create_realm("project", "alpha", "holder")
     run_cli("record", "put", realm, "key", "open", "--hold", "10m", "-c", "holder")

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use realmlog_protocol::limits::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS};
 use realmlog_protocol::{
     CircleId, ErrorCode, EventId, Generation, Idempotency, OrganizationId, Outcome, RealmId,
-    Receipt, Rejection, Submission, TransactionId, reject,
+    Receipt, Rejection, Submission, TransactionId, encode_fence_token, find_fence_token, reject,
 };
 use tokio::time::Instant;
 
@@ -191,8 +191,12 @@ impl Client {
         check_claims(position, operations)?;
         let (mut backoff, start_time) =
             (self.connection.transport().start_backoff(), Instant::now());
+        let mut fence_token = rand::random();
         loop {
             let credential = self.credential();
+            if idempotency.is_some() {
+                drafts[0] = drafts[0].clone().with_nonce(encode_fence_token(fence_token));
+            }
             let submissions =
                 credential.sign_transaction(realm, position.basis, drafts.clone(), idempotency);
             let error = match self.submit_transaction(position, submissions).await {
@@ -206,8 +210,15 @@ impl Client {
             if code == ErrorCode::Malformed {
                 return Err(build_upgrade_error());
             }
-            let needs_newer_basis = code.is_expiry() || code == ErrorCode::RoleNewerThanBasis;
+            let dictated_token = match &error {
+                ClientError::Expired(reason) => find_fence_token(reason),
+                _ => None,
+            };
+            fence_token = dictated_token.unwrap_or(fence_token);
+            let needs_newer_basis = dictated_token.is_none()
+                && (code.is_expiry() || code == ErrorCode::RoleNewerThanBasis);
             let may_sign_again = needs_newer_basis
+                || dictated_token.is_some()
                 || (code == ErrorCode::UpgradeRequired
                     && start_time.elapsed() < ANNOUNCEMENT_TIMEOUT)
                 || self.wait_for_renewal(&credential, code).await;

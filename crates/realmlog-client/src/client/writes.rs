@@ -48,7 +48,11 @@ impl Draft {
     /// Makes the station refuse the event if a commit after the plain `number` has changed what the
     /// caller has checked. docs/api.md lists those checks.
     pub(crate) fn with_checked_commit(self, number: u64) -> Self {
-        let nonce = u64::from_le_bytes(encode_checked_commit(number));
+        self.with_nonce(encode_checked_commit(number))
+    }
+
+    pub(crate) fn with_nonce(self, nonce: [u8; 8]) -> Self {
+        let nonce = u64::from_le_bytes(nonce);
         Self { citation: Some(Citation { nonce, salt: rand::random() }), ..self }
     }
 }

@@ -15,6 +15,7 @@ impl Machine {
     ) -> Result<(), Failure> {
         let role_changes = self.repeat_role_refusals(&entries, applied)?;
         self.refuse_last_admin_departures(&entries, applied)?;
+        let keyed_transactions = self.refuse_fenced_transactions(&entries, applied)?;
         if applied.entry_verdicts.iter().any(Result::is_err) {
             entries = entries.select_entries(|index| applied.entry_verdicts[index].is_ok());
         }
@@ -55,6 +56,7 @@ impl Machine {
             }
         }
         self.record_role_refusals(batch, role_changes, applied)?;
+        self.record_key_fences(batch, keyed_transactions, applied)?;
         self.counters.commits_built.add(applied.commits.len());
         self.counters.events_committed.add(applied.entry_verdicts.iter().flatten().count());
         self.observe_committed_entries(batch, applied)

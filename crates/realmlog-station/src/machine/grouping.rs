@@ -33,6 +33,7 @@ pub(super) struct GroupMember {
     pub is_role_change: bool,
     /// Whether the action is `member.leave`.
     pub is_departure: bool,
+    pub has_idempotency_key: bool,
 }
 
 impl GroupedEntries {
@@ -60,6 +61,8 @@ impl GroupedEntries {
             let is_role_change =
                 matches!(event.action, Action::MemberSetRole { .. } | Action::MemberRemove { .. });
             let is_departure = matches!(event.action, Action::MemberLeave);
+            let has_idempotency_key =
+                event.transaction.as_ref().is_some_and(|link| link.idempotency.is_some());
             GroupMember {
                 group_index,
                 entry_index,
@@ -67,6 +70,7 @@ impl GroupedEntries {
                 is_redaction,
                 is_role_change,
                 is_departure,
+                has_idempotency_key,
             }
         };
         let members: Vec<_> = entries.iter().map(assign_group).collect();

@@ -12,6 +12,7 @@ mod generations;
 mod grouping;
 mod import;
 mod incoming_copies;
+mod key_fences;
 mod last_admins;
 mod openings;
 mod proposal;

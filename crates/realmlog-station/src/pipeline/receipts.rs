@@ -13,7 +13,7 @@ use realmlog_engine::sequencer::{
 use realmlog_ledger::{Ledger, LedgerError};
 use realmlog_protocol::{
     CommitCertificate, Cursor, ErrorCode, Hash, Outcome, RealmId, Receipt, ReceiptBuilder,
-    Rejection, Timestamp, reject, require,
+    Rejection, Timestamp, find_fence_token, reject, require,
 };
 
 use super::Input;
@@ -188,7 +188,8 @@ fn judge_absent_event(
         }
         (Ok((_, Some(expiry))), _) => Outcome::Expired(expiry),
         (Ok(_), ErrorCode::StaleBasis)
-            if is_basis_superseded(ledger, &realm, key.basis.commit_number) =>
+            if find_fence_token(&rejection).is_some()
+                || is_basis_superseded(ledger, &realm, key.basis.commit_number) =>
         {
             Outcome::Expired(rejection)
         }

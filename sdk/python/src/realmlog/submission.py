@@ -1,11 +1,12 @@
 """Signs events, and submits the same bytes until their outcome is known."""
 
+import re
 import secrets
 import time
 import zlib
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice
 from typing import Any, Literal, TypeVar
 
@@ -40,6 +41,8 @@ FIRST_RETRYABLE_CODE = 200
 OVERTAKEN_MESSAGE = (
     "an earlier attempt committed a later event of this request, and did not commit this one"
 )
+# The expiry of a keyed transaction that may precede a refusal under its key ends like this.
+FENCE_TOKEN_PATTERN = re.compile(r"fence token ([0-9a-f]{8})$")
 # These only repeat that another operation of the transaction is missing or has failed.
 EFFECT_RANKS = {"invalid_transaction": 1, "transaction_aborted": 2}
 
@@ -57,8 +60,12 @@ class Draft:
     claim_commit: int = 0
     # The station refuses the event if a later commit has changed what the caller has checked.
     checked_commit: int | None = None
+    # For a keyed transaction, the token that the station has dictated.
+    fence_token: str | None = None
 
     def create_nonce(self) -> str:
+        if self.fence_token is not None:
+            return b"fenc".hex() + self.fence_token
         if self.checked_commit is None:
             return secrets.token_hex(8)
         return f"{b'chck'.hex()}{self.checked_commit % 2**32:08x}"
@@ -151,7 +158,10 @@ def sign_draft(credential: Credential, realm: str, basis: Fields, draft: Draft) 
         event, body = encode_draft(credential, realm, basis, draft)
         event_id, signature = sign_object(credential.key, Domain.EVENT, event)
         return Submission(event_id, draft.action, event + signature + body, draft.measure_cost())
-    encodings = [encode_draft(credential, realm, basis, item) for item in draft.operations]
+    items = list(draft.operations)
+    if draft.idempotency:
+        items[0] = replace(items[0], fence_token=draft.fence_token or secrets.token_hex(4))
+    encodings = [encode_draft(credential, realm, basis, item) for item in items]
     transaction_id, events = link_transaction([event for event, _ in encodings], draft.idempotency)
     operations: list[tuple[str, Fields]] = []
     parts: list[bytes] = []
@@ -167,6 +177,12 @@ def sign_draft(credential: Credential, realm: str, basis: Fields, draft: Draft) 
         transaction_id=transaction_id,
         operations=operations,
     )
+
+
+def find_fence_token(outcome: Fields | Failure) -> str | None:
+    """Return the token that an expiry dictates for the transaction's replacement."""
+    match = isinstance(outcome, Failure) and FENCE_TOKEN_PATTERN.search(str(outcome.error))
+    return match[1] if match else None
 
 
 def merge_outcomes(submission: Submission, outcomes: list[Fields | Failure]) -> Fields | Failure:

@@ -14,7 +14,7 @@ from .protocol import MAX_BODY_BYTES, Fields
 from .receipts import submit_signed
 from .session import RealmSession
 from .signer import GRANT_ERROR_CODES
-from .submission import Draft, Failure, Submission, extend_batch, sign_draft
+from .submission import Draft, Failure, Submission, extend_batch, find_fence_token, sign_draft
 from .types import Committed, CommittedTransaction
 from .unresolved_transactions import UnresolvedTransactions
 
@@ -142,6 +142,8 @@ class Writer:
         replaced = []
         for (write, submission), outcome in zip(signed, outcomes, strict=True):
             if can_replace and needs_replacement(submission, outcome, was_renewed):
+                if write.draft.idempotency:
+                    write.draft.fence_token = find_fence_token(outcome) or write.draft.fence_token
                 replaced.append(write)
                 continue
             accept = session.accept_transaction if submission.operations else session.accept_outcome
