@@ -12,6 +12,8 @@ The first fix failed with three nodes: a follower gets commits only through its 
 
 **Rejected.** Judging missed record writes, as a pause for disk space does. It loads the whole state for every page, which would keep the memory from the realms that can advance. The scan uses the partial state, so a value that was current at the stored head stays in the files, unserved, until the realm catches up.
 
+**Open.** `deletion/realm_without_memory_keeps_erased_value` shows that value. An untried fix: when a valid redaction names a stored put, scan the missed commits once more with the whole state, from a second cursor.
+
 **Cost.** Such a realm's bodies and records cannot be read at that node, where old ones could.
 
 **Tests.** `deletion/realm_without_memory_serves_redacted_body` and `deletion/follower_of_full_leader_serves_redacted_body`.
