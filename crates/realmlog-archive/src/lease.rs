@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_protocol::{KeyEpoch, decode, encode};
 
-use crate::archive::Archive;
+use crate::archive::{Archive, Session};
 use crate::error::{ArchiveError, Result};
 
 const LEASE_NAME: &str = "lease";
@@ -26,11 +26,7 @@ pub struct Lease {
 impl Archive {
     /// Returns `None` if the lease is absent or damaged.
     pub async fn read_lease(self: &Arc<Self>) -> Result<Option<Lease>> {
-        self.run_job(async |session| match session.archive.objects.read_object(LEASE_NAME).await {
-            Err(ArchiveError::Damaged { .. }) => Ok(None),
-            result => Ok(decode(&result?).ok()),
-        })
-        .await
+        self.run_job(async |session| session.read_lease().await).await
     }
 
     /// Replaces the lease, if this node's location is the station's archive.
@@ -40,5 +36,15 @@ impl Archive {
             session.archive.objects.replace_object(LEASE_NAME, encode(&lease)).await
         })
         .await
+    }
+}
+
+impl Session {
+    /// See [`Archive::read_lease`].
+    pub async fn read_lease(&self) -> Result<Option<Lease>> {
+        match self.archive.objects.read_object(LEASE_NAME).await {
+            Err(ArchiveError::Damaged { .. }) => Ok(None),
+            result => Ok(decode(&result?).ok()),
+        }
     }
 }

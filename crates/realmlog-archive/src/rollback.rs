@@ -92,6 +92,14 @@ impl Session {
                     && manifest.identity.certificate == *certificate
                 {
                     format!("follows volume {next_number}, which this station does not list")
+                } else if id.key_epoch > certificate.key_epoch
+                    // A trial restore of an earlier release can have left the volume, but not the lease.
+                    && self.read_lease().await?.is_some_and(|it| it.holder > certificate.key_epoch)
+                {
+                    format!(
+                        "is of key epoch {}, whose recovery has replaced this station",
+                        id.key_epoch
+                    )
                 } else if self.has_lost_revocation(&manifest)? {
                     "has a revocation that this station lacks".to_owned()
                 } else {

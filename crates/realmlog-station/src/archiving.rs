@@ -258,7 +258,7 @@ impl Node {
             archive.set_unsettled_realms(self.list_unsettled_realms());
             round.set_moved_realms(self.list_moved_realms());
             // A station that only reads the archive must notice its rollback too.
-            self.halt_after_rollback(archive, &mut round).await?;
+            self.halt_after_rollback(archive).await?;
             self.require_archive_ownership(archive).await?;
             // A full store must not stop erasures. `follow_archive_ownership` repeats a failed write.
             _ = self.publish_owner_sites(archive).await;
@@ -285,15 +285,10 @@ impl Node {
     }
 
     /// Halts the station, and fails, if the archive proves that its state has been rolled back.
-    async fn halt_after_rollback(
-        &self,
-        archive: &Arc<Archive>,
-        round: &mut Round,
-    ) -> Result<(), Rejection> {
+    pub async fn halt_after_rollback(&self, archive: &Arc<Archive>) -> Result<(), Rejection> {
         let key_epoch = self.read_state().get_key_epoch();
         let Some(proof) = self.find_rollback_proof(archive).await? else { return Ok(()) };
         self.wait_for_barrier().await?;
-        round.set_moved_realms(self.list_moved_realms());
         if self.find_rollback_proof(archive).await?.as_ref() == Some(&proof) {
             tracing::error!(%proof, "the station has been rolled back; halting");
             self.halt(key_epoch).await?;

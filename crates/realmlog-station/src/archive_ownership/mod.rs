@@ -4,7 +4,7 @@
 //! Permission comes from the operator or from starting an archive. A site's marker keeps it for one
 //! recovery epoch, and the Raft log spreads it to the siblings. A recovery inherits it only from the sites
 //! that the archive lists. The archive's lease can only refuse it: a clone of a machine has the marker
-//! too, and sees another process renew the lease.
+//! too, and sees another process renew the lease. A replaced station finds a later recovery's epoch in it.
 
 mod lease_observer;
 mod site;
@@ -36,6 +36,7 @@ const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(20);
 
 const UNCONFIRMED_MESSAGE: &str = "this station is restored, copied or upgraded, so it only reads the archive, and archiving and erasure wait; if it is the real station, or a trial with its own copy of the archive, run `realmlog archive take-over`";
 const CONTESTED_MESSAGE: &str = "another copy of this station still runs and uses the archive, or has done so, so this one only reads it, and archiving and erasure wait; if this is the real station, stop the other and run `realmlog archive take-over`";
+const REPLACED_MESSAGE: &str = "a later recovery of this station has taken the archive over, so this one only reads it; if this is the real station, stop the other and run `realmlog archive take-over`";
 
 /// An item of a log of annotations, of which the last counts. A single node needs none.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -60,6 +61,8 @@ struct Instance {
 #[derive(Default)]
 pub(crate) struct ArchiveOwnership {
     state: Mutex<ProcessState>,
+    /// The lease's holder when the operator last confirmed this station at this process.
+    overridden_holder: Mutex<KeyEpoch>,
     /// The list that this node has last written to the archive, with the Raft term.
     published_sites: tokio::sync::Mutex<Option<(u64, OwnerSites)>>,
 }
@@ -71,6 +74,8 @@ struct ProcessState {
     term: u64,
     /// The recovery epoch in which this process has found its marker and a silent lease.
     verified_epoch: Option<KeyEpoch>,
+    /// The holder of the last lease that this process has read.
+    lease_holder: KeyEpoch,
 }
 
 impl Station {
@@ -101,6 +106,10 @@ impl Node {
                 // The rounds report what is wrong with the archive.
                 if let Err(rejection) = self.renew_lease(archive, interval).await {
                     tracing::debug!(%rejection, "cannot renew the archive's lease");
+                    // A station that resumes after a pause begins no round for up to an interval.
+                    if self.is_leader() && self.is_replaced() {
+                        _ = self.halt_after_rollback(archive).await;
+                    }
                 }
                 sleep(interval).await;
             }
@@ -174,7 +183,13 @@ impl Node {
     /// Records the operator's confirmation at this node's site.
     pub async fn confirm_archive_ownership(&self) -> Result<(), Rejection> {
         mark_site(self.get_site()?, self.read_recovery_epoch()?).await?;
-        self.maintenance.archive_ownership.state.lock().observer.forget_renewals();
+        let ownership = &self.maintenance.archive_ownership;
+        if let Some(archive) = self.maintenance.archive.get()
+            && let Ok(holder) = self.read_lease_holder(archive).await
+        {
+            *ownership.overridden_holder.lock() = holder;
+        }
+        ownership.state.lock().observer.forget_renewals();
         Ok(())
     }
 
@@ -184,13 +199,32 @@ impl Node {
             let is_marked = self.get_site()?.read_marker() == Some(self.read_recovery_epoch()?);
             Ok::<_, Rejection>(self.is_contested()? || !(is_marked || self.has_permission()?))
         };
-        self.maintenance.archive.get().is_some() && is_awaited() == Ok(true)
+        self.maintenance.archive.get().is_some() && (self.is_replaced() || is_awaited() == Ok(true))
+    }
+
+    /// Returns whether the last lease was of a later recovery, which the operator has not overridden.
+    fn is_replaced(&self) -> bool {
+        let ownership = &self.maintenance.archive_ownership;
+        let holder = ownership.state.lock().lease_holder;
+        let is_overridden = holder == *ownership.overridden_holder.lock();
+        !is_overridden && self.read_recovery_epoch().is_ok_and(|own_epoch| holder > own_epoch)
+    }
+
+    /// Bypasses the observer, which needs exactly one read between two of this node's renewals.
+    async fn read_lease_holder(&self, archive: &Arc<Archive>) -> Result<KeyEpoch, Rejection> {
+        let lease = archive.read_lease().await.map_err(convert_archive_error)?;
+        let holder = lease.map(|lease| lease.holder).unwrap_or_default();
+        self.maintenance.archive_ownership.state.lock().lease_holder = holder;
+        Ok(holder)
     }
 
     /// Returns `false` while the lease is undecided.
     async fn check_ownership(&self, archive: &Arc<Archive>) -> Result<bool, Rejection> {
         require!(!self.is_contested()?, StorageUnavailable, "{CONTESTED_MESSAGE}");
-        if self.has_permission()? {
+        // A replaced station keeps its permission and its marker, and may not even have restarted.
+        let holder = self.read_lease_holder(archive).await?;
+        require!(!self.is_replaced(), StorageUnavailable, "{REPLACED_MESSAGE}");
+        if holder <= self.read_recovery_epoch()? && self.has_permission()? {
             return Ok(true);
         }
         let (site, state) = (self.get_site()?, self.read_lease_state(archive).await?);
@@ -276,7 +310,7 @@ impl Node {
         let current = Some((self.consensus.get_health().term, sites.clone()));
         if *published_sites != current {
             self.wait_for_barrier().await?;
-            if may_publish()? {
+            if self.check_ownership(archive).await? && may_publish()? {
                 archive.write_owner_sites(sites).await.map_err(convert_archive_error)?;
                 *published_sites = current;
             }
