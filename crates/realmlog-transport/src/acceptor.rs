@@ -90,7 +90,8 @@ async fn wait_for_eviction(
 async fn answer_handshake(shared: Arc<Shared>, socket: TcpStream) -> io::Result<()> {
     let mut stream = shared.tls.accept(socket).await?;
     let request: Request = read_message(&mut stream).await?;
-    let purpose = request.purpose;
+    let (purpose, later_identity) =
+        (request.purpose, request.greeting.find_later_identity(&shared));
     let admitted = match authenticate_request(&shared, &stream, request) {
         Ok(info) => admit_session(&shared, info, purpose).await,
         Err(error) => {
@@ -106,7 +107,13 @@ async fn answer_handshake(shared: Arc<Shared>, socket: TcpStream) -> io::Result<
             session.spawn_connection(stream);
             Ok(())
         }
-        Err(verdict) => write_message(&mut stream, &Response { greeting, verdict }).await,
+        Err(verdict) => {
+            let later_identity = later_identity.filter(|_| matches!(verdict, Verdict::Refused(_)));
+            write_message(&mut stream, &Response { greeting, verdict }).await?;
+            // A dialer of 6391ee76 or earlier closes the connection without reading it.
+            let Some(identity) = later_identity else { return Ok(()) };
+            write_message(&mut stream, &identity).await
+        }
     }
 }
 

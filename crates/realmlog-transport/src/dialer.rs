@@ -98,6 +98,11 @@ pub(crate) async fn exchange_greetings(
     write_message(stream, &request).await?;
     let Response { greeting, verdict } = read_message(stream).await?;
     if let Verdict::Refused(reason) = verdict {
+        if target.organization != shared.local_node.organization
+            && let Ok(identity) = read_message(stream).await
+        {
+            shared.directory.record_own_identity(&identity);
+        }
         let reason: String = reason.chars().take(300).collect();
         return Err(io::Error::other(format!("the peer refused the session: {reason:?}")));
     }

@@ -32,6 +32,8 @@ struct DirectoryState {
     records: BTreeMap<OrganizationId, Arc<OrganizationRecord>>,
     confirmed_roots: BTreeMap<OrganizationId, Signed<ConsortiumRoot>>,
     observed_epochs: ObservedEpochs,
+    /// The highest key epoch of the own organization that a refusing peer has proved.
+    shown_own_epoch: KeyEpoch,
     digest: OnceLock<Hash>,
 }
 
@@ -70,6 +72,7 @@ impl Directory {
             records,
             confirmed_roots: BTreeMap::new(),
             observed_epochs: ObservedEpochs::default(),
+            shown_own_epoch: KeyEpoch::default(),
             digest: OnceLock::new(),
         });
         Self { own_organization, consortium_key, state, change_count: watch::Sender::new(0) }

@@ -2,6 +2,7 @@
 //!
 //! The chain is: organization id, genesis, root rotations, station certificate, station key,
 //! [`NodeKey`], TLS key. The dialer sends a [`Request`]; the acceptor answers with a [`Response`].
+//! The refusal of a retired key is followed by the [`StationIdentity`] that has retired it.
 
 use std::io;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_crypto::Hash;
-use realmlog_protocol::{KeyStanding, Signed};
+use realmlog_protocol::{KeyStanding, Signed, StationIdentity};
 use tokio::time::Instant;
 
 use crate::link::{Link, NodeId, NodeIndex};
@@ -90,6 +91,15 @@ impl Greeting {
             gateway_term: shared.gateway.borrow().term,
             directory_digest: shared.directory.compute_digest(),
         }
+    }
+
+    /// Returns the directory's key of the peer's organization, if it is later than the presented one.
+    pub fn find_later_identity(&self, shared: &Shared) -> Option<StationIdentity> {
+        let organization = self.entry.membership.as_ref()?.organization;
+        let stored = shared.directory.get_organization(&organization)?;
+        let is_later = stored.key_epoch > self.entry.addresses.identity.certificate.key_epoch
+            && shared.directory.verify_entry(self.entry.clone()).is_ok_and(|it| it.id == stored.id);
+        is_later.then(|| stored.entry.addresses.identity.clone())
     }
 
     /// Checks the chain from the peer's TLS key to its organization id, and stores its entry.

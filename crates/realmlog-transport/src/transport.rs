@@ -340,6 +340,22 @@ impl Transport {
         }
     }
 
+    /// Returns the epoch of an own key for which another organization has refused this node, unless a
+    /// sibling is rotating to that key. The station has then been replaced, or has lost that rotation.
+    pub fn find_unknown_own_epoch(&self) -> Option<KeyEpoch> {
+        let key_epoch = self.0.directory.get_shown_own_epoch();
+        if key_epoch <= self.0.credential.read().addresses.identity.certificate.key_epoch {
+            return None;
+        }
+        // The entry can also be that of the station which has replaced this one, at other addresses.
+        let record = self.0.directory.get_own_organization();
+        let credential = self.0.credential.read();
+        let address =
+            credential.addresses.nodes.iter().find(|it| it.index == self.0.local_node.index);
+        let is_listed = address.is_some_and(|address| record.nodes.contains(address));
+        Some(key_epoch).filter(|_| record.key_epoch < key_epoch || !is_listed)
+    }
+
     /// Replaces the injected link faults.
     pub fn set_faults(&self, faults: LinkFaults) {
         self.0.faults.replace_faults(faults);

@@ -1,7 +1,9 @@
 //! What this node knows about each organization's keys. The transport, the station and the
 //! federation layer all ask [`Directory::judge_key`]. No verdict of rules V1 to V9 depends on it.
 
-use realmlog_protocol::{KeyEpoch, KeyLineage, KeyStanding, OrganizationId, Signed, judge_key};
+use realmlog_protocol::{
+    KeyEpoch, KeyLineage, KeyStanding, OrganizationId, Signed, StationIdentity, judge_key,
+};
 
 use super::{Directory, DirectoryState, MAX_ORGANIZATIONS};
 use crate::error::DirectoryError;
@@ -57,6 +59,24 @@ impl Directory {
         roots.insert(organization, statement);
         self.publish_change(state);
         Ok(())
+    }
+
+    /// Returns the highest epoch that [`Self::record_own_identity`] has noted.
+    pub(crate) fn get_shown_own_epoch(&self) -> KeyEpoch {
+        self.state.read().shown_own_epoch
+    }
+
+    /// Notes a peer's `identity` of the own organization, if it is valid and extends the own lineage.
+    pub(crate) fn record_own_identity(&self, identity: &StationIdentity) {
+        let Ok(root) = identity.verify_root() else { return };
+        let Ok(station) = root.verify_certificate(&identity.certificate) else { return };
+        let key = KeyLineage { roots: &root.lineage, key_epoch: station.key_epoch };
+        let mut state = self.state.write();
+        if station.organization == self.own_organization
+            && state.judge_key(key) == KeyStanding::Current
+        {
+            state.shown_own_epoch = state.shown_own_epoch.max(station.key_epoch);
+        }
     }
 
     /// Retires the keys that `key` supersedes. Returns whether that may be any.
