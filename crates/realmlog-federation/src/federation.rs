@@ -473,6 +473,11 @@ impl Federation {
         self.0.get_scanned_head(realm, member)
     }
 
+    /// Returns the station to which commits that this node has no room for have transferred `realm`.
+    pub fn find_scanned_station(&self, realm: &RealmId) -> Option<OrganizationId> {
+        self.0.find_scanned_station(realm)
+    }
+
     /// Returns the stopped and lagging realms, and the peers.
     pub fn get_status(&self) -> FederationStatus {
         self.0.build_status()

@@ -127,6 +127,10 @@ impl PeerServices for FederationAdapter {
         self.0.count_receivers(realm)
     }
 
+    fn find_scanned_station(&self, realm: &RealmId) -> Option<OrganizationId> {
+        self.0.find_scanned_station(realm)
+    }
+
     fn store_pushed_evidence(&self, ids: &[EvidenceId]) {
         self.0.store_pushed_evidence(ids);
     }

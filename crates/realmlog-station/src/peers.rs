@@ -37,6 +37,11 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Returns the station of `realm`, and the number of other organizations that receive it.
     fn count_receivers(&self, realm: &RealmId) -> Option<(OrganizationId, usize)>;
 
+    /// Returns the station to which commits that the mirror has no room for have transferred `realm`.
+    fn find_scanned_station(&self, _realm: &RealmId) -> Option<OrganizationId> {
+        None
+    }
+
     /// Returns whether the mirror policy refuses the realms of `station`.
     fn is_station_denied(&self, station: &OrganizationId) -> bool;
 

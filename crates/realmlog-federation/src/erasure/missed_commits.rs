@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_core::{SignaturePolicy, Verifier};
+use realmlog_core::{SignaturePolicy, VerifiedStation, Verifier};
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{
     Action, CertifiedRun, Commit, CommitCertificate, Entry, Hash, Identity, OrganizationId, RealmId,
@@ -45,6 +45,10 @@ struct PausedRealm {
     /// The last commit whose redactions have been carried out.
     scanned_head: RealmHead,
     changes: Arc<MissedChanges>,
+    /// The key that has certified `scanned_head`, unless that is `tenure_start`.
+    certifier: Option<Arc<VerifiedStation>>,
+    /// The mirror's head or the last scanned transfer, and the changes through it.
+    tenure_start: (RealmHead, Arc<MissedChanges>),
     refusal: Option<Refusal>,
 }
 
@@ -65,6 +69,15 @@ impl PausedRealm {
             scanned_head: head,
             changes: Arc::default(),
             refusal: None,
+            certifier: None,
+            tenure_start: (head, Arc::default()),
+        }
+    }
+
+    /// Scans the tenure again after a change of its station's key, since a recovery may have lost commits.
+    fn discard_retired_scan(&mut self, context: &Context) {
+        if self.certifier.take_if(|key| context.key_epochs.is_retired(key)).is_some() {
+            (self.scanned_head, self.changes) = self.tenure_start.clone();
         }
     }
 }
@@ -158,15 +171,26 @@ impl Context {
 
     /// Returns the newest certified head of a realm that has missed commits, unless those have removed `member`.
     pub fn get_scanned_head(&self, realm: &RealmId, member: &Identity) -> Option<RealmHead> {
-        let realms = self.erasures.missed_commits.realms.lock();
-        let root = realm.get_root_circle();
-        let paused = realms.get(realm).filter(|paused| !paused.changes.is_removed(root, member));
-        paused.map(|paused| paused.scanned_head)
+        let mut realms = self.erasures.missed_commits.realms.lock();
+        let paused = realms.get_mut(realm)?;
+        paused.discard_retired_scan(self);
+        Some(paused.scanned_head)
+            .filter(|_| !paused.changes.is_removed(realm.get_root_circle(), member))
+    }
+
+    /// Returns the station to which the missed commits have transferred `realm`, if they have.
+    pub fn find_scanned_station(&self, realm: &RealmId) -> Option<OrganizationId> {
+        let realms = &self.erasures.missed_commits.realms;
+        let scanned_head = realms.lock().get(realm)?.scanned_head;
+        let head = self.ledgers.mirror.get_head(realm)?;
+        (head.number < scanned_head.number && head.station != scanned_head.station)
+            .then_some(scanned_head.station)
     }
 
     /// Forgets the realms that advance again, and starts to read the commits that the others have missed.
     pub fn follow_missed_commits(self: &Arc<Self>) {
         let MissedCommits { realms, scanning_stations } = &self.erasures.missed_commits;
+        realms.lock().values_mut().for_each(|paused| paused.discard_retired_scan(self));
         let describe = |it: &PausedRealm| (it.stored_hash, it.scanned_head, it.claimed_number);
         let paused_realms = Vec::from_iter(realms.lock().values().map(describe));
         let mut unscanned_realms = HashMap::<_, Vec<_>>::default();
@@ -226,25 +250,26 @@ impl Context {
         let Some((start, last_number)) = position.filter(|(head, last)| head.number < *last) else {
             return Ok(false);
         };
-        let (commits, end) = self.fetch_certified_commits(link, start, last_number).await?;
+        let (commits, end, certifier) =
+            self.fetch_certified_commits(link, start, last_number).await?;
         let changes = realms.lock().get(&realm).map(|it| it.changes.clone()).unwrap_or_default();
         let context = self.clone();
         let select = move || context.select_missed_entries(&realm, commits, &changes);
         let entries = run_by_size(true, select).await.ok_or(FederationError::ShuttingDown)??;
         self.resolve_missed_evidence(link, realm, &entries).await?;
         let context = self.clone();
-        let carry_out = move || context.carry_out_entries(start, entries, end);
+        let carry_out = move || context.carry_out_entries(start, entries, end, certifier);
         run_by_size(true, carry_out).await.ok_or(FederationError::ShuttingDown)??;
         Ok(true)
     }
 
-    /// Returns commits that follow `head` within its tenure, and the head after them.
+    /// Returns commits that follow `head` within its tenure, the head after them, and its certifier.
     async fn fetch_certified_commits(
         self: &Arc<Self>,
         link: Link,
         mut head: RealmHead,
         last_number: u64,
-    ) -> Result<(Vec<Commit>, RealmHead)> {
+    ) -> Result<(Vec<Commit>, RealmHead, Arc<VerifiedStation>)> {
         let (realm, station) = (head.realm, head.station);
         let page = PageRequest {
             realm,
@@ -275,27 +300,29 @@ impl Context {
         };
         let (commits, head, certificate) =
             run_by_size(true, hash_page).await.ok_or(FederationError::ShuttingDown)??;
-        if commits.is_empty() || !self.is_certified_by(link, station, &head, &certificate).await? {
+        let certifier = self.find_certifier(link, station, &head, &certificate).await?;
+        let Some(certifier) = certifier.filter(|_| !commits.is_empty()) else {
             return Err(FederationError::InvalidResponse(format!(
                 "the page has no certificate of station {station} for commit {}",
                 head.number
             )));
-        }
-        Ok((commits, head))
+        };
+        Ok((commits, head, certifier))
     }
 
-    async fn is_certified_by(
+    /// Returns the current key of `station` whose `certificate` covers `head`.
+    async fn find_certifier(
         self: &Arc<Self>,
         link: Link,
         station: OrganizationId,
         head: &RealmHead,
         certificate: &CommitCertificate,
-    ) -> Result<bool> {
+    ) -> Result<Option<Arc<VerifiedStation>>> {
         self.resolve_certificates(link, head.realm, &[certificate.station_certificate], &[])
             .await?;
         let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
         let key = verifier.verify_certificate(head.commit_hash, certificate);
-        Ok(key.is_ok_and(|key| key.organization == station && !self.key_epochs.is_retired(&key)))
+        Ok(key.ok().filter(|key| key.organization == station && !self.key_epochs.is_retired(key)))
     }
 
     /// Erases what the valid redactions of `entries` cover, and moves the scanned head from `start` to
@@ -305,6 +332,7 @@ impl Context {
         start: RealmHead,
         entries: Vec<Entry>,
         end: RealmHead,
+        certifier: Arc<VerifiedStation>,
     ) -> Result<()> {
         let (realm, realms) = (start.realm, &self.erasures.missed_commits.realms);
         let is_at_start =
@@ -320,6 +348,10 @@ impl Context {
             self.ledgers.mirror.erase_missed_redactions(&realm, &redactions, is_replaced)?;
         }
         if let Some(paused) = realms.lock().get_mut(&realm).filter(|it| is_at_start(it)) {
+            if end.station != start.station {
+                paused.tenure_start = (end, changes.clone());
+            }
+            paused.certifier = (end.station == start.station).then_some(certifier);
             (paused.changes, paused.scanned_head) = (changes, end);
         }
         Ok(())

@@ -261,6 +261,11 @@ pub(super) fn find_station(
     }
     if let Some(peers) = node.peers.get().filter(|_| station != Some(node.organization)) {
         peers.check_realm(&realm)?;
+        // The own station orders a realm only once a ledger has its transfer.
+        if let Some(next) = peers.find_scanned_station(&realm).filter(|id| *id != node.organization)
+        {
+            return Ok(Some(next));
+        }
     }
     if station.is_none() {
         node.check_absence(&realm)?;

@@ -253,7 +253,9 @@ impl Context {
         }
         if !self.is_accepting_commits(&realm, source.into()) {
             self.pull_confirmed_transfer(realm, source, head.number);
-            if self.is_authoritative_source(&realm, source) {
+            if self.is_authoritative_source(&realm, source)
+                || self.find_scanned_station(&realm).map(Link::Organization) == Some(source)
+            {
                 self.record_refused_head(realm, head.number);
             }
             // A restored station learns only later that it has transferred the realm.
