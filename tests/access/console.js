@@ -1,6 +1,9 @@
 import assert from "node:assert/strict";
+import { request as sendRequest } from "node:http";
 import { join } from "node:path";
+import { json } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 import {
   buildAuthorization,
@@ -8,15 +11,19 @@ import {
   createMember,
   devUrl,
   directory,
+  endpoints,
   findProgram,
   inviteToRealm,
+  OIDC_SETTINGS,
   postForm,
   provisionUser,
   registerClient,
   runAs,
   scimUrl,
   setActive,
+  sparePort,
   startHttpServer,
+  startInstance,
   TIMEOUT_MS,
   waitUntil,
   writeFile,
@@ -350,6 +357,51 @@ describe("console", { skip: !executablePath }, () => {
     assert.equal((await delayedCopy.json()).status, "committed");
     await waitForText(page, "#result", /^Saved\.$|Not saved/);
     assert.equal(await getResult(), "Saved.");
+    await page.close();
+  });
+
+  test("the access server hides no lost copy of a write from the page", async (context) => {
+    let [lostEvent, eventCount] = [null, 0];
+    async function loseFirstEvent(request, response) {
+      if (request.url.startsWith("/v1/events") && ++eventCount === 1) {
+        lostEvent = await json(request);
+        return response.destroy();
+      }
+      const { connection, upgrade, ...headers } = request.headers;
+      const options = { method: request.method, headers };
+      const upstream = sendRequest(new URL(request.url, endpoints[0]), options, (reply) =>
+        reply.pipe(response.writeHead(reply.statusCode, reply.headers)),
+      );
+      request.pipe(upstream.on("error", () => response.destroy()));
+    }
+    const proxies = [await startHttpServer(loseFirstEvent), await startHttpServer(loseFirstEvent)];
+    const nodeUrls = proxies.map(({ url }) => url);
+    await createMember(devUrl, "yara");
+    await runAs("bob@beta", "record", "put", "yara/tasks", "note", "other");
+    const instance = await startInstance(OIDC_SETTINGS, { port: sparePort, nodeUrls });
+    context.after(instance.stop);
+    const page = await signIn(instance.url, "yara");
+    await pressButton(page, "tasks");
+    await page.check("#show-records");
+    await page.fill("#record-key", "note");
+    await page.fill("#record-value", "mine");
+    await pressButton(page, "Create in yara/tasks");
+    const getResult = () => page.textContent("#result");
+    await waitUntil(async () => eventCount > 2 || (await getResult()).includes("Not saved"));
+    await runAs("bob@beta", "record", "delete", "yara/tasks", "note");
+    const sendDelayedCopy = () =>
+      page.request.post(`${endpoints[0]}/v1/events`, { data: lostEvent });
+    await waitUntil(async () => (await (await sendDelayedCopy()).json()).status === "committed");
+    await waitForText(page, "#result", /^Saved\.$|Not saved/);
+    assert.equal(await getResult(), "Saved.");
+    await page.close();
+  });
+
+  test("a sign-in outlasts a key request that takes longer than a read may", async () => {
+    await createMember(devUrl, "zora");
+    const page = await openPage(await browser.newContext(), devUrl);
+    await page.route("**/access/keys", (route) => sleep(8500).then(() => route.continue()));
+    await submitSignIn(page, "zora");
     await page.close();
   });
 

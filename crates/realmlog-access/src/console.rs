@@ -163,7 +163,8 @@ fn is_console_route(method: &Method, path: &str) -> bool {
             || (method == Method::POST && path == "/v1/events"))
 }
 
-/// The node authenticates the request itself. Reads and signed events are safe to repeat at another node.
+/// The node authenticates the request itself. Only the page repeats an event that a node may have got,
+/// because a refusal of the repetition does not cover the first copy.
 async fn forward_request(
     server: State,
     method: Method,
@@ -195,7 +196,9 @@ async fn forward_request(
             uri.query().unwrap_or_default()
         );
         let request = server.node_client.request(method.clone(), url).headers(headers.clone());
-        if let Ok(response) = request.body(body.clone()).timeout(NODE_TIMEOUT).send().await {
+        let result = request.body(body.clone()).timeout(NODE_TIMEOUT).send().await;
+        let may_repeat = method == Method::GET || result.as_ref().is_err_and(|it| it.is_connect());
+        if let Ok(response) = result {
             let is_final = !response.status().is_server_error();
             last_response = Some(response);
             if is_final {
@@ -203,6 +206,9 @@ async fn forward_request(
             }
         }
         server.node_index.store((index + 1) % endpoints.len(), Ordering::Relaxed);
+        if !may_repeat {
+            break;
+        }
     }
     let response = last_response.ok_or_else(|| AccessError::unavailable("no node answers"))?;
     let (mut parts, body) = axum::http::Response::from(response).into_parts();

@@ -8,6 +8,8 @@ import { getReadToken, getSigner } from "./session.js";
 const TOKEN_KEY = "realmlog-token";
 const SECRET_KEY = "realmlog-link-secret";
 const REQUEST_TIMEOUT_MS = 8000;
+/** The access server retries a change itself, and the page cannot repeat it: a session gets one key. */
+const CHANGE_TIMEOUT_MS = 60000;
 const RENEWAL_INTERVAL_MS = 1000;
 const MAX_RENEWAL_ATTEMPTS = 12;
 /** A list of large messages ends early. */
@@ -80,7 +82,8 @@ export async function postJson(path, value) {
 
 /** Nodes fail with `code` and `detail`, and the access server with `error` and `error_description`. */
 export async function fetchJson(path, request) {
-  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const isChange = request?.method === "POST" && path.startsWith("/access/");
+  const signal = AbortSignal.timeout(isChange ? CHANGE_TIMEOUT_MS : REQUEST_TIMEOUT_MS);
   // A sign-in in another tab replaces the cookie, with which this tab must then not act.
   const headers = { ...request?.headers, ...(getSigner() && { "realmlog-session-id": getSigner().session.id }) };
   let response, body;
