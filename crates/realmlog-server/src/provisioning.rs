@@ -1,7 +1,9 @@
 //! Writes the directory from which a new node starts, and lets a stopped node's data move.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +11,7 @@ use realmlog_client::files::write_private_file;
 use realmlog_consensus::ConsensusConfig;
 use realmlog_transport::NodeIndex;
 
-use crate::config::{CONFIG_FILE_NAME, NodeConfig};
+use crate::config::{ArchiveConfig, CONFIG_FILE_NAME, NodeConfig};
 use crate::data_lock::DataLock;
 use crate::identity::{DirectoryFile, NodeSecrets};
 use crate::move_digests::{remove_digests, verify_digests, write_digests};
@@ -77,9 +79,46 @@ pub fn finish_move(config: &NodeConfig, code: &str) -> Result<()> {
     // Unsealed data has no digests, and the Raft log tells whether its move has already finished.
     if realmlog_consensus::check_unsealed(&consensus).is_err() {
         verify_digests(&config.data_directory, code).context("cannot finish the move")?;
+        sync_copy(config).context("cannot finish the move")?;
     }
     realmlog_consensus::finish_move(&consensus, code).context("cannot finish the move")?;
     Ok(remove_digests(&config.data_directory)?)
+}
+
+/// Syncs the files of `config`, which the tool that copied them has probably not done. `syncfs` would
+/// also wait for the writes of every other program, and delay the syncs of other nodes.
+fn sync_copy(config: &NodeConfig) -> Result<()> {
+    let mut paths = vec![config.data_directory.clone(), config.identity_directory.clone()];
+    paths.push(config.identity_directory.with_file_name(CONFIG_FILE_NAME));
+    if let Some(tls) = &config.tls {
+        paths.extend([tls.certificate_file.clone(), tls.private_key_file.clone()]);
+    }
+    // An archive on the node's own file system can have moved with it.
+    let (device, mut archive) = (config.data_directory.metadata()?.dev(), config.archive.clone());
+    let archive_paths = archive.iter_mut().flat_map(ArchiveConfig::list_paths).map(|it| it.clone());
+    paths.extend(archive_paths.filter(|path| path.metadata().is_ok_and(|it| it.dev() == device)));
+    for path in paths.iter().filter_map(|path| path.canonicalize().ok()) {
+        sync_path(&path, true)?;
+        path.ancestors().skip(1).try_for_each(|parent| sync_path(parent, false))?;
+    }
+    Ok(())
+}
+
+/// Skips what the node cannot open, such as `lost+found`, and file systems that have no sync.
+fn sync_path(path: &Path, is_recursive: bool) -> Result<()> {
+    if !path.is_file() && !path.is_dir() {
+        return Ok(());
+    }
+    if let Err(error) = File::open(path).and_then(|file| file.sync_all()) {
+        return match error.kind() {
+            ErrorKind::NotFound | ErrorKind::PermissionDenied | ErrorKind::InvalidInput => Ok(()),
+            _ => Err(error).with_context(|| format!("cannot sync {}", path.display())),
+        };
+    }
+    if is_recursive && path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| sync_path(&entry?.path(), true))?;
+    }
+    Ok(())
 }
 
 fn lock_replica(config: &NodeConfig) -> Result<(DataLock, ConsensusConfig)> {

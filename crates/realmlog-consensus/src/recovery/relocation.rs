@@ -3,9 +3,8 @@
 //! The first step seals the log, so that it cannot advance and no copy of it can become stale. The
 //! second unseals one copy, and takes a code that tells this seal from that of an earlier move.
 
-use std::fs::{self, File};
-use std::io;
 use std::path::PathBuf;
+use std::{fs, io};
 
 use super::directory::{get_log_directory, ignore_not_found, list_doubts};
 use crate::ConsensusConfig;
@@ -59,7 +58,8 @@ pub fn begin_move(config: &ConsensusConfig) -> io::Result<String> {
     Ok(code)
 }
 
-/// Makes the sealed log in the directory of `config` the node's own, under its Raft id.
+/// Makes the sealed log in the directory of `config` the node's own, under its Raft id. The caller
+/// must have synced the copied files.
 pub fn finish_move(config: &ConsensusConfig, code: &str) -> io::Result<()> {
     let directory = get_log_directory(&config.directory);
     let fail = |problem: &str| Err(io::Error::other(format!("{} {problem}", directory.display())));
@@ -77,8 +77,6 @@ pub fn finish_move(config: &ConsensusConfig, code: &str) -> io::Result<()> {
     if log.state.counter != counter {
         return fail("is older than the sealed log; copy it again");
     }
-    // The tool that copied the data directory has probably synced none of it.
-    rustix::fs::syncfs(File::open(&directory)?)?;
     log.adopt_files(&config.disk, &directory)?;
     config.disk.remove_file(&get_seal_path(config))?;
     config.disk.sync_directory(&directory)
