@@ -8,14 +8,7 @@ import re
 import shutil
 from pathlib import Path
 
-from harness import (
-    IS_CONTROL,
-    build_cli_command,
-    create_organization,
-    create_realm,
-    run_comparison_case,
-    run_program,
-)
+from harness import IS_CONTROL, build_cli_command, create_organization, create_realm, run_comparison_case, run_program
 
 
 def run_scenario():
