@@ -16,3 +16,6 @@ A preloaded library then added a random delay to each fsync, as on a disk that t
 | `power_loss_during_releases_loses_nothing` | 3 of 3 at a mean of 30 ms | In the test. One wait of 60 s covered the release of all spans of ten rounds | The timeout applies to each span |
 
 No other test of the crates failed at a mean of 75 ms.
+
+The system tests passed three times each at a mean of 15 ms. At 60 ms and a load of 386, `servers_get_lost_evidence_although_the_first_source_fails` got `unknown_realm`:
+`bench evidence` let organizations write without waiting for their mirrors to have the realm. It now waits for them.

@@ -116,13 +116,15 @@ pub async fn run(arguments: Arguments) -> Result<(Figures, Violations)> {
     let scenario = Scenario::create(&arguments).await?;
     let Scenario { federation, persons, servers, realm, agents, .. } = &scenario;
     let (organizations, owner) = (federation.list_organizations(), &persons[STATION_INDEX]);
-    let initial_head = wait_for_current_head(owner, *realm, servers).await?;
+    let initial_head = wait_for_current_head(owner, *realm, &federation.list_local_nodes()).await?;
     let sign_event = |agent| sign_post(agent, *realm, initial_head.commit);
     let posts: Vec<_> = agents.iter().map(sign_event).collect();
 
     let live_members = STATION_INDEX..FIRST_SERVER_INDEX + LIVE_SERVER_COUNT;
     let live_realm =
         create_realm(owner, &list_identities(&persons[live_members.clone()])[1..]).await?;
+    let live_nodes = list_nodes(&organizations[live_members.clone()]);
+    wait_for_current_head(owner, live_realm, &live_nodes).await?;
     let writers =
         live_members.clone().map(|index| Writer::new(&organizations[index], &persons[index]));
     let recorder = DeliveryRecorder::start(servers, *realm).await?;
@@ -143,7 +145,7 @@ pub async fn run(arguments: Arguments) -> Result<(Figures, Violations)> {
 
     report_progress("checking the logs");
     let nodes = select_running(federation.list_local_nodes());
-    let live_nodes = select_running(list_nodes(&organizations[live_members.clone()]));
+    let live_nodes = select_running(live_nodes);
     head.check_nodes(&nodes, &mut violations).await?;
     violations.merge(&log.check_nodes(live_realm, live_members.len() as u64, &live_nodes).await?);
     let find_maximum = async |name| {
