@@ -121,10 +121,16 @@ impl Workload {
         signer: &Credential,
         mut draft: EventDraft,
     ) -> Result<EventId> {
+        let mut first_expiry_time = None;
         loop {
             let submission = self.api.sign_event(signer, draft.clone());
             match self.require_receipt(signer, &submission).await {
                 Err(error) if PermanentRefusal::has_newer_basis(&error) => {
+                    let expiry_time =
+                        first_expiry_time.get_or_insert_with(tokio::time::Instant::now);
+                    if expiry_time.elapsed() > crate::deployment::LIVENESS_TIMEOUT {
+                        return Err(error.context("each new signature has expired"));
+                    }
                     draft.basis = self.get_confirmed_head(submission.event.realm);
                 }
                 result => return result.map(|_| submission.event.compute_id()),

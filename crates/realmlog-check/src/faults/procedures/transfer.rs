@@ -1,9 +1,9 @@
 //! Transfers of a realm between its permanent members.
 
 use std::mem;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use realmlog_protocol::{Action, Submission, Transfer};
 
 use super::Operator;
@@ -49,13 +49,14 @@ impl Operator<'_> {
         let mut transfer = self.accept_transfer(realm, tenure).await?;
         loop {
             let certificate_id = transfer.acceptance.station_certificate;
-            let event = self.sign_transfer(realm, transfer.clone());
-            let has_expired = AtomicBool::new(false);
+            let signed_event = Mutex::new(self.sign_transfer(realm, transfer.clone()));
             let submit = || async {
+                let event = signed_event.lock().clone();
                 match self.submit_transfer(realm, &event).await {
+                    // An error, so that the step's timeout covers all signatures.
                     Err(error) if PermanentRefusal::has_newer_basis(&error) => {
-                        has_expired.store(true, Ordering::Relaxed);
-                        Ok(None)
+                        *signed_event.lock() = self.sign_transfer(realm, transfer.clone());
+                        Err(error)
                     }
                     Err(error)
                         if format!("{error:#}").contains("accept-transfer` again")
@@ -69,9 +70,6 @@ impl Operator<'_> {
             };
             if let Some(receipt) = self.retry_step(submit).await? {
                 return Ok(receipt);
-            }
-            if has_expired.into_inner() {
-                continue;
             }
             let previous_loss_count = mem::replace(&mut loss_count, workload.get_loss_count());
             let accept_with_new_key = || async {
