@@ -12,8 +12,15 @@
 
 **A second fix.** A left realm is not fetched while the station that ordered the removal is gone. Realm lists and offboardings no longer wait for a realm of which the node has no commit, if its station states that the organization has no member in it.
 That costs one call per 5 s to each station whose realms a node without floors awaits, and one per offboarding that finds an absent realm.
-The test, `transfer/left_realm_needs_former_station`, withdraws the former station. `transfer/left_realm_needs_stopped_station` only stops it, and is expected to fail.
-A silent station of the consortium may govern further realms of the person, so a complete list or a finished offboarding could be a wrong answer. No fix was built.
+The test, `transfer/left_realm_needs_former_station`, withdraws the former station.
 
-**What remains.** Of a longer log the node receives the first pages, in which it still has members, and waits for the rest (`transfer/long_left_realm_needs_former_station`, expected to fail).
-Ignoring that copy was not built, because its log does not name the station that says so. A present station of version 0.2.0 does not answer.
+**A third fix.** Of a longer log the node receives the first pages, in which it still has members, and waited for the rest (`transfer/long_left_realm_needs_former_station`). It now ignores that copy
+if its station is withdrawn, every organization has reported, and each report that names the realm says that the organization has left it. The copy stays on disk and is not served.
+A lie cannot outweigh the present station's report. It can hide only a realm that the withdrawn station still governs, for which no list waits on a node without a copy either.
+
+**A stopped former station has no fix.** `transfer/left_realm_needs_stopped_station` expected a complete list and a finished offboarding while a member of the consortium is stopped. Take two runs. In the first,
+that station reports to the recovery and stops. In the second, it also creates a realm with the person before it stops, and no message about that leaves it. The restored node receives the same messages in both,
+and "complete" or "has left all realms" is wrong in the second. So it may say neither in the first. The left realm plays no part in this. It fails visibly: the list is marked incomplete, and the offboarding is unfinished.
+The case now runs the second history. It requires both answers to stay open, and to finish once the station runs. A station that never returns is withdrawn.
+
+**What remains.** A present station of version 0.2.0 does not answer.

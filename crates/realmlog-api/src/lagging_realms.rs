@@ -16,6 +16,7 @@ impl ApiState {
     /// Call it before the list is built, because a replay can end meanwhile.
     pub(crate) async fn list_lagging_realms(&self, person: &Identity) -> HashSet<RealmId> {
         let mut claims = self.node.list_claimed_commit_counts();
+        claims.retain(|(realm, _)| !self.station.has_left_prefix(realm));
         let is_member = |realm: &RealmId| self.ledgers.mirror.has_member(realm, person);
         let waits = claims.iter().filter(|(realm, _)| !is_member(realm));
         let waits =

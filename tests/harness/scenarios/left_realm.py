@@ -16,10 +16,26 @@ def get_recovery(node):
     return node.get_operator_json("/station/status")["recovery"]
 
 
+def has_recovered(node):
+    result = node.run_command("node", "status", check=False)
+    return result.returncode == 0 and get_recovery(node) is None
+
+
+def check_stopped_station(gamma):
+    """Return the wrong answer that alpha gives while gamma is stopped, if any. Otherwise start gamma."""
+    if wait_until(has_complete_list, 15):
+        return "the list is complete while gamma, which may govern any realm, is stopped"
+    offboarding = run_cli("person", "offboard", "carol", "--json", "-c", "alpha-admin", check=False)
+    if json.loads(offboarding.stdout)["has_left_all_realms"]:
+        return "the offboarding has finished while carol is in a realm of the stopped gamma"
+    gamma.start_servers()
+    return None
+
+
 def run_scenario(megabyte_count, is_withdrawn=True):
     alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
     (node,) = alpha.nodes
-    alpha.add_person("carol")
+    carol = alpha.add_person("carol")
     realm = create_realm("project", "gamma", "beta", "alpha", is_accepted=False)
     for _ in range(megabyte_count):
         run_cli("post", realm, "--lines", "--file", "-", "-c", "gamma", input=("f" * 16384 + "\n") * 64)
@@ -35,14 +51,23 @@ def run_scenario(megabyte_count, is_withdrawn=True):
     alpha.restore_backup("alpha.backup")
     alpha.recover_station("--wait", 1, check=False)
     assert wait_until(lambda: len(get_recovery(node)["unreported_organizations"]) == 1, 60)
+    if not is_withdrawn:
+        # alpha cannot learn of this realm, and receives the same messages as without it.
+        alpha.stop_servers()
+        run_cli("realm", "create", "later", "-c", "gamma")
+        run_cli("invite", carol, "later", "-c", "gamma")
     if not IS_CONTROL:
         gamma.stop_servers()
+    if not is_withdrawn:
+        node.start_server()
     if not IS_CONTROL and is_withdrawn:
         run_cli("consortium", "withdraw", "gamma")
         node.run_command("consortium", "update", "consortium.json")
     beta.start_servers()
-    assert wait_until(lambda: get_recovery(node) is None, 60)
+    assert wait_until(lambda: has_recovered(node), 60)
 
+    if not IS_CONTROL and not is_withdrawn and (failure := check_stopped_station(gamma)):
+        return False, failure
     is_complete = wait_until(has_complete_list, 45)
-    has_left = run_json("person", "offboard", "carol", "-c", "alpha-admin")["has_left_all_realms"]
+    has_left = run_json("person", "offboard", carol.split("@")[0], "-c", "alpha-admin")["has_left_all_realms"]
     return is_complete and has_left, f"the list is complete: {is_complete}; has_left_all_realms: {has_left}"

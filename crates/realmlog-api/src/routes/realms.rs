@@ -217,7 +217,7 @@ async fn try_build_realm_list(
     let _ = tokio::time::timeout(GATE_TIMEOUT, join_all(waits)).await;
     for realm in gated_realms {
         tokio::task::coop::consume_budget().await;
-        has_all_known_realms &= add_view(realm)?;
+        has_all_known_realms &= add_view(realm)? || state.station.has_left_prefix(&realm);
     }
     if query.reference.is_none() {
         // The mirror can have deleted a copy meanwhile, in order to replay it.

@@ -148,7 +148,9 @@ impl ApiState {
             return CatchUpResult::Unreachable;
         };
         // A left realm can arrive only from the station that ordered the removal, which may be gone.
-        let is_absent = |realm: &RealmId| self.ledgers.get_head(realm).is_none();
+        let is_absent = |realm: &RealmId| {
+            self.ledgers.get_head(realm).is_none() || self.station.has_left_prefix(realm)
+        };
         let mut commit_counts = Vec::from_iter(&heads.commit_counts);
         if commit_counts.iter().any(|(realm, _)| is_absent(realm)) {
             let left_realms = self.station.fetch_left_realms(station).await;

@@ -55,6 +55,8 @@ pub(super) struct StationReports {
     has_all_reports: bool,
     /// Whether the ledgers hold a realm that does not pass the gate.
     has_waiting_realms: bool,
+    /// The stored realms that [`Self::is_left_prefix`] holds for. They do not count as waiting.
+    pub left_prefixes: HashSet<RealmId>,
     /// Whether every stored or reported realm passes the gate, or is refused by the mirror policy.
     pub has_all_known_realms: bool,
 }
@@ -83,6 +85,17 @@ impl StationReports {
         let counts =
             self.reports.values().filter_map(|report| report.commit_counts.get(&head.realm));
         is_complete.then(|| counts.max().copied())?
+    }
+
+    /// Returns whether this organization has left `realm`, by every report that names it. Call it for a
+    /// copy that names a withdrawn station, which alone could certify the removal. No list would wait
+    /// for that station's own realms either, and a false report cannot outweigh the present station's.
+    fn is_left_prefix(&self, realm: &RealmId) -> bool {
+        let reports = self.reports.values().filter(|it| it.commit_counts.contains_key(realm));
+        let mut reports = reports.peekable();
+        self.has_all_reports
+            && reports.peek().is_some()
+            && reports.all(|report| report.left_realms.contains(realm))
     }
 
     /// Returns whether no station can govern `realm` for this organization.
@@ -323,6 +336,12 @@ impl Node {
                 && self.read_state().check_realm_complete(&self.ledgers.governed, realm).is_err()
         };
         let has_only_closed_realms = realms.iter().all(is_closed_by_recovery);
+        let has_withdrawn_station = |realm: &&RealmId| {
+            let head = self.ledgers.get_head(realm);
+            head.is_some_and(|head| self.transport.directory().is_peer_withdrawn(&head.station))
+        };
+        let mut left_prefixes =
+            HashSet::from_iter(realms.iter().filter(has_withdrawn_station).copied());
         let state = &mut *gate.state.write();
         for report in state.reports.reports.values_mut() {
             report.commit_counts.retain(|realm, _| {
@@ -330,7 +349,6 @@ impl Node {
                     && !self.is_governed_by_own_station(realm)
             });
         }
-        state.reports.has_waiting_realms = !realms.is_empty();
         state.reports.has_all_reports = true;
         for record in records.iter().filter(|record| record.id != self.organization) {
             if !state.reports.reports.contains_key(&record.id) {
@@ -338,10 +356,14 @@ impl Node {
                 awaited_stations.insert(record.id);
             }
         }
+        left_prefixes.retain(|realm| state.reports.is_left_prefix(realm));
+        let waiting_realms = Vec::from_iter(realms.iter().filter(|it| !left_prefixes.contains(it)));
+        state.reports.has_waiting_realms = !waiting_realms.is_empty();
+        state.reports.left_prefixes = left_prefixes;
         let reported_realms =
             state.reports.reports.values().flat_map(StationReport::list_awaited_realms);
         state.reports.has_all_known_realms =
-            reported_realms.chain(&*realms).all(|realm| self.is_refused_by_policy(realm));
+            reported_realms.chain(waiting_realms).all(|realm| self.is_refused_by_policy(realm));
         let reports = &state.reports.reports;
         let has_expected_reports = records.iter().all(|record| {
             record.id == self.organization

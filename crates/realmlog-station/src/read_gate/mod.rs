@@ -375,6 +375,12 @@ impl Station {
         realms
     }
 
+    /// Returns whether the copy of `realm` ends before this organization's removal, and can never reach
+    /// it. Such a copy is not served, and no list waits for it.
+    pub fn has_left_prefix(&self, realm: &RealmId) -> bool {
+        self.node.read_gate.state.read().reports.left_prefixes.contains(realm)
+    }
+
     /// Returns a count that rises before a realm with a member here leaves the governed ledger.
     pub fn count_releases(&self) -> u64 {
         self.node.read_gate.state.read().releases.count
