@@ -58,8 +58,9 @@ probably because private bodies no longer pass through the mirror of each node. 
 
 ## What remains
 
-- With a node of version 0.3.0 the old order remains, with the estimates and `--skip-bodies`. Its cases inject `commit_before_copy`, so that they run the present code on both sides.
-- A dishonest new station can confirm and then order nothing, like any station. It can also claim to run 0.3.0.
+- A transfer with a node of version 0.3.0 is [refused](bugs/transfer-with-0-3-0-stops-realm.md). The takeover without a copy and `--skip-bodies` remain for stored transfers and dishonest stations.
+- A failed transfer [has disclosed](bugs/open-failed-transfer-discloses-bodies.md) the bodies that it copied.
+- A dishonest new station can confirm and then order nothing, like any station.
 - A body that the former station lacks, and that only a member of a private circle holds, is no longer fetched. That member keeps it, as before the transfer.
 - `RealmPhase` does not hold a transfer's states. It is stored in an `Opening`, whose presence closes the realm or blocks its release. A copy must do neither, and the pause is not replicated.
 - The import is sequential: it reads, fetches and replicates one page of 1 MiB at a time. That no longer pauses the realm, so I did not overlap the steps.

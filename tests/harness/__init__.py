@@ -110,7 +110,10 @@ from harness.transfer_faults import (
     commit_transfers_before_copy,
     enable_fault_injection,
     hide_backups,
+    is_commit_before_copy,
+    run_uncopied_case,
     set_faults,
+    start_transfer,
     transfer_during_recoveries,
 )
 from harness.volumes import (

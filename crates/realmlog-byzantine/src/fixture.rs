@@ -26,6 +26,8 @@ pub struct Fixture {
     pub owner_organization: TestOrganization,
     pub owner: TestSigner,
     pub writer_organization: TestOrganization,
+    /// The seed of `writer_organization`.
+    pub writer_seed: u64,
     pub writer: TestSigner,
     /// The mock station, which is the owner's organization until a transfer.
     pub station: TestOrganization,
@@ -47,7 +49,8 @@ impl Fixture {
     ) -> Result<Self> {
         let (cache, mut rng) = (Arc::default(), StdRng::seed_from_u64(seed));
         let mut owner_organization = TestOrganization::new(peer.seed, &cache);
-        let mut writer_organization = TestOrganization::new(rng.random(), &cache);
+        let writer_seed = rng.random();
+        let mut writer_organization = TestOrganization::new(writer_seed, &cache);
         let owner = owner_organization.add_person();
         let genesis = Event { nonce: rng.random(), ..TestRealm::build_genesis(station, &owner) };
         let mut realm = TestRealm::new(RealmId(genesis.compute_hash()), &owner_organization);
@@ -61,6 +64,7 @@ impl Fixture {
             owner,
             writer: writer_organization.add_person(),
             writer_organization,
+            writer_seed,
             realm,
             headers: Vec::new(),
             real_station: (station != peer.id).then(|| (peer.clone(), station)),

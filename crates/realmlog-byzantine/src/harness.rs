@@ -8,13 +8,12 @@ use parking_lot::Mutex;
 use realmlog_crypto::sha256;
 use realmlog_federation::wire::{ChangeCursor, Message};
 use realmlog_protocol::{CommitHeader, OrganizationId, SigningKey, encode};
-use realmlog_testkit::{
-    FederationOptions, LocalFederation, Organization, OrganizationSpec, TransferFault,
-};
+use realmlog_testkit::{FederationOptions, LocalFederation, Organization, OrganizationSpec};
 
 use crate::fixture::Fixture;
 use crate::observer::{Expected, Observer};
 use crate::peer::MockPeer;
+use crate::station_wire::CopyStatus;
 
 const CLOCK_OFFSET_MS: i64 = 24 * 60 * 60 * 1_000;
 
@@ -49,11 +48,6 @@ impl Harness {
         let federation = LocalFederation::provision(options, specs.into())?;
         let [alpha, beta, gamma] = std::array::from_fn(|index| federation.organization(index));
         gamma.node(0).update_faults(|faults| faults.clock_offset_ms = CLOCK_OFFSET_MS).await?;
-        // A valid transfer in a control names an organization without nodes, which can copy nothing.
-        for node in federation.list_local_nodes() {
-            let fault = Some(TransferFault::CommitBeforeCopy);
-            node.update_faults(|faults| faults.transfer = fault).await?;
-        }
         federation.start_organizations(0..3).await?;
         let observer = Observer::start(federation.list_local_nodes());
         Ok(Self { alpha, beta, gamma, observer, federation, peers: Mutex::default() })
@@ -74,7 +68,30 @@ impl Harness {
         seed: u64,
         label: &str,
     ) -> Result<Arc<MockPeer>> {
-        let (address, seed) = (Ipv4Addr::LOCALHOST.into(), derive_seed(seed, label));
+        self.start_seeded_peer(consortium_key, derive_seed(seed, label)).await
+    }
+
+    /// Starts a node of the writer's organization of `fixture`, which answers each request of `station`
+    /// for a copy with `status`.
+    pub async fn start_next_station(
+        &self,
+        fixture: &Fixture,
+        station: &Organization,
+        status: CopyStatus,
+    ) -> Result<Arc<MockPeer>> {
+        let consortium_key = self.derive_consortium_key();
+        let peer = self.start_seeded_peer(&consortium_key, fixture.writer_seed).await?;
+        peer.set_copy_status(Some(status));
+        peer.connect(station.id()).await?;
+        Ok(peer)
+    }
+
+    async fn start_seeded_peer(
+        &self,
+        consortium_key: &SigningKey,
+        seed: u64,
+    ) -> Result<Arc<MockPeer>> {
+        let address = Ipv4Addr::LOCALHOST.into();
         let peer = MockPeer::start(&self.federation, consortium_key, address, seed).await?;
         self.peers.lock().push(peer.clone());
         Ok(peer)

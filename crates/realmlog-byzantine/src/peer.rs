@@ -17,7 +17,7 @@ use realmlog_protocol::{
 use realmlog_testkit::{LocalFederation, retry_until_ok};
 use realmlog_transport::{
     AddressRecord, Channel, ConsortiumMembership, DEFAULT_MAX_TICK_INTERVAL, DirectoryEntry, Frame,
-    Link, NodeAddress, Session, Transport, TransportConfig, TransportError,
+    Handler, Link, NodeAddress, Session, Transport, TransportConfig, TransportError,
 };
 use tokio::net::TcpListener;
 
@@ -25,7 +25,10 @@ use crate::TIMEOUT;
 use crate::exchange::{Exchange, find_head};
 use crate::outbox::OutgoingMessage;
 use crate::runs::attach_bodies;
-use crate::station_wire::{EVENT_CHANNEL, EventItem};
+use crate::station_wire::{
+    COPY_CHANNEL, CopyRequest, CopyStatus, EVENT_CHANNEL, EventItem, SOURCE_CHANNEL,
+    SOURCE_STATUS_TAG, UNKNOWN_SOURCE_STATUS,
+};
 
 /// One mock organization of one node. Dropping it closes its connections.
 pub struct MockPeer {
@@ -34,6 +37,17 @@ pub struct MockPeer {
     pub seed: u64,
     pub transport: Transport,
     exchanges: Arc<Mutex<HashMap<OrganizationId, Exchange>>>,
+    copies: Arc<Mutex<Copies>>,
+    /// By channel number.
+    transfer_handlers: Arc<Mutex<HashMap<u8, Arc<dyn Handler>>>>,
+}
+
+/// The mock's part as a realm's next station.
+#[derive(Default)]
+struct Copies {
+    /// The response to each request. `None` drops the request.
+    status: Option<CopyStatus>,
+    requests: Vec<CopyRequest>,
 }
 
 impl MockPeer {
@@ -66,8 +80,16 @@ impl MockPeer {
         for organization in federation.list_organizations() {
             transport.directory().insert_entry(organization.directory_entry().clone())?;
         }
-        let peer = Self { id, seed, transport, exchanges: Arc::default() };
+        let peer = Self {
+            id,
+            seed,
+            transport,
+            exchanges: Arc::default(),
+            copies: Arc::default(),
+            transfer_handlers: Arc::default(),
+        };
         peer.register_handlers();
+        peer.register_transfer_handlers();
         peer.transport.start_without_gossip(listener);
         peer.transport.set_gateway(Some(0), 1);
         Ok(Arc::new(peer))
@@ -100,6 +122,49 @@ impl MockPeer {
             };
             self.transport.register(channel, Arc::new(handle_frames));
         }
+    }
+
+    /// Installs the default handlers, behind ones that let [`Self::replace_handler`] change them.
+    fn register_transfer_handlers(&self) {
+        for channel in [COPY_CHANNEL, SOURCE_CHANNEL] {
+            let handlers = self.transfer_handlers.clone();
+            let dispatch_frames = move |session: &Session, frames: Vec<Frame>| {
+                let handler = handlers.lock()[&channel.number].clone();
+                handler.handle_frames(session, frames)
+            };
+            self.transport.register(channel, Arc::new(dispatch_frames));
+        }
+        let copies = self.copies.clone();
+        let answer_copy_requests = move |_: &Session, frames: Vec<Frame>| {
+            let mut copies = copies.lock();
+            for Frame { payload, responder } in frames {
+                copies.requests.extend(decode::<CopyRequest>(&payload));
+                if let Some((responder, status)) = responder.zip(copies.status.as_ref()) {
+                    responder.respond(&encode(status));
+                }
+            }
+        };
+        self.replace_handler(COPY_CHANNEL, Arc::new(answer_copy_requests));
+        let answer_status_requests = |_: &Session, frames: Vec<Frame>| {
+            let requests =
+                frames.into_iter().filter(|it| it.payload.first() == Some(&SOURCE_STATUS_TAG));
+            let responders = requests.filter_map(|frame| frame.responder);
+            responders.for_each(|responder| responder.respond(&UNKNOWN_SOURCE_STATUS));
+        };
+        self.replace_handler(SOURCE_CHANNEL, Arc::new(answer_status_requests));
+    }
+
+    /// `channel` must be [`COPY_CHANNEL`] or [`SOURCE_CHANNEL`].
+    pub fn replace_handler(&self, channel: Channel, handler: Arc<dyn Handler>) {
+        self.transfer_handlers.lock().insert(channel.number, handler);
+    }
+
+    pub fn set_copy_status(&self, status: Option<CopyStatus>) {
+        self.copies.lock().status = status;
+    }
+
+    pub fn list_copy_requests(&self) -> Vec<CopyRequest> {
+        self.copies.lock().requests.clone()
     }
 
     pub fn lock_exchange(&self, organization: OrganizationId) -> MappedMutexGuard<'_, Exchange> {

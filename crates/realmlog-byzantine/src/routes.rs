@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use realmlog_federation::wire::{HeadsKind, Message, MisbehaviourProof};
-use realmlog_protocol::{CertifiedRun, CommitHeader, ErrorCode, Outcome};
+use realmlog_protocol::{Action, CertifiedRun, CommitHeader, Entry, ErrorCode, Outcome};
 use realmlog_testkit::Organization;
 
 use crate::cases::{BuildEntry, Case, CaseKind, Offer};
@@ -13,7 +13,7 @@ use crate::harness::{Harness, derive_seed};
 use crate::observer::{Expected, Violation};
 use crate::peer::MockPeer;
 use crate::runs::compute_last_header;
-use crate::station_wire::EventItem;
+use crate::station_wire::{CopyStatus, EventItem};
 
 /// How data reaches a real node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -202,10 +202,12 @@ impl Trial<'_> {
             Fixture::create(peer, station.id(), &[], derive_seed(self.seed, "control")).await?;
         control.is_control = true;
         let twin = build_entry(&mut control).await?;
+        self.start_transfer_target(&control, &twin).await?;
         control.commit_entry(twin).await.context("control").context(Violation::RealmStalled)?;
 
         let mut fixture = Fixture::create(peer, station.id(), &[], self.seed).await?;
         let entry = build_entry(&mut fixture).await?;
+        let next_station = self.start_transfer_target(&fixture, &entry).await?;
         peer.serve_evidence(station.id(), &fixture.list_evidence());
         // The station answers a retired key as a transient failure, which asks for a new admission.
         let is_transient = code == ErrorCode::RetiredKeyEpoch;
@@ -230,7 +232,24 @@ impl Trial<'_> {
                 ensure!(is_transient, "the outcome is unknown: {rejection}")
             }
         }
+        Violation::InvalidAccepted.report_if(
+            next_station.is_some_and(|peer| !peer.list_copy_requests().is_empty()),
+            "the station started the copy for an invalid transfer",
+        )?;
         self.harness.expect_realm(station, &fixture.get_head(), Expected::Running).await
+    }
+
+    /// If `entry` is a transfer, starts its next station, which confirms every copy.
+    async fn start_transfer_target(
+        &self,
+        fixture: &Fixture,
+        entry: &Entry,
+    ) -> Result<Option<Arc<MockPeer>>> {
+        if !matches!(entry.event.action, Action::RealmTransfer(_)) {
+            return Ok(None);
+        }
+        let harness = self.harness;
+        harness.start_next_station(fixture, &harness.alpha, CopyStatus::Replicated).await.map(Some)
     }
 }
 

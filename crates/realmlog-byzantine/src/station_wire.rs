@@ -1,7 +1,9 @@
 //! The messages between stations, declared again so that a change of their bytes fails the check.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use realmlog_protocol::{Admission, Basis, Body, Entry, EventId, RealmId, Rejection, SignedEvent};
+use realmlog_protocol::{
+    Admission, Basis, Body, Entry, EventId, Hash, RealmId, Rejection, SignedEvent,
+};
 use realmlog_transport::{Channel, Priority};
 
 use crate::runs::build_body;
@@ -15,6 +17,36 @@ pub const CHECKPOINT_CHANNEL: Channel = Channel::new(21, Priority::Normal);
 /// Carries a member's call for a realm's generation, answered with it and the log's length.
 pub const HINT_CHANNEL: Channel = Channel::new(10, Priority::Normal);
 pub const USED_KEYS_CHANNEL: Channel = Channel::new(53, Priority::Normal);
+/// Carries a [`CopyRequest`] to a realm's next station, answered with a [`CopyStatus`].
+pub const COPY_CHANNEL: Channel = Channel::new(11, Priority::Normal);
+/// Carries the next station's calls to the realm's station.
+pub const SOURCE_CHANNEL: Channel = Channel::new(12, Priority::Normal);
+/// The first byte of the call for a transfer's status on [`SOURCE_CHANNEL`].
+pub const SOURCE_STATUS_TAG: u8 = 1;
+/// The response on [`SOURCE_CHANNEL`] that leaves a transfer's outcome open.
+pub const UNKNOWN_SOURCE_STATUS: [u8; 1] = [3];
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CopyRequest {
+    pub realm: RealmId,
+    pub tenure: u32,
+    pub head_number: u64,
+    pub head_hash: Hash,
+    pub timeout_ms: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum CopyStatus {
+    Replicated,
+    Copying {
+        commit_count: u64,
+        failure: Option<Rejection>,
+        awaits_archive: bool,
+    },
+    Refused(Rejection),
+    /// The next station claims to have a node of version 0.3.0.
+    Unsupported,
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum EventItem {

@@ -301,6 +301,8 @@ impl Station {
 
     /// Signs this station's consent to become the next station of `realm`.
     pub async fn accept_transfer(&self, realm: RealmId) -> Result<Transfer, Rejection> {
+        // A leader of version 0.3.0 would sign without this check.
+        self.node.find_accepted_tenure(realm).await?;
         self.node.call_leader(LeaderRequest::AcceptTransfer(realm)).await
     }
 

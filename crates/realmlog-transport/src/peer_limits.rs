@@ -53,16 +53,16 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         16 => (8 << 20, HandlerQuota),
         // Revocation notices, heads, lookups, floors and left realms.
         19 | 26 | 37 | 47 | 48 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
-        // Checkpoints, round-trip probes, acceptances, dropping summaries, station time, retention and clocks.
-        21 | 22 | 24 | 38 | 40 | 55 | 56 => (SMALL_PAYLOAD_BYTES, Immediate),
+        // Checkpoints, round-trip probes, dropping summaries, station time, room for a transfer, retention and clocks.
+        21 | 22 | 38 | 40 | 50 | 55 | 56 => (SMALL_PAYLOAD_BYTES, Immediate),
         // A realm's last station, which the handler tells only siblings.
         39 => (SMALL_PAYLOAD_BYTES, Immediate),
         // Generations, federation requests and display names.
         27 | 33 | 59 => (512 << 10, HandlerQuota),
         // Requests for stored bodies.
         44 => (16 << 10, HandlerQuota),
-        // A former station's questions about later commits, pending transfers and their room.
-        45 | 49 | 50 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
+        // A former station's questions about later commits and pending transfers.
+        45 | 49 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         // A recovering station's question about its used keys.
         53 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
         // Federation streams.

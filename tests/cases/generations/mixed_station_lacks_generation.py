@@ -1,6 +1,7 @@
-"""A station that accepts a transfer during its rolling upgrade from 0.3.0 never learns the realm's generation.
+"""A station that takes a realm over during its rolling upgrade from 0.3.0 never learns the realm's generation.
 
-alpha loses a record's value in a recovery. Two of beta's three nodes are upgraded, and one of them leads at the acceptance.
+alpha loses a record's value in a recovery. beta accepts the transfer, and two of its three nodes are then upgraded.
+One of them leads when alpha commits the transfer without a copy, as earlier releases did. A new acceptance must be refused.
 The control upgrades all nodes after the transfer.
 """
 
@@ -39,9 +40,12 @@ def run_scenario():
     alpha.restore_backup("alpha.backup")
     beta.start_servers()
     alpha.nodes[0].run_command("station", "recover", alpha.certify_key())
+    alpha.nodes[0].server_options = ['--fault-injection={"transfer":"commit_before_copy"}']
     upgrade_node(alpha.nodes[0])
     run_cli("record", "put", realm, "key", "confirmed", "--expect", "absent", "-c", "alpha")
 
+    options = ["--output", "acceptance.json", "--config", beta.nodes[0].directory]
+    retry_cli("station", "accept-transfer", realm, *options, binary=BINARY_0_3_0)
     old_nodes = beta.nodes[0 if IS_CONTROL else 2 :]
     if not IS_CONTROL:
         for node in beta.nodes[:2]:
@@ -51,9 +55,10 @@ def run_scenario():
         retry_cli("post", realm, "during the upgrade", "-c", "beta")
         beta.nodes[2].start_server()
         beta.nodes[2].wait_until_ready()
-    node = beta.nodes[0]
-    options = ["--output", "acceptance.json", "--config", node.directory]
-    retry_cli("station", "accept-transfer", realm, *options, binary=node.binary)
+        refusal = beta.nodes[0].run_command(
+            "station", "accept-transfer", realm, "--output", "refused.json", check=False
+        )
+        assert "upgrade_required" in refusal.stderr, summarize_result(refusal)
     run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
     retry_cli("post", realm, "after the transfer", "-c", "alpha")
     for node in old_nodes:

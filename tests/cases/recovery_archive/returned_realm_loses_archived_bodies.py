@@ -9,7 +9,6 @@ import os
 
 from harness import (
     IS_CONTROL,
-    commit_transfers_before_copy,
     create_archive_table,
     create_organization,
     create_realm,
@@ -21,6 +20,7 @@ from harness import (
     run_case,
     run_cli,
     run_json,
+    start_transfer,
     summarize_result,
     transfer_realm,
     wait_until,
@@ -31,7 +31,6 @@ TABLE = '[storage]\nmin_local_history = "1s"\ncheckpoint_interval_seconds = 1\n'
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     (node,) = create_organization("alpha", tables=TABLE + create_archive_table("archive"))
     (other,) = create_organization("beta", tables=TABLE)
     realm = create_realm("project", "alpha", "beta")
@@ -45,9 +44,14 @@ def run_scenario():
 
     if not IS_CONTROL:
         os.rename("archive", "unmounted-archive")
-    transfer_realm(realm, node, "alpha")
+    retry_cli("station", "accept-transfer", realm, "--output", "return.json", "--config", node.directory)
+    transfer = start_transfer("return.json", "alpha")
+    # A copy waits for the archive, so this is the window in which the realm must not open at alpha.
+    wait_until(lambda: transfer.poll() is not None, 15)
     returned_post = run_cli("post", realm, "at alpha again", "-c", "alpha", check=False)
-    wait_until(lambda: not find_files_with(other.directory / "data", MARKER), 30 * (returned_post.returncode == 0))
+    is_open = returned_post.returncode == 0 and transfer.poll() == 0
+    wait_until(lambda: not find_files_with(other.directory / "data", MARKER), 30 * is_open)
+    transfer.kill()
     node.kill_server()
     if not IS_CONTROL:
         os.rename("unmounted-archive", "archive")

@@ -1,7 +1,7 @@
 """A late report in an unfinished recovery completes an unrelated transfer without its bodies.
 
 beta recovers with `--skip-unreachable` while delta, which is in no realm, is down. Later alpha transfers a realm to
-beta, and restarts before beta has fetched the bodies of alpha's private circle. delta returns meanwhile.
+beta, and stops at once. Beta has no member in alpha's private circle. delta returns meanwhile.
 The control starts delta before the transfer.
 """
 
@@ -12,8 +12,8 @@ import time
 from harness import (
     IS_CONTROL,
     Organization,
-    commit_transfers_before_copy,
     create_realm,
+    is_commit_before_copy,
     retry_cli,
     run_case,
     run_cli,
@@ -29,7 +29,6 @@ def count_private_messages(realm):
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     alpha, beta, gamma, delta = map(Organization, ["alpha", "beta", "gamma", "delta"])
     realm = create_realm("project", "alpha", "beta", "gamma", is_accepted=False)
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")
@@ -47,9 +46,11 @@ def run_scenario():
 
     beta.nodes[0].run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
     time.sleep(0.5)
-    # Stopping beta holds open the interval in which it fetches the bodies, which grows with the realm's size.
-    beta.stop_servers()
+    if is_commit_before_copy():
+        # Stopping beta holds open the interval in which it fetches the bodies, which grows with the realm's size.
+        beta.stop_servers()
     run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
+    beta.stop_servers()
     time.sleep(1)
     alpha.stop_servers()
     beta.start_servers()

@@ -12,22 +12,12 @@ import signal
 import time
 from pathlib import Path
 
-from harness import (
-    IS_CONTROL,
-    Organization,
-    commit_transfers_before_copy,
-    create_realm,
-    retry_cli,
-    run_case,
-    run_cli,
-    wait_until,
-)
+from harness import IS_CONTROL, Organization, create_realm, retry_cli, run_case, run_cli, wait_until
 
 EXPECTED = "the new station has every body, and all 5 messages of the private circle stay readable"
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")

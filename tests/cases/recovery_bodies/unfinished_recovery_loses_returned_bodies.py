@@ -16,13 +16,14 @@ from harness import (
     IS_CONTROL,
     WORK_DIRECTORY,
     Organization,
-    commit_transfers_before_copy,
     create_realm,
+    enable_fault_injection,
     retry_cli,
     run_case,
     run_cli,
     run_json,
     set_faults,
+    start_transfer,
     wait_until,
 )
 
@@ -41,8 +42,8 @@ def transfer_realm(realm, target):
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     alpha, beta, gamma = map(Organization, ["alpha", "beta", "gamma"])
+    enable_fault_injection(alpha.nodes[0])
     Path("archive").mkdir()
     for organization in [alpha, beta]:
         organization.stop_servers()
@@ -58,7 +59,6 @@ def run_scenario():
         gamma.stop_servers()
     alpha.restore_backup("first.backup")
     alpha.recover_station("--wait", 5, "--skip-unreachable")
-    # Only the return, which beta orders, needs to commit before its copy.
     set_faults(alpha.nodes, transfer="ignore_recovery")
 
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
@@ -71,9 +71,14 @@ def run_scenario():
     assert wait_until(lambda: not has_marker("archive"), 30)
 
     os.rename("archive", "unmounted-archive")
-    transfer_realm(realm, alpha)
+    retry_cli("station", "accept-transfer", realm, "--output", "return.json", "--config", alpha.nodes[0].directory)
+    transfer = start_transfer("return.json", "alpha")
+    # A copy waits for the archive, so this is the window in which the realm must not open at alpha.
+    wait_until(lambda: transfer.poll() is not None, 15)
     post = run_cli("post", realm, "at alpha again", "-c", "alpha", "--retry-timeout", "10s", check=False)
-    wait_until(lambda: not has_marker("beta0/data"), 30 * (post.returncode == 0))
+    is_open = post.returncode == 0 and transfer.poll() == 0
+    wait_until(lambda: not has_marker("beta0/data"), 30 * is_open)
+    transfer.kill()
     alpha.stop_servers(signal.SIGKILL)
     os.rename("unmounted-archive", "archive")
     if not IS_CONTROL:
@@ -87,8 +92,8 @@ def run_scenario():
 
     wait_until(lambda: read_body_status() == "available", 5)
     status = read_body_status()
-    return post.returncode != 0 and status == "available", (
-        f"a post while the archive failed: status {post.returncode}; after the restore the message is {status}; "
+    return not is_open and status == "available", (
+        f"the realm opened at alpha while the archive failed: {is_open}; after the restore the message is {status}; "
         f"some file has its text: {has_marker('.')}"
     )
 

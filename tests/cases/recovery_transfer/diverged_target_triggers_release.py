@@ -11,7 +11,6 @@ import sys
 
 from harness import (
     IS_CONTROL,
-    commit_transfers_before_copy,
     create_organization,
     create_realm,
     find_files_with,
@@ -32,7 +31,6 @@ TABLE = "[storage]\ncheckpoint_interval_seconds = 1\n" + IS_FULL * 'disk_budget 
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     (former,) = create_organization("alpha", tables=TABLE)
     (target,), _ = map(create_organization, ["beta", "gamma"])
     # Gives gamma the certificate that the acceptance names.

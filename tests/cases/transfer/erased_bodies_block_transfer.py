@@ -1,4 +1,4 @@
-"""`accept-transfer` refuses a small realm for the size of bodies that no longer exist.
+"""A transfer refuses a small realm for the size of bodies that no longer exist.
 
 A record is written 48 times with 1 MB, and `record erase` redacts all these values. The new station has a budget of 32 MiB,
 and has dropped those commits. With `--retention` they are messages that expired before the new station joined.
@@ -11,7 +11,6 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
-    commit_transfers_before_copy,
     create_organization,
     create_realm,
     invite_person,
@@ -33,7 +32,6 @@ TARGET_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     create_organization("alpha", tables=FORMER_TABLE)
     (target,) = create_organization("beta", tables=TARGET_TABLE)
     if USES_RETENTION:

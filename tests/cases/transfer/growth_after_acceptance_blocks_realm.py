@@ -5,7 +5,6 @@ The new station has a budget of 32 MiB and no archive, and the realm grows by 40
 
 from harness import (
     IS_CONTROL,
-    commit_transfers_before_copy,
     create_organization,
     create_realm,
     post_filler,
@@ -19,7 +18,6 @@ from harness import (
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     create_organization("alpha")
     (target,) = create_organization("beta", tables='[storage]\ndisk_budget = "32 MiB"\n')
     realm = create_realm("project", "alpha", "beta")

@@ -9,15 +9,16 @@ import shutil
 
 from harness import (
     IS_CONTROL,
-    commit_transfers_before_copy,
     create_organization,
     create_realm,
     get_doctor_line,
     invite_person,
+    is_commit_before_copy,
     post_filler,
     retry_cli,
     run_case,
     run_cli,
+    start_transfer,
     transfer_realm,
     wait_until,
 )
@@ -31,7 +32,6 @@ def count_governed_events(node, realm):
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     (station,) = create_organization("alpha", tables=TABLE)
     (member,) = create_organization("beta")
     realm, other_realm = create_realm("project", "alpha"), create_realm("other", "alpha")
@@ -42,13 +42,12 @@ def run_scenario():
     retry_cli("post", realm, "at beta", "-c", "alpha", timeout_seconds=120)
     wait_until(lambda: count_governed_events(station, realm) == 0, 120, "alpha releases the realm")
     retry_cli("station", "accept-transfer", realm, "--output", "acceptance.json", "--config", station.directory)
-    # A running station would refuse the transfer.
-    station.stop_server()
-    run_cli("realm", "transfer", "acceptance.json", "-c", "beta")
     station.restart_server(TABLE + 'disk_budget = "80 MiB"\n')
+    transfer = start_transfer("acceptance.json", "beta")
     wait_until(lambda: count_governed_events(station, realm), 120, "the import begins")
     assert count_governed_events(station, realm) < tenure_event_count
 
+    transfer.kill()
     station.kill_server()
     member.kill_server()
     if not IS_CONTROL:
@@ -56,6 +55,8 @@ def run_scenario():
     station.restart_server("")
     retry_cli("post", other_realm, "alpha leads", "-c", "alpha")
     member.start_server()
+    if not is_commit_before_copy():
+        retry_cli("realm", "transfer", "acceptance.json", "-c", "beta", timeout_seconds=120)
     if not wait_until(lambda: run_cli("post", realm, "at alpha", "-c", "beta", check=False).returncode == 0, 120):
         return False, f"no commit within 120 s; {get_doctor_line(station, 'realms')}"
     head = json.loads(retry_cli("realm", "show", realm, "-c", "alpha", "--json").stdout)["head"]

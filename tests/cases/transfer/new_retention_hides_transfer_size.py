@@ -1,6 +1,6 @@
-"""`accept-transfer` accepts an oversized realm whose station has just turned retention on, and the realm then takes no commit.
+"""An oversized realm whose station has just turned retention on is transferred, and then takes no commit.
 
-The size check counts a private circle's messages as expired by their commit time. The station counts their age from when
+A private circle's messages look expired by their commit time. The station counts their age from when
 retention was turned on, so it still holds and sends them. Needs libfaketime. `--control` turns no retention on.
 """
 
@@ -8,7 +8,6 @@ import os
 
 from harness import (
     IS_CONTROL,
-    commit_transfers_before_copy,
     create_faketime_environment,
     create_organization,
     create_realm,
@@ -25,7 +24,6 @@ TARGET_TABLE = '[storage]\ndisk_budget = "32 MiB"\nmin_local_history = "2s"\n'
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     (former,) = create_organization("alpha")
     (target,) = create_organization("beta", tables=TARGET_TABLE)
     realm = create_realm("project", "alpha", "beta")
@@ -40,12 +38,8 @@ def run_scenario():
     target.restart_server()
     retry_cli("post", realm, "before the transfer", "-c", "beta")
     arguments = ["station", "accept-transfer", realm, "--output", "acceptance.json", "--config", target.directory]
-    if IS_CONTROL:
-        refusal = run_cli(*arguments, check=False)
-    else:
-        # The acceptance succeeds once the station has announced its retention, which is the trigger.
-        retry_cli(*arguments, timeout_seconds=60)
-        refusal = run_cli("realm", "transfer", "acceptance.json", "-c", "alpha", check=False)
+    retry_cli(*arguments, timeout_seconds=60)
+    refusal = run_cli("realm", "transfer", "acceptance.json", "-c", "alpha", check=False)
     post = run_cli("post", realm, "after the refusal", "-c", "alpha", "--retry-timeout", "40s", check=False)
     is_refused = refusal.returncode != 0 and "disk_budget" in refusal.stderr
     return is_refused and post.returncode == 0, (
@@ -53,6 +47,4 @@ def run_scenario():
     )
 
 
-run_case(
-    run_scenario, "`realm transfer` is refused (`accept-transfer` in the control), and the realm then takes a post"
-)
+run_case(run_scenario, "`realm transfer` is refused, and the realm then takes a post")

@@ -8,7 +8,6 @@ import time
 
 from harness import (
     IS_CONTROL,
-    commit_transfers_before_copy,
     create_organization,
     create_realm,
     get_doctor_line,
@@ -25,7 +24,6 @@ TARGET_TABLE = f'[storage]\ndisk_budget = "{512 if IS_CONTROL else 32} MiB"\nmin
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     (former,) = create_organization("alpha")
     (target,) = create_organization("beta", tables=TARGET_TABLE)
     realm, own_realm = create_realm("project", "alpha", "beta"), create_realm("own", "beta")

@@ -9,17 +9,19 @@ import os
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 from harness import (
     BINARY,
     IS_CONTROL,
     DelayedLink,
-    commit_transfers_before_copy,
     create_organization,
     create_pending_realm,
+    is_commit_before_copy,
     run_cli,
     run_comparison_case,
     run_json,
+    start_transfer,
 )
 
 LINK_DELAY_SECONDS = 0.2
@@ -36,7 +38,6 @@ def run_tail(options):
 
 
 def check_rejoin():
-    commit_transfers_before_copy()
     link = DelayedLink(0)
     create_organization("alpha", prepare_node=link.add_node, worker_threads=None)
     first, _, node = create_organization("beta", 3, prepare_node=link.add_node, worker_threads=None)
@@ -52,12 +53,15 @@ def check_rejoin():
 
     first.run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
     link.delay_seconds = LINK_DELAY_SECONDS
-    run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
+    transfer = start_transfer("acceptance.json", "alpha")
+    if is_commit_before_copy():
+        transfer.wait(150)
     if not IS_CONTROL:
         node.start_server()
         node.wait_until_ready(90)
         time.sleep(4)
     link.delay_seconds = 0
+    assert transfer.wait(150) == 0, Path("transfer.log").read_text()
     run_cli("post", realm, "after the transfer", "--retry-timeout", "90s", "-c", "beta")
     if IS_CONTROL:
         node.start_server()

@@ -13,8 +13,9 @@ import shutil
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from harness import IS_CONTROL, SigningOrganization, commit_transfers_before_copy, find_leader, run_case, wait_until
+from harness import IS_CONTROL, SigningOrganization, find_leader, run_case, wait_until
 
 
 def transfer_realm(realm, target, owner):
@@ -26,7 +27,13 @@ def transfer_realm(realm, target, owner):
         "an acceptance",
         interval_seconds=0.1,
     )
-    owner.run_command("realm", "transfer", path)
+    target_id = json.loads(Path(path).read_text())["transfer"]["station"]
+    # A transfer fails if the next station is silent for 10 s during the copy.
+    is_transferred = lambda: (
+        owner.run_command("realm", "transfer", path, check=False).returncode == 0
+        or owner.fetch_json(f"/v1/realms/{realm.id}/head")[1].get("station") == target_id
+    )
+    wait_until(is_transferred, 120, "the transfer")
 
 
 def count_governed_events(node):
@@ -72,7 +79,6 @@ def return_realm(realm, station, owner, stopped_peer):
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     alpha, beta = SigningOrganization("alpha", 3), SigningOrganization("beta")
     alice, bob = alpha.enrol_person("alice"), beta.enrol_person("bob")
     realm = alice.create_realm()

@@ -13,7 +13,6 @@ from pathlib import Path
 
 from harness import (
     IS_CONTROL,
-    commit_transfers_before_copy,
     count_body_statuses,
     create_organization,
     invite_person,
@@ -24,6 +23,7 @@ from harness import (
     run_cli,
     run_json,
     start_process,
+    start_transfer,
     wait_until,
 )
 
@@ -33,7 +33,6 @@ MEMBER_TABLE = '[storage]\ndisk_budget = "48 MiB"\nmin_local_history = "2s"\nche
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     (alpha,) = create_organization("alpha")
     (beta,) = create_organization("beta", 1, MEMBER_TABLE)
     realm = run_json("realm", "create", "project", "-c", "alpha")["realm"]
@@ -66,13 +65,14 @@ def run_scenario():
     )
     wait_until(lambda: "attached" in Path("strace.log").read_text(), 10, "strace attaches")
     beta.run_command("station", "accept-transfer", realm, "--output", "acceptance.json")
-    run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
+    transfer = start_transfer("acceptance.json", "alpha")
     wait_until(lambda: "pread" in Path("reads.trace").read_text(), 20, "the import reads a body")
     log_progress("the read has begun")
     if not IS_CONTROL:
         post_filler("busy", "alpha", 34 << 20)
         is_dropped = wait_until(lambda: not segment_path.exists(), READ_DELAY_SECONDS)
         log_progress(f"the mirror has dropped the span: {is_dropped}")
+    assert transfer.wait(150) == 0, Path("transfer.log").read_text()
     run_cli("post", "project", "first commit of the new station", "-c", "alpha", "--retry-timeout", "60s")
     tracer.terminate()
     wait_until(lambda: count_body_statuses("project/private", "beta") == INTACT, 25, interval_seconds=2)

@@ -1,22 +1,14 @@
 """An admin's `member remove` that spans a transfer is denied instead of being signed again.
 
 docs/station-operations.md: "Clients get `unknown` meanwhile, and SDKs retry." An admin's SDK client has read the realm
-before the transfer, and removes a member during the pause. The new station refuses the basis, and after an `unknown`
-the client signs no replacement. In the control the same person is an owner.
+before the transfer, and removes a member while the new station is down. That station refuses the basis, and after an
+`unknown` the client signs no replacement. In the control the same person is an owner.
 """
 
 import asyncio
 import sys
 
-from harness import (
-    IS_CONTROL,
-    PROJECT_DIRECTORY,
-    Organization,
-    commit_transfers_before_copy,
-    create_realm,
-    run_case,
-    run_cli,
-)
+from harness import IS_CONTROL, PROJECT_DIRECTORY, Organization, create_realm, run_case, run_cli
 
 EXPECTED = "the removal commits once the transfer has ended"
 
@@ -29,8 +21,8 @@ async def remove_during_transfer(alpha, beta, realm):
     async with realmlog.Client(connection, "moderator.json") as client:
         circle = client.get_circle(realm)
         await circle.post_message("before the transfer")
-        beta.stop_servers()
         run_cli("realm", "transfer", "acceptance.json", "-c", "alpha")
+        beta.stop_servers()
         removal = asyncio.ensure_future(circle.remove_member(realmlog.Credential.load("guest.json").identity))
         await asyncio.sleep(4)
         beta.nodes[0].start_server()
@@ -41,7 +33,6 @@ async def remove_during_transfer(alpha, beta, realm):
 
 
 def run_scenario():
-    commit_transfers_before_copy()
     alpha, beta = map(Organization, ["alpha", "beta"])
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
     run_cli("invite", alpha.add_person("guest"), realm, "-c", "alpha")

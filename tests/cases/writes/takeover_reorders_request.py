@@ -15,7 +15,6 @@ from harness import (
     IS_CONTROL,
     ContextSigner,
     DelayedLink,
-    commit_transfers_before_copy,
     compute_hash,
     create_organization,
     create_pending_realm,
@@ -58,7 +57,7 @@ def sign_request(signer, head, secret, key):
 def list_reordered_requests(alpha, beta, realm):
     """Transfer `realm` from `alpha` to `beta` during the requests. Describe those whose log order differs."""
     signer = ContextSigner("alpha.json", "alpha", realm, run_json("post", realm, "hello", "-c", "alpha")["event_id"])
-    # The new station must fetch this circle's body first, so that the requests reach it before the import.
+    # Without a copy, the new station must fetch this circle's body first, so that the requests reach it before the import.
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")
     head, secret = run_json("realm", "show", realm, "-c", "alpha")["head"], read_root_secret(alpha, signer)
     requests = [sign_request(signer, head, secret, b"k%d" % index) for index in range(REQUEST_COUNT)]
@@ -85,7 +84,6 @@ def list_reordered_requests(alpha, beta, realm):
 
 
 def check_order():
-    commit_transfers_before_copy()
     (alpha,) = create_organization("alpha", worker_threads=None)
     beta_nodes = create_organization("beta", 3, prepare_node=DelayedLink(0.03).add_node, worker_threads=None)
     _, member = create_pending_realm()

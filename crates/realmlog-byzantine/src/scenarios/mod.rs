@@ -11,6 +11,7 @@ mod retired_roots;
 mod revocation;
 mod revocation_segments;
 mod tenures;
+mod transfers;
 
 use anyhow::Result;
 use futures::future::LocalBoxFuture;
@@ -81,4 +82,6 @@ declare_scenarios! {
     tenures::check_resume_undoes_no_commit,
     tenures::check_former_station_cannot_fork,
     tenures::check_transfer_to_real_station,
+    transfers::check_transfer_needs_confirmed_copy,
+    transfers::check_copy_needs_genuine_bodies,
 }

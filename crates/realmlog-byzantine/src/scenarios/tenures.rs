@@ -221,7 +221,8 @@ pub(super) async fn build_accepted_transfer(
     Ok(Action::RealmTransfer(Box::new(transfer)))
 }
 
-/// A real station takes over a mock's realm only if an owner signed the transfer.
+/// A real station takes over a mock's realm only if an owner signed the transfer. The mock commits it
+/// without a copy.
 pub async fn check_transfer_to_real_station(harness: &Harness, seed: u64) -> Result<()> {
     let (former, station) = (harness.start_peer(seed, "station").await?, &harness.alpha);
     let prepare_transfer = async |label| {

@@ -12,13 +12,15 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use realmlog_protocol::{
-    KeyEpoch, RealmId, Resume, Signed, StationIdentity, Transfer, encode, reject,
+    ErrorCode, KeyEpoch, RealmId, Rejection, Resume, Signed, StationIdentity, Transfer, encode,
+    reject,
 };
 use realmlog_station::{MissingBodies, Reopening};
 use realmlog_transport::MemberList;
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
 
 use super::routes::{NodeState, RouteError, RouteResult, run_blocking};
 use super::transfer_retention::check_transferred_retention;
@@ -31,6 +33,9 @@ use crate::node::Node;
 const MAX_BUFFERED_CHUNKS: usize = 4;
 /// A backup postpones erasure, so it fails if its client reads nothing for this long.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
+/// A station that has just started is connected, and has enabled its version, within this time.
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPTANCE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) fn build_routes() -> Router<Arc<Node>> {
     Router::new()
@@ -119,7 +124,16 @@ async fn accept_transfer(
     if !query.shorten_retention {
         check_transferred_retention(&node, &realm).await?;
     }
-    Ok(Json(node.station.accept_transfer(realm).await?))
+    let deadline = Instant::now() + ACCEPTANCE_TIMEOUT;
+    loop {
+        match node.station.accept_transfer(realm).await {
+            Err(Rejection {
+                code: ErrorCode::UpgradeRequired | ErrorCode::StationUnavailable,
+                ..
+            }) if Instant::now() < deadline => sleep(ACCEPTANCE_RETRY_DELAY).await,
+            result => return Ok(Json(result?)),
+        }
+    }
 }
 
 async fn skip_transferred_bodies(

@@ -12,7 +12,6 @@ use tokio::sync::Semaphore;
 use super::transfer_messages::{
     MAX_REQUESTED_BODIES, SOURCE_CHANNEL, SourceRequest, SourceResponse,
 };
-use crate::TransferFault;
 use crate::machine::StationState;
 use crate::node::Node;
 
@@ -116,19 +115,13 @@ fn read_bodies(governed: &Ledger, realm: &RealmId, cursors: &[Cursor]) -> Vec<Op
 }
 
 impl Node {
-    /// Returns whether every node of this station lets the next one copy a realm before its transfer.
-    pub(super) fn offers_copies(&self) -> Result<bool, Rejection> {
-        Ok(self.has_machine_version(StationState::SUCCESSION_VERSION)?
-            && !self.has_transfer_fault(TransferFault::CommitBeforeCopy))
-    }
-
     async fn get_source_status(
         &self,
         caller: &OrganizationId,
         realm: RealmId,
         tenure: u32,
     ) -> Result<SourceResponse, Rejection> {
-        if !self.offers_copies()? {
+        if !self.has_machine_version(StationState::SUCCESSION_VERSION)? {
             return Ok(SourceResponse::Unsupported);
         }
         // In this order, because a transfer is pending until its proposal is decided.

@@ -25,7 +25,7 @@ use super::transfer_messages::{
     COPY_CHANNEL, CopyProgress, CopyRequest, CopyStatus, SourceResponse,
 };
 use crate::TransferFault;
-use crate::machine::{Command, IncomingCopy, Opening, StationState};
+use crate::machine::{Command, IncomingCopy, Opening};
 use crate::node::Node;
 
 const MAX_CONCURRENT_REQUESTS: usize = 256;
@@ -185,8 +185,11 @@ impl Node {
     ) -> Option<CopyStatus> {
         let CopyRequest { realm, tenure, .. } = *request;
         let screen_request = || {
-            if !self.has_machine_version(StationState::SUCCESSION_VERSION)? {
-                return Ok(Some(CopyStatus::Unsupported));
+            match self.require_copy_support() {
+                Err(rejection) if rejection.code == ErrorCode::UpgradeRequired => {
+                    return Ok(Some(CopyStatus::Refused(rejection)));
+                }
+                result => result?,
             }
             self.require_leadership()?;
             self.read_state().check_operational()?;

@@ -21,9 +21,8 @@ mod recovery;
 mod transfer_faults;
 mod transfer_messages;
 mod transfer_records;
-mod transfer_size;
+mod transfer_versions;
 mod transfers;
-mod uncopied_transfers;
 mod versions;
 
 use std::sync::{Arc, OnceLock};
@@ -69,7 +68,6 @@ pub(crate) struct Maintenance {
     incoming_transfers: incoming_transfers::IncomingTransfers,
     transfer_fault: parking_lot::Mutex<Option<TransferFault>>,
     head_checks: Arc<Semaphore>,
-    size_measurements: Arc<Semaphore>,
     recovery: recovery::RecoveryTasks,
 }
 
@@ -92,9 +90,6 @@ impl Default for Maintenance {
             transfer_fault: Default::default(),
             incoming_transfers: Default::default(),
             head_checks: Arc::new(Semaphore::new(recovery::MAX_HEAD_CHECKS)),
-            size_measurements: Arc::new(Semaphore::new(
-                uncopied_transfers::MAX_CONCURRENT_MEASUREMENTS,
-            )),
             recovery: Default::default(),
         }
     }
@@ -110,7 +105,7 @@ pub(crate) fn start_maintenance(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     recovery::start_recovery(node, tasks);
     versions::register_version_handlers(node);
     transfers::register_mirror_listener(node);
-    uncopied_transfers::register_transfer_handlers(node);
+    transfer_versions::register_space_handler(node);
     incoming_transfers::register_copy_handler(node);
     copy_source::register_source_handler(node);
     import_pacer::register_space_handler(node);

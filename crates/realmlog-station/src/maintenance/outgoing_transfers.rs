@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use super::transfer_messages::{COPY_CHANNEL, CopyProgress, CopyRequest, CopyStatus};
+use super::transfer_versions::build_upgrade_error;
 use crate::TransferFault;
 use crate::errors::{convert_check_error, convert_ledger_error};
 use crate::machine::{Command, Proposal};
@@ -201,7 +202,7 @@ impl Drop for TransferAttempt {
 
 /// The permission to propose a transfer. Drop it once the proposal is decided.
 pub(crate) struct TransferPermit {
-    /// The commit that the transfer must follow. `None` with a node of version 0.3.0 in either station.
+    /// The commit that the transfer must follow. `None` only with [`TransferFault::CommitBeforeCopy`].
     pub confirmed_head: Option<Hash>,
     _attempt: TransferAttempt,
 }
@@ -271,8 +272,8 @@ impl TransferAttempt {
     /// client must submit the transfer again.
     async fn request_permit(mut self) -> Result<TransferPermit, Rejection> {
         let deadline = Instant::now() + COPY_WAIT;
-        if !self.node.offers_copies()? {
-            return self.permit_uncopied_transfer().await;
+        if self.node.has_transfer_fault(TransferFault::CommitBeforeCopy) {
+            return Ok(TransferPermit { confirmed_head: None, _attempt: self });
         }
         let session = self.connect_to_next_station().await?;
         let head = self.get_head()?;
@@ -284,7 +285,10 @@ impl TransferAttempt {
             None => None,
         };
         let is_caught_up = match status {
-            Some(CopyStatus::Unsupported) => return self.permit_uncopied_transfer().await,
+            Some(
+                CopyStatus::Unsupported
+                | CopyStatus::Refused(Rejection { code: ErrorCode::UpgradeRequired, .. }),
+            ) => return Err(build_upgrade_error(self.transfer.station)),
             Some(CopyStatus::Refused(rejection)) => {
                 let cause = describe_cause(Some(&rejection));
                 return Err(self.describe_failure(reject!(InvalidTransfer, "refuses it{cause}")));
@@ -323,11 +327,6 @@ impl TransferAttempt {
             head.number + 1,
             describe_cause(failure.as_ref())
         ))
-    }
-
-    async fn permit_uncopied_transfer(self) -> Result<TransferPermit, Rejection> {
-        self.node.check_uncopied_transfer(self.realm, &self.transfer).await?;
-        Ok(TransferPermit { confirmed_head: None, _attempt: self })
     }
 
     /// Returns `None` if the next station is unreachable, and fails if it could never copy the realm.
@@ -466,6 +465,7 @@ impl Node {
         );
         self.check_acceptance_key(&event.action, true)?;
         self.require_finished_recovery()?;
+        self.require_copy_support()?;
         self.check_station_rules(entry).await.map(|()| head_number)
     }
 
@@ -484,9 +484,6 @@ impl Node {
 
     /// Fails if the state machine would refuse `entry`, such as after its grant's revocation.
     async fn check_station_rules(&self, entry: &VerifiedEntry) -> Result<(), Rejection> {
-        if !self.offers_copies()? {
-            return Ok(());
-        }
         let mut evidence = EvidenceCollector::for_new_events();
         evidence.add_closures(&self.ledgers, entry.get_entry().list_evidence_ids())?;
         let proposal =

@@ -9,7 +9,8 @@ use crate::node::Node;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TransferFault {
-    /// As the realm's station, it orders a transfer without a copy, as version 0.3.0 does.
+    /// As the realm's station, it orders a transfer without a copy, as a dishonest station can and
+    /// version 0.3.0 did.
     CommitBeforeCopy,
     /// As the next station, it reports a complete copy and never confirms it.
     WithholdConfirmation,

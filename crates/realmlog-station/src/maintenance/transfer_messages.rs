@@ -31,7 +31,8 @@ pub(super) enum CopyStatus {
     Replicated,
     Copying(CopyProgress),
     Refused(Rejection),
-    /// A node of the next station runs version 0.3.0, so it imports only a committed transfer.
+    /// A node of the next station runs version 0.3.0. This build sends `Refused` instead, because an
+    /// earlier one orders the transfer without a copy after this response.
     Unsupported,
 }
 

@@ -15,10 +15,10 @@ use super::body_fetcher::BodySource;
 use super::importer::{BodyPolicy, Importer};
 use super::jobs::JobSet;
 use super::repeat_on_change;
-use super::transfer_messages::SourceResponse;
 use super::transfer_records::SignedLeaf;
+use crate::Station;
 use crate::errors::convert_ledger_error;
-use crate::machine::{Command, IncomingCopy, StationState};
+use crate::machine::{Command, IncomingCopy, RecordKey};
 use crate::node::Node;
 
 const MAX_CONCURRENT_TRANSFERS: usize = 16;
@@ -155,6 +155,22 @@ async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Re
     Ok(())
 }
 
+impl Station {
+    /// Returns whether the governed log of `realm` is an import that ends within a tenure that this
+    /// station has released. A recovery settles such a log itself.
+    pub fn is_importing_return(&self, realm: &RealmId) -> bool {
+        let governed = &self.node.ledgers.governed;
+        let Some(head) = governed.get_head(realm) else { return false };
+        let state = self.node.read_state();
+        !state.covers_own_tenures(realm, head.number)
+            && state.check_operational().is_ok()
+            && state.check_recovery_allows(governed, realm).is_ok()
+            && RecordKey::for_released_realm(*realm)
+                .read_value(governed)
+                .is_ok_and(|it| it.is_some())
+    }
+}
+
 impl Node {
     /// Deletes the governed copy of `realm`.
     async fn release_realm(&self, realm: RealmId) -> Result<(), Rejection> {
@@ -277,38 +293,39 @@ impl Node {
         })
     }
 
-    /// Returns whether this station and that of `realm` are known to copy it before its transfer commits.
-    async fn copies_before_commit(&self, realm: RealmId, tenure: u32) -> Result<bool, Rejection> {
-        let head = self.ledgers.get_head(&realm).filter(|head| head.station != self.organization);
-        let Some(RealmHead { station, .. }) = head else { return Ok(false) };
-        Ok(self.has_machine_version(StationState::SUCCESSION_VERSION)?
-            && (self.request_source_status(station, realm, tenure).await)
-                .is_some_and(|status| !matches!(status, SourceResponse::Unsupported)))
+    /// Returns the tenure that an acceptance of `realm` names, and whether its transfer has committed.
+    /// Fails if it has not, and this station cannot copy the realm first.
+    pub async fn find_accepted_tenure(&self, realm: RealmId) -> Result<(u32, bool), Rejection> {
+        self.wait_for_transferable_state(&realm).await?;
+        let read_tenure = |state: &RealmState| {
+            let settings = state.get_settings()?;
+            let is_committed = settings.station == self.organization && state.needs_handoff();
+            Some((settings.tenure + u32::from(!is_committed), is_committed))
+        };
+        let ledger = self.ledgers.select_ledger(&realm);
+        let tenure = ledger.and_then(|ledger| ledger.read_partial_state(&realm, read_tenure)?);
+        let (tenure, is_committed) = tenure.ok_or_else(|| {
+            reject!(UnknownRealm, "this organization has no member in realm {realm}")
+        })?;
+        if !is_committed {
+            self.require_copy_support()?;
+        }
+        Ok((tenure, is_committed))
     }
 
     /// Signs this station's consent to be the next station of `realm`, or to take it over if the
     /// transfer has committed.
     pub async fn accept_transfer(&self, realm: RealmId) -> Result<Transfer, Rejection> {
         self.wait_for_authority().await?;
-        self.wait_for_transferable_state(&realm).await?;
-        let read_tenure = |state: &RealmState| {
-            let settings = state.get_settings()?;
-            let is_pending = settings.station == self.organization && state.needs_handoff();
-            Some(settings.tenure + u32::from(!is_pending))
-        };
-        let ledger = self.ledgers.select_ledger(&realm);
-        let tenure = ledger.and_then(|ledger| ledger.read_partial_state(&realm, read_tenure)?);
-        let tenure = tenure.ok_or_else(|| {
-            reject!(UnknownRealm, "this organization has no member in realm {realm}")
-        })?;
+        let (tenure, is_committed) = self.find_accepted_tenure(realm).await?;
         if let Some(Err(Rejection { code, message, .. })) =
             self.peers.get().map(|peers| peers.check_realm(&realm))
         {
             let message = format!("{message}, so this station would not apply its transfer");
             return Err(Rejection::new(code, message));
         }
-        if !self.copies_before_commit(realm, tenure).await? {
-            self.check_transfer_size(realm).await?;
+        if !is_committed {
+            self.require_source_copy_support(realm, tenure).await?;
         }
         let leaf = Transfer::hash_acceptance(realm, self.organization, tenure);
         self.record_signature(SignedLeaf::Acceptance(leaf)).await?;

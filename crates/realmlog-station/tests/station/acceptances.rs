@@ -1,20 +1,22 @@
 //! Acceptances of a transfer whose key is no longer current.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use realmlog_core::testing::{TestOrganization, TestRealm, TestSigner};
 use realmlog_core::{SignaturePolicy, Verifier};
 use realmlog_protocol::*;
-use realmlog_station::TransferFault;
 use realmlog_transport::{Channel, Frame, Link, Priority, Session, Transport};
 
 use crate::harness::*;
 use crate::notices::UnreachablePeers;
 use crate::recovery::commit_key;
 
-const ACCEPTANCE_CHANNEL: Channel = Channel::new(24, Priority::Normal);
+const COPY_CHANNEL: Channel = Channel::new(11, Priority::Normal);
+const SOURCE_CHANNEL: Channel = Channel::new(12, Priority::Normal);
+/// `CopyStatus::Replicated`.
+const REPLICATED: [u8; 1] = [0];
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn store_evidence(node: &TestNode, objects: &[EvidenceObject]) {
@@ -66,8 +68,6 @@ fn add_rotated_target(
     retired: &TestOrganization,
 ) -> (TestOrganization, Transport) {
     let node = &cluster.nodes[0];
-    // The target answers only the calls of version 0.3.0.
-    node.station.set_transfer_fault(Some(TransferFault::CommitBeforeCopy));
     let mut current = retired.clone();
     current.rotate_station_key();
     store_evidence(node, &current.evidence);
@@ -78,14 +78,60 @@ fn add_rotated_target(
     (current, target)
 }
 
-/// Starts `target`, and returns its link to `cluster`.
-async fn connect_target(cluster: &Cluster, target: &Transport) -> Link {
+/// Answers each call on `channel` with the result of `respond`.
+fn answer_calls(
+    transport: &Transport,
+    channel: Channel,
+    respond: impl Fn() -> Vec<u8> + Send + Sync + 'static,
+) {
+    let handle_frames = move |_: &Session, frames: Vec<Frame>| {
+        let responders = frames.into_iter().filter_map(|frame| frame.responder);
+        responders.for_each(|responder| responder.respond(&respond()));
+    };
+    transport.register(channel, Arc::new(handle_frames));
+}
+
+async fn connect_target(cluster: &Cluster, target: &Transport) {
     let node = &cluster.nodes[0];
     [&node.transport, target].into_iter().for_each(|gateway| gateway.set_gateway(Some(0), 1));
     cluster.network.start(target);
     let link = Link::Organization(node.transport.local_node().organization);
     target.connect(link, CALL_TIMEOUT).await.unwrap();
-    link
+}
+
+/// Adds a member of `organization` to the realm of `head`, and returns the new head.
+async fn add_member(
+    node: &TestNode,
+    owner: &TestSigner,
+    head: &CommitHeader,
+    organization: OrganizationId,
+) -> CommitHeader {
+    let member = Identity { organization, person: PersonId(Hash([1; 32])) };
+    let set_action =
+        |event: &mut Event| event.action = Action::MemberAdd { member, role: Role::Reader };
+    let event = build_event(owner, head, Default::default(), set_action);
+    expect_receipt(node.submit_event(&event).await).header
+}
+
+/// Repeats `transfer` while its copy is pending.
+async fn submit_until_final(node: &TestNode, transfer: &Submission) -> Outcome {
+    wait_for("the end of the copy", async || {
+        let outcome = node.submit_event(transfer).await;
+        let is_pending = matches!(&outcome, Outcome::Refused(it) if it.code.is_retryable());
+        (!is_pending).then_some(outcome)
+    })
+    .await
+}
+
+/// Transfers the realm of `head` to a station that confirms every copy.
+async fn transfer_to_mock(cluster: &Cluster, owner: &TestSigner, head: &CommitHeader) -> Transport {
+    let node = &cluster.nodes[0];
+    let (keys, target) = add_rotated_target(cluster, &TestOrganization::new(1, &Arc::default()));
+    answer_calls(&target, COPY_CHANNEL, || REPLICATED.to_vec());
+    connect_target(cluster, &target).await;
+    let head = add_member(node, owner, head, keys.id).await;
+    expect_receipt(submit_until_final(node, &build_transfer(owner, &head, &keys)).await);
+    target
 }
 
 fn build_transfer(owner: &TestSigner, head: &CommitHeader, keys: &TestOrganization) -> Submission {
@@ -101,40 +147,46 @@ async fn station_orders_no_transfer_that_a_retired_key_has_accepted() {
     let (node, (owner, head)) = (&cluster.nodes[0], cluster.create_realm().await);
     let retired = TestOrganization::new(1, &Arc::default());
     let (current, target) = add_rotated_target(&cluster, &retired);
+    let head = add_member(node, &owner, &head, current.id).await;
     let submit_transfer = async |keys: &TestOrganization| {
-        node.submit_event(&build_transfer(&owner, &head, keys)).await
+        submit_until_final(node, &build_transfer(&owner, &head, keys)).await
     };
+    let (has_record, request_count) =
+        (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+    let (is_accepted, counter) = (has_record.clone(), request_count.clone());
+    answer_calls(&target, COPY_CHANNEL, move || {
+        counter.fetch_add(1, Ordering::Relaxed);
+        match is_accepted.load(Ordering::Relaxed) {
+            true => REPLICATED.to_vec(),
+            // `CopyStatus::Refused`.
+            false => encode(&(2u8, reject!(InvalidTransfer, "it has no record of the acceptance"))),
+        }
+    });
 
     assert_eq!(expect_refusal(submit_transfer(&retired).await), ErrorCode::InvalidTransfer);
-    let question_count = Arc::new(AtomicUsize::new(0));
-    let counter = question_count.clone();
-    let deny_acceptances = move |_: &Session, frames: Vec<Frame>| {
-        for responder in frames.into_iter().filter_map(|frame| frame.responder) {
-            counter.fetch_add(1, Ordering::Relaxed);
-            responder.respond(&encode(&false));
-        }
-    };
-    target.register(ACCEPTANCE_CHANNEL, Arc::new(deny_acceptances));
-    let link = connect_target(&cluster, &target).await;
+    connect_target(&cluster, &target).await;
     wait_for("a refusal after the target's denial", async || {
         assert_eq!(expect_refusal(submit_transfer(&retired).await), ErrorCode::InvalidTransfer);
-        (question_count.load(Ordering::Relaxed) > 0).then_some(())
+        (request_count.load(Ordering::Relaxed) > 0).then_some(())
     })
     .await;
-    // The station itself confirms no acceptance that its operator has not made.
-    let leaf = Transfer::hash_acceptance(head.realm, node.transport.local_node().organization, 2);
+    // The station itself copies nothing for an acceptance that its operator has not made.
+    let link = Link::Organization(node.transport.local_node().organization);
+    let request = encode(&(head.realm, 2u32, head.number, head.compute_hash(), 0u32));
     // Both gateways dial, and one of the two sessions closes the other.
     let response = wait_for("an answer on the remaining session", async || {
-        let result = target.call(link, ACCEPTANCE_CHANNEL, &encode(&leaf), CALL_TIMEOUT).await;
+        let result = target.call(link, COPY_CHANNEL, &request, CALL_TIMEOUT).await;
         (result != Err(realmlog_transport::TransportError::SessionClosed)).then(|| result.unwrap())
     })
     .await;
-    assert_eq!(decode(&response), Ok(false));
+    let (tag, rejection): (u8, Rejection) = decode(&response).unwrap();
+    assert!(tag == 2 && rejection.message.contains("no record of the acceptance"), "{rejection}");
     let mut unlisted = retired.clone();
     unlisted.id = OrganizationId(Hash([7; 32]));
     expect_refusal(submit_transfer(&unlisted).await);
     let links = node.transport.list_links();
     assert!(links.iter().all(|status| status.link != Link::Organization(unlisted.id)));
+    has_record.store(true, Ordering::Relaxed);
     expect_receipt(submit_transfer(&current).await);
 }
 
@@ -145,8 +197,7 @@ async fn released_realm_is_lacking_while_the_mirror_has_no_copy() {
     let (node, (owner, head)) = (&cluster.nodes[0], cluster.create_realm().await);
     let (station, peers) = (&node.station, Arc::<UnreachablePeers>::default());
     station.set_peer_services(peers.clone());
-    let (keys, _target) = add_rotated_target(&cluster, &TestOrganization::new(1, &Arc::default()));
-    expect_receipt(node.submit_event(&build_transfer(&owner, &head, &keys)).await);
+    let _target = transfer_to_mock(&cluster, &owner, &head).await;
     wait_for("complete floors", async || (!station.may_lack_realms()).then_some(())).await;
 
     *peers.allows_release.lock().unwrap() = true;
@@ -165,8 +216,7 @@ async fn released_realm_is_lacking_after_a_restart() {
     let (node, (owner, head)) = (&cluster.nodes[0], cluster.create_realm().await);
     let peers = Arc::<UnreachablePeers>::default();
     node.station.set_peer_services(peers.clone());
-    let (keys, _target) = add_rotated_target(&cluster, &TestOrganization::new(1, &Arc::default()));
-    expect_receipt(node.submit_event(&build_transfer(&owner, &head, &keys)).await);
+    let _target = transfer_to_mock(&cluster, &owner, &head).await;
     wait_for("complete floors", async || (!node.station.may_lack_realms()).then_some(())).await;
     *peers.allows_release.lock().unwrap() = true;
     let is_released = || node.ledgers.get_head(&head.realm).is_none();
@@ -195,7 +245,16 @@ async fn retired_key_makes_its_station_take_over_only_what_the_operator_has_acce
         mirror_commits(node, realm, &former);
         realm.id
     });
-    node.station.accept_transfer(accepted).await.unwrap();
+    let error = node.station.accept_transfer(accepted).await.unwrap_err();
+    assert!(error.code.is_retryable() || error.code == ErrorCode::UpgradeRequired, "{error}");
+    let (identity, key) = (former.identity.clone(), former.station_key.clone());
+    let source = cluster.network.add_organization("former", identity, key, 1).remove(0);
+    let entry = source.directory().get_own_organization().entry.clone();
+    node.transport.directory().insert_entry(entry).unwrap();
+    // `SourceResponse::NoTransfer`.
+    answer_calls(&source, SOURCE_CHANNEL, || vec![1]);
+    connect_target(&cluster, &source).await;
+    wait_for("the acceptance", async || node.station.accept_transfer(accepted).await.ok()).await;
     let leaf = Transfer::hash_acceptance(accepted, station.organization, 1);
     assert!(!node.station.has_transfer_record(&leaf), "a peer could have the acceptance renewed");
     commit_key(&cluster, 1, false).await;

@@ -28,7 +28,7 @@ pub async fn transfer_realm(partners: &Partners, new_station: usize) {
     submit_transfer(partners).await;
 }
 
-/// Makes organization `index` order transfers without a copy, as it does with a station of version 0.3.0.
+/// Makes organization `index` order transfers without a copy, as a dishonest station can and version 0.3.0 did.
 pub async fn commit_transfers_before_copy(partners: &Partners, index: usize) {
     for node in partners.organizations[index].nodes() {
         let fault = Some(TransferFault::CommitBeforeCopy);

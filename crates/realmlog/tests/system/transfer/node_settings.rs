@@ -79,7 +79,7 @@ async fn assert_size_refusal(storage_settings: &str, circle_name: Option<&str>, 
     let partners = Partners::start(1).await;
     let (owner, realm) = (&partners.persons[0], partners.realm);
     add_table(&partners, &format!("[storage]\ndisk_budget = \"32 MiB\"\n{storage_settings}")).await;
-    commit_transfers_before_copy(&partners, 0).await;
+    owner.credential().save(partners.cli.directory().join("owner.json")).unwrap();
     let circle = match circle_name {
         Some(name) => owner.create_circle(realm, realm.get_root_circle(), name).await.unwrap(),
         None => realm.get_root_circle(),
@@ -92,8 +92,11 @@ async fn assert_size_refusal(storage_settings: &str, circle_name: Option<&str>, 
     }
     partners.wait_for_equal_heads().await;
 
-    let command = partners.format_station_command(1, &arguments);
+    let endpoint = partners.organizations[0].node(0).client_url();
+    let command =
+        format!("realm transfer acceptance.json --credential owner.json --endpoint {endpoint}");
     partners.cli.assert_failure(&command, "raise the budget or add an archive").await;
+    owner.post_message(realm, circle, "after the refusal").await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
