@@ -11,4 +11,8 @@ The first fix told them apart by the leader's mirror, which can lack the transfe
 
 **Cost.** One record per return. While a node of the station runs 0.2.0 there is no record, and the mirror decides.
 
-**Tests.** `transfer/interrupted_return_counts_as_lost`, in which a disk budget stalls the import, and `transfer/returning_realm_counts_as_lost`, which depends on a race.
+**A regression.** The new recovery removed that pull, and only a copy before the commit has a record that keeps the mirror open. Without a copy, a partial import ends in the station's own
+earlier tenure. The mirror took that for a realm that the station governs, refused its commits and deleted what it had, so a leader without a mirror never finished. The federation now asks the station
+whether the log is such an import. Deleting the partial import would have been shorter, but it can hold the last copy of a body.
+
+**Tests.** Each also runs as `*_uncopied`, which failed before that fix: `transfer/interrupted_return_counts_as_lost`, in which a disk budget stalls the import, and `transfer/returning_realm_counts_as_lost`, which depends on a race.

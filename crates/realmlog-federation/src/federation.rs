@@ -77,6 +77,10 @@ pub trait StationLink: Send + Sync + 'static {
     /// While they are, only the recovery writes to its mirror.
     fn is_collecting_claims(&self, realm: &RealmId) -> Option<bool>;
 
+    /// Returns whether the governed log of `realm` is the start of an import, which has not reached the
+    /// end of the tenure that the station has released.
+    fn is_importing_return(&self, realm: &RealmId) -> bool;
+
     /// Stores the directory durably, which keeps the earlier keys of each peer retired after a
     /// restart. Returns `false` if this node must not report to another station's recovery yet.
     fn prepare_report(&self) -> BoxFuture<'_, bool>;

@@ -138,7 +138,7 @@ impl Context {
                     _ => head.number > mirrored.number || is_final(),
                 };
                 head.station == self.organization
-                    && !self.ledgers.governed.has_incoming_copy(&head.realm)
+                    && !self.is_importing_realm(&head.realm)
                     && (is_obsolete() || has_conflict())
             }) {
                 let mut batch = self.ledgers.mirror.begin_batch();

@@ -22,6 +22,8 @@ pub(crate) struct PolicyState {
     stations_over_quota: Mutex<HashSet<OrganizationId>>,
     /// The commit through which a recovery copies each realm although the policy refuses it.
     exempt_numbers: Mutex<HashMap<RealmId, u64>>,
+    /// The refused realms whose cause is the exclusion of a station, which may be a former one.
+    excluded_realms: Mutex<HashSet<RealmId>>,
 }
 
 impl PolicyState {
@@ -119,8 +121,43 @@ impl Context {
         if let Some(reason) = self.find_station_refusal(station)
             && !self.is_exempt_from_policy(&realm)
         {
-            self.policy.refuse_realm(realm, reason);
+            self.refuse_station_realm(realm, station, reason);
         }
+    }
+
+    fn refuse_station_realm(&self, realm: RealmId, station: &OrganizationId, reason: String) {
+        let policy = &self.config.mirror_policy;
+        if policy.find_station_exclusion(station).is_some()
+            && !policy.denied_realms.contains(&realm)
+        {
+            self.policy.excluded_realms.lock().insert(realm);
+        }
+        self.policy.refuse_realm(realm, reason);
+    }
+
+    /// Returns whether the policy refuses `realm` only because it excludes the station of its genesis,
+    /// or of the mirror's head.
+    pub fn has_excluded_station(&self, realm: &RealmId) -> bool {
+        self.is_refused_by_policy(realm) && self.policy.excluded_realms.lock().contains(realm)
+    }
+
+    pub fn is_station_over_quota(&self, station: &OrganizationId) -> bool {
+        self.policy.stations_over_quota.lock().contains(&self.get_quota_account(station))
+    }
+
+    /// Ends the refusal of `realm` if the policy admits the station of the mirror's head. Returns
+    /// whether it did.
+    pub fn resume_transferred_realm(&self, realm: RealmId) -> bool {
+        let head = self.ledgers.mirror.get_head(&realm);
+        let is_resumed = self.has_excluded_station(&realm)
+            && head.is_some_and(|head| self.find_station_refusal(&head.station).is_none());
+        if is_resumed {
+            self.policy.excluded_realms.lock().remove(&realm);
+            self.policy.paused_realms.write().remove(&realm);
+            // Another source's pull can have applied a transfer to an excluded station meanwhile.
+            self.enforce_realm_policy(realm);
+        }
+        is_resumed
     }
 
     /// Returns whether a new `realm` of `station` may be mirrored, and records a refusal.
@@ -128,7 +165,8 @@ impl Context {
         let limit = self.config.mirror_policy.max_realms_per_station;
         let account = self.get_quota_account(station);
         let realm_count = self.policy.realm_counts.lock().get(&account).copied().unwrap_or(0);
-        let refusal = self.find_station_refusal(station).or_else(|| {
+        let refusal = self.find_station_refusal(station);
+        let refusal = refusal.filter(|_| !self.is_replaying_excluded(&realm)).or_else(|| {
             (realm_count >= limit && *station != self.organization)
                 .then(|| format!("station {station} has reached max_realms_per_station = {limit}"))
         });
@@ -136,7 +174,7 @@ impl Context {
             return self.has_station_share(station);
         };
         if self.policy.paused_realms.read().len() < MAX_PAUSED_REALMS {
-            self.policy.refuse_realm(realm, reason);
+            self.refuse_station_realm(realm, station, reason);
         }
         false
     }
@@ -165,8 +203,7 @@ impl Context {
             return None;
         } else if let Some(cause) = policy.find_station_exclusion(station) {
             cause
-        } else if self.policy.stations_over_quota.lock().contains(&self.get_quota_account(station))
-        {
+        } else if self.is_station_over_quota(station) {
             "has reached max_bytes_per_station"
         } else {
             return None;

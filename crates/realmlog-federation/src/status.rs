@@ -175,23 +175,28 @@ impl Context {
         })
     }
 
-    /// Like [`Self::get_stop_condition`], but returns `CatchingUp` for a verdict that a power loss can undo.
+    /// Like [`Self::get_stop_condition`], but returns `CatchingUp` for a verdict that a power loss can undo,
+    /// and for a refusal that a running replay can end.
     pub fn get_reported_stop_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
-        use RealmCondition::{CatchingUp, Diverged, Quarantined};
-        match self.get_stop_condition(realm)? {
+        use RealmCondition::{CatchingUp, Diverged, Quarantined, RefusedByPolicy};
+        let cause = match self.get_stop_condition(realm)? {
             Quarantined { .. } | Diverged { .. } if self.incidents.has_unsynced_proof(realm) => {
-                let commit_count = self.get_next_number(realm);
-                Some(CatchingUp {
-                    applied_commit_count: commit_count,
-                    target_commit_count: commit_count,
-                    events_per_second: 0.0,
-                    seconds_left: None,
-                    is_waiting_for_evidence: false,
-                    last_error: Some("a misbehaviour proof is being saved".to_owned()),
-                })
+                "a misbehaviour proof is being saved"
             }
-            condition => Some(condition),
-        }
+            RefusedByPolicy { .. } if self.is_replaying_excluded(realm) => {
+                "the replay has not passed a former station that the mirror policy excludes"
+            }
+            condition => return Some(condition),
+        };
+        let commit_count = self.get_next_number(realm);
+        Some(CatchingUp {
+            applied_commit_count: commit_count,
+            target_commit_count: commit_count,
+            events_per_second: 0.0,
+            seconds_left: None,
+            is_waiting_for_evidence: false,
+            last_error: Some(cause.to_owned()),
+        })
     }
 
     fn list_stopped_realms(&self) -> Vec<RealmId> {

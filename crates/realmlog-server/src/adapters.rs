@@ -56,6 +56,10 @@ impl StationLink for StationAdapter {
         self.0.is_collecting_claims(realm)
     }
 
+    fn is_importing_return(&self, realm: &RealmId) -> bool {
+        self.0.is_importing_return(realm)
+    }
+
     fn prepare_report(&self) -> BoxFuture<'_, bool> {
         async {
             let Some(node) = self.1.upgrade() else { return false };

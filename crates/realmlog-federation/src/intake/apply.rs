@@ -49,6 +49,9 @@ impl Context {
     /// Returns false without disk space, for a stopped realm and for one that the own station governs.
     /// A sibling may still supply the commits before a quarantine.
     pub fn is_accepting_commits(&self, realm: &RealmId, origin: Origin) -> bool {
+        if self.is_replay_source(realm, origin) {
+            return self.incidents.get_condition(realm).is_none() && self.can_extend_mirror(realm);
+        }
         if origin.route.is_recovery()
             || self.get_link_organization(origin.link) == self.organization
         {
@@ -65,12 +68,22 @@ impl Context {
 
     /// Like [`Self::is_accepting_commits`], for the log of any other organization.
     pub fn is_accepting_peer_commits(&self, realm: &RealmId) -> bool {
-        self.get_stop_condition(realm).is_none()
-            && !self.is_paused_for_space(realm)
+        self.get_stop_condition(realm).is_none() && self.can_extend_mirror(realm)
+    }
+
+    fn can_extend_mirror(&self, realm: &RealmId) -> bool {
+        !self.is_paused_for_space(realm)
             && self.is_collecting_claims(realm) != Some(true)
             && self.ledgers.governed.get_head(realm).is_none_or(|head| {
-                head.station != self.organization || self.ledgers.governed.has_incoming_copy(realm)
+                head.station != self.organization || self.is_importing_realm(realm)
             })
+    }
+
+    /// Returns whether the governed ledger is importing `realm` from the mirror, so that its head can
+    /// name this station for an earlier tenure.
+    pub fn is_importing_realm(&self, realm: &RealmId) -> bool {
+        self.ledgers.governed.has_incoming_copy(realm)
+            || self.station.get().is_some_and(|station| station.is_importing_return(realm))
     }
 
     /// Applies `deliveries` in one ledger batch, and returns those that follow a gap.

@@ -102,6 +102,10 @@ impl StationLink for TestStation {
         None
     }
 
+    fn is_importing_return(&self, _: &RealmId) -> bool {
+        false
+    }
+
     fn prepare_report(&self) -> BoxFuture<'_, bool> {
         Box::pin(async { true })
     }

@@ -47,7 +47,16 @@ impl Context {
                 self.wait_for_received_pushes().await;
                 buffered_number = self.intake.wait_for_gap_end(&realm).await;
             }
-            let observe = || self.observe_realm(&realm, buffered_number);
+            let observe = || {
+                let observation = self.observe_realm(&realm, buffered_number);
+                // The machine of a stopped realm drops its claims.
+                if observation.is_stopped {
+                    for (source, last_number) in self.catch_up.list_claims(&realm) {
+                        self.start_excluded_replay(realm, source, last_number);
+                    }
+                }
+                observation
+            };
             let (actions, is_idle) = self.catch_up.send_observation(&realm, observe);
             for action in actions {
                 match action {
@@ -195,7 +204,7 @@ impl Context {
     }
 
     /// Pulls on a bulk connection to each node behind `source`, until one succeeds.
-    async fn pull_from_nodes(
+    pub(super) async fn pull_from_nodes(
         self: &Arc<Self>,
         realm: RealmId,
         source: Link,

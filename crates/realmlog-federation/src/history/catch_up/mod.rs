@@ -5,6 +5,7 @@ mod announcements;
 mod backlog;
 mod backup_pulls;
 mod driver;
+mod excluded_stations;
 mod machine;
 #[cfg(test)]
 mod tests;
@@ -101,7 +102,7 @@ impl CatchUpState {
 }
 
 #[derive(Default)]
-pub(crate) struct CatchUp(Mutex<CatchUpState>);
+pub(crate) struct CatchUp(Mutex<CatchUpState>, excluded_stations::Replays);
 
 impl CatchUp {
     /// Returns whether so many realms are pulled that even small pages must leave the runtime's
@@ -251,8 +252,9 @@ impl Context {
         if own_head.is_some_and(|own| own.number >= head.number) {
             return false;
         }
-        if !self.is_accepting_commits(&realm, source.into()) {
+        if !self.is_accepting_commits(&realm, source.into()) || self.is_replaying_excluded(&realm) {
             self.pull_confirmed_transfer(realm, source, head.number);
+            self.start_excluded_replay(realm, source, head.number);
             if self.is_authoritative_source(&realm, source)
                 || self.find_scanned_station(&realm).map(Link::Organization) == Some(source)
             {
