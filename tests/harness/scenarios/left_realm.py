@@ -69,5 +69,12 @@ def run_scenario(megabyte_count, is_withdrawn=True):
     if not IS_CONTROL and not is_withdrawn and (failure := check_stopped_station(gamma)):
         return False, failure
     is_complete = wait_until(has_complete_list, 45)
-    has_left = run_json("person", "offboard", carol.split("@")[0], "-c", "alpha-admin")["has_left_all_realms"]
+
+    def offboard_person():
+        result = run_json("person", "offboard", carol.split("@")[0], "-c", "alpha-admin")
+        print(result)
+        return result["has_left_all_realms"]
+
+    # An offboarding stays unfinished while the restarted gamma has commits that alpha lacks.
+    has_left = offboard_person() if is_withdrawn else wait_until(offboard_person, 45)
     return is_complete and has_left, f"the list is complete: {is_complete}; has_left_all_realms: {has_left}"
