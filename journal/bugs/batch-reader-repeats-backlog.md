@@ -12,6 +12,6 @@
 
 **Cost.** None that was measured. The map has one more key per realm while changes are pending.
 
-**Open.** A program that stores an earlier cursor than that of the last event it has taken can get backlog events again: `clients/lagging_reader_repeats_backlog`. A fix would keep the cursor of each unstored backlog event in the map, up to a bound, and was not built. In a randomized run, 12 such readers that saved the whole map missed no event. With a store that never deletes a key, 5 of 12 missed some, probably through a stale condition.
+**Replaced.** This fix failed a program that stores an earlier cursor than that of the last event it has taken. [A log of changes](backlog-cursor-names-other-event.md) has replaced it.
 
 **Tests.** `clients/batch_reader_resumes_all_realms`.

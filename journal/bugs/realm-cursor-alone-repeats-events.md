@@ -15,3 +15,5 @@
 **Tests.** `clients/realm_cursor_alone_repeats_events` and `clients/first_subscription_resumes_backlog`.
 
 **Cost.** In a subscription without markers, a backlog event's cursor does not name the event. A program that stores no markers and stops inside a backlog does not get the rest; with 6391ee76 it got none of it.
+
+**Replaced** by [a log of changes](backlog-cursor-names-other-event.md), with the same tests.

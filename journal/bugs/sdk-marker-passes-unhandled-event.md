@@ -11,3 +11,5 @@
 **Rejected.** Advancing the marker only after the yield: a program that saves the map in its handler would get the event again after a restart.
 
 **Tests.** `clients/failed_handler_loses_backlog_event`, and for repeats `sdk/behaviour/cases/reading.toml`.
+
+**Replaced** by [a log of changes](backlog-cursor-names-other-event.md), with the same tests.

@@ -40,7 +40,7 @@ export async function* followAllRealms(
 ): AsyncGenerator<RealmEvent & { realm: string }> {
   const realms: Record<string, { after?: string; min_commit?: number }> = {};
   const stored = new StoredMarkers(cursors);
-  for (const [realm, after] of Object.entries(stored.cursors)) realms[realm] = { after };
+  for (const [realm, after] of Object.entries(stored.startPositions)) realms[realm] = { after };
   const trackers = new Map<string | null, (reason: StaleReason | null) => void>();
   const setReason = (realm: string | null, reason: StaleReason | null) => {
     const subject = realm === null ? "all realms" : `realm ${realm}`;
@@ -82,10 +82,10 @@ export async function* followAllRealms(
       yield { ...parseEvent(view), realm: view.realm };
     } else if (message?.event === "backlog") {
       const view = parseJson<EventView & { realm: string; marker: string }>(message.data);
-      const position = realms[view.realm]?.after;
+      const position = realms[view.realm]?.after ?? "0.0";
+      realms[view.marker] = { after: view.cursor };
       const cursor = stored.recordBacklogEvent(view.realm, view.marker, view.cursor, position);
       yield { ...parseEvent(view), cursor, realm: view.realm };
-      setMarker(view.marker, view.cursor);
     } else if (message?.event === "markers") {
       const markers: Record<string, string | null> = JSON.parse(message.data);
       for (const [id, cursor] of Object.entries(markers)) setMarker(id, cursor);

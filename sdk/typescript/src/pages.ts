@@ -4,6 +4,7 @@ import type { Query } from "./connection.js";
 import { RealmlogError } from "./errors.js";
 import type { Action, Identity } from "./protocol.js";
 import type { RealmSession } from "./session.js";
+import { getEventCursor } from "./stored-markers.js";
 import { type EventPage, type EventView, parseEvent, type RealmEvent } from "./types.js";
 
 export const DEFAULT_PAGE_ITEMS = 1000;
@@ -49,6 +50,8 @@ export async function fetchEvents(
   const events: RealmEvent[] = [];
   const query: Query = {
     ...filters,
+    after: getEventCursor(filters.after),
+    before: getEventCursor(filters.before),
     since: encodeTimeBound("since", filters.since),
     until: encodeTimeBound("until", filters.until),
     order: newestFirst ? "newest" : "oldest",

@@ -6,6 +6,7 @@ import type { Connection, Request } from "./connection.js";
 import { ApiError, InvalidResponseError } from "./errors.js";
 import type { RealmSession } from "./session.js";
 import type { Signer } from "./signer.js";
+import { getEventCursor } from "./stored-markers.js";
 import { parseEvent, parseJson, type RealmEvent, type StaleReason } from "./types.js";
 
 const IDLE_TIMEOUT_MS = 9000;
@@ -119,7 +120,7 @@ export async function* followEvents(
   { signal, onStale }: StreamOptions = {},
 ): AsyncGenerator<RealmEvent> {
   const setStaleReason = trackStaleness(`realm ${session.realmId}`, onStale);
-  let position: { after?: string; min_commit?: number } = { after };
+  let position: { after?: string; min_commit?: number } = { after: getEventCursor(after) };
   const messages = followMessages(
     session.connection,
     session.signer,

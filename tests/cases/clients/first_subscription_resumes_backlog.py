@@ -91,9 +91,7 @@ def run_scenario():
     if not IS_CONTROL:
         add_guest()
     post_lines("project", "alpha", ["last"])
-    # Without markers, the rest of a backlog is omitted, as in release 6391ee76.
-    counts = [count for index in (1, 2, 3) for count in (3, 3, 3 if IS_CONTROL else index)]
-    expected = [["hello from guest", "passed", *POSTS[:count]] for count in counts]
+    expected = [["hello from guest", "passed", *POSTS]] * 3 * len(POSTS)
     actual = {name: list(map(sorted, client.run_step())) for name, client in clients.items()}
     return dict.fromkeys(clients, expected), actual
 

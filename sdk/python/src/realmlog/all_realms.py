@@ -27,7 +27,9 @@ async def follow_all_realms(
     on_stale: RealmStaleHandler | None,
 ) -> AsyncGenerator[tuple[str, Event], None]:
     stored = StoredMarkers(cursors)
-    positions: dict[str, Fields] = {key: {"after": after} for key, after in stored.cursors.items()}
+    positions: dict[str, Fields] = {
+        key: {"after": it} for key, it in stored.start_positions.items()
+    }
     trackers: dict[str | None, StalenessTracker] = {}
     # The realms whose last stale reason is `access_ended`, oldest first.
     left_realms: dict[str, None] = {}
@@ -72,10 +74,10 @@ async def follow_all_realms(
             elif name == b"backlog":
                 view = json.loads(data)
                 realm, marker = view["realm"], view["cursor"]
-                position = positions.get(realm, {}).get("after")
+                position = positions.get(realm, {}).get("after") or "0.0"
+                positions[view["marker"]] = {"after": marker}
                 cursor = stored.record_backlog_event(realm, view["marker"], marker, position)
                 yield realm, parse_event({**view, "cursor": cursor})
-                set_marker(view["marker"], marker)
             elif name == b"markers":
                 for marker_id, cursor in json.loads(data).items():
                     set_marker(marker_id, cursor)

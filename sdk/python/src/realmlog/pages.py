@@ -4,6 +4,7 @@ from datetime import UTC, datetime, timedelta
 from typing import TYPE_CHECKING, Any
 
 from .errors import RealmlogError
+from .stored_markers import get_event_cursor
 from .types import Event, EventPage, parse_event
 
 if TYPE_CHECKING:
@@ -26,6 +27,7 @@ async def fetch_events(
 ) -> EventPage:
     """Join the node's pages, which can be short, until there are `limit` events or no more."""
     events: list[Event] = []
+    query |= {name: get_event_cursor(query.get(name)) for name in ("after", "before")}
     query["order"] = "newest" if newest_first else "oldest"
     while True:
         page_limit = min(limit - len(events), MAX_PAGE_ITEMS)

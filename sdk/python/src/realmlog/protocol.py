@@ -259,5 +259,5 @@ def hash_name(salt: str, name: str) -> str:
 
 def compute_record_version(cursor: str) -> int:
     """Return the version that a `record.put` at `cursor` gives its record."""
-    commit_number, entry_index = cursor.split(".")
+    commit_number, entry_index = cursor.split(".")[:2]
     return int(commit_number) * MAX_ENTRIES_PER_COMMIT + int(entry_index)

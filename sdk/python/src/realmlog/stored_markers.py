@@ -1,122 +1,137 @@
-"""Keeps the markers in a caller's `cursors` no further than the events that the caller has stored.
+"""Keeps markers in a caller's `cursors`, so that a stream can resume after any yielded event.
 
 A marker is a cursor for one circle. Its id has digits of its realm's id, zeros, and digits of its
-circle's id.
+circle's id. Each realm has a log of the marker changes that follow the caller's stored cursor. The
+next stream applies those that precede the event after the cursor that is stored by then.
 """
 
+import json
 import re
 from collections.abc import Mapping, MutableMapping
+from dataclasses import dataclass, field
 
 MARKER_PREFIX_LENGTH, MARKER_ZEROS = 24, "0" * 16
 MARKER_PATTERN = re.compile("(?!0{24}).{24}0{16}(?!0{24})")
-# The marker of a circle that has been sent as far as its realm.
-CURRENT_MARKER = "0.0"
-# An id with these digits instead of the zeros holds a pending change: `MARKER/GROUP`, with an empty
-# `MARKER` for a deletion. `GROUP` tells it from older ones, which a caller's store may have kept.
-PENDING_DIGITS = "0" * 15 + "1"
-# The id that ends with these holds `CURSOR/GROUP`. That group's changes are valid only if the
-# caller has stored `CURSOR`, which is of the realm's last yielded event.
-CONDITION_SUFFIX = PENDING_DIGITS + "0" * 24
-# The most leading zeros that either number of a cursor gets.
-MAX_PADDING = 31
+# The id of a realm's log has these digits after the realm's prefix.
+LOG_ID_SUFFIX = "0" * 15 + "1" + "0" * 24
+# The event's own cursor, the realm's position, the event's number among the realm's backlog
+# events, and the circle's digits of the marker's id.
+BACKLOG_CURSOR_PATTERN = re.compile(r"(\d+\.\d+)\.(\d+\.\d+)\.(\d+)\.([0-9a-f]{24})")
 
 
-def replace_digits(marker_id: str, digits: str) -> str:
-    end = MARKER_PREFIX_LENGTH + len(digits)
-    return marker_id[:MARKER_PREFIX_LENGTH] + digits + marker_id[end:]
+def get_event_cursor(cursor: str | None) -> str | None:
+    """Return the part of `cursor` that names its event."""
+    match = BACKLOG_CURSOR_PATTERN.fullmatch(cursor) if isinstance(cursor, str) else None
+    return match[1] if match else cursor
 
 
-def is_pending_id(key: str) -> bool:
-    return key.startswith(PENDING_DIGITS, MARKER_PREFIX_LENGTH)
+def compute_stream_order(cursor: str | None) -> tuple[int, ...]:
+    """Return a key that sorts one realm's cursors in the order in which they are yielded."""
+    if match := BACKLOG_CURSOR_PATTERN.fullmatch(cursor or ""):
+        cursor = f"{match[2]}.{match[3]}"
+    return tuple(map(int, re.findall(r"\d+", cursor or "")))
+
+
+@dataclass(slots=True)
+class RealmLog:
+    realm: str
+    # Of the last yielded event.
+    last_cursor: str | None = None
+    backlog_count: int = 0
+    # The id and marker of that event, if it is a backlog's and `changes` lacks them. Its cursor has
+    # them, so a backlog needs only one change.
+    backlog_marker: tuple[str, str] | None = None
+    # The cursor of the preceding event, a marker's id, and its value or None for a deletion.
+    changes: list[tuple[str | None, str, str | None]] = field(default_factory=list)
 
 
 class StoredMarkers:
     def __init__(self, cursors: Mapping[str, str]) -> None:
-        self.cursors = cursors if isinstance(cursors, MutableMapping) else dict(cursors)
-        # By the prefix of a realm's id: the realm and cursor of its last yielded event, and the
-        # group of changes that waits until the caller has stored that cursor.
-        self._last_events: dict[str, tuple[str, str]] = {}
-        self._changes: dict[str, tuple[str, dict[str, str | None]]] = {}
-        pending = {key: self.cursors.pop(key) for key in list(filter(is_pending_id, cursors))}
-        realm_cursors = {
-            key[:MARKER_PREFIX_LENGTH]: cursor
-            for key, cursor in self.cursors.items()
-            if not MARKER_PATTERN.match(key)
-        }
-        for key, change in pending.items():
-            prefix, (marker, _, group) = key[:MARKER_PREFIX_LENGTH], change.partition("/")
-            condition = pending.get(prefix + CONDITION_SUFFIX)
-            is_valid = condition == f"{realm_cursors.get(prefix)}/{group}"
-            if is_valid and not key.endswith(CONDITION_SUFFIX):
-                self._store_marker(replace_digits(key, MARKER_ZEROS), marker or None)
-        self._has_loaded_markers = any(map(MARKER_PATTERN.match, self.cursors))
-        self._padding_index = -1
+        self._cursors = cursors if isinstance(cursors, MutableMapping) else dict(cursors)
+        # By the prefix of a realm's id.
+        self._logs: dict[str, RealmLog] = {}
+        realm_positions = {}
+        for realm in [key for key in cursors if not MARKER_PATTERN.match(key)]:
+            if not realm.endswith(LOG_ID_SUFFIX):
+                realm_positions[realm] = self._load_realm(realm)
+        # The remaining changes follow events that this stream yields again.
+        for log_id in [key for key in cursors if key.endswith(LOG_ID_SUFFIX)]:
+            self._cursors[log_id] = "[]"
+        markers = {key: it for key, it in self._cursors.items() if MARKER_PATTERN.match(key)}
+        self.start_positions = markers | realm_positions
 
-    def set_marker(self, marker_id: str, cursor: str | None) -> None:
-        prefix = marker_id[:MARKER_PREFIX_LENGTH]
-        self._store_changes(prefix)
-        realm, last_cursor = self._last_events.get(prefix, (None, ""))
-        if realm is None or self.cursors.get(realm) == last_cursor:
-            return self._store_marker(marker_id, cursor)
-        # A removal from a circle is valid with any earlier cursor of the realm. The root circle's
-        # marker is not, since the realm continues no earlier than it.
-        is_root = marker_id == prefix + MARKER_ZEROS + prefix
-        if cursor and not is_root and self.cursors.get(marker_id) == CURRENT_MARKER:
-            self._store_marker(marker_id, cursor)
-        self._add_change(marker_id, cursor, last_cursor)
+    def _load_realm(self, realm: str) -> str:
+        """Return the position from which `realm` continues."""
+        prefix, cursor = realm[:MARKER_PREFIX_LENGTH], self._cursors[realm]
+        log = self._logs[prefix] = RealmLog(realm, cursor)
+        log.changes = json.loads(self._cursors.get(prefix + LOG_ID_SUFFIX, "[]"))
+        self._apply_changes(log)
+        log.changes.clear()
+        if not (match := BACKLOG_CURSOR_PATTERN.fullmatch(cursor or "")):
+            return cursor
+        self._cursors[prefix + MARKER_ZEROS + match[4]], log.backlog_count = match[1], int(match[3])
+        return match[2]
+
+    def set_marker(self, marker_id: str, marker: str | None) -> None:
+        if log := self._logs.get(marker_id[:MARKER_PREFIX_LENGTH]):
+            self._end_backlog(log)
+            log.changes.append((log.last_cursor, marker_id, marker))
+            self._apply_changes(log)
+            self._store_log(log)
+        else:
+            self._store_marker(marker_id, marker)
 
     def record_event(self, realm: str, cursor: str) -> None:
         """Call it before an event is yielded."""
-        prefix = realm[:MARKER_PREFIX_LENGTH]
-        self._store_changes(prefix)
-        # A repeated event's cursor can be stored already, which says nothing of earlier events.
-        last_cursor = "" if self.cursors.get(realm) == cursor else cursor
-        self._last_events[prefix] = realm, last_cursor
-        if prefix in self._changes:
-            self.cursors[prefix + CONDITION_SUFFIX] = f"{last_cursor}/{self._changes[prefix][0]}"
+        log = self._get_log(realm)
+        if self._end_backlog(log) | self._apply_changes(log):
+            self._store_log(log)
+        log.last_cursor = cursor
 
-    def record_backlog_event(
-        self, realm: str, marker_id: str, marker: str, position: str | None
-    ) -> str:
-        """Like `record_event`, for the event at `marker`. Return the cursor to yield it with.
-
-        A caller that has passed no marker may store none, so it gets the realm's `position`.
-        Leading zeros make that differ from recent cursors, to show whether it has been stored.
-        """
-        prefix, cursor = realm[:MARKER_PREFIX_LENGTH], marker
-        if position is not None and not self._has_loaded_markers:
-            cursor = self._pad_cursor(position)
-            if cursor == self.cursors.get(realm):
-                cursor = self._pad_cursor(position)
+    def record_backlog_event(self, realm: str, marker_id: str, marker: str, position: str) -> str:
+        """Like `record_event`, for the event at `marker`. Return the cursor to yield it with."""
+        log = self._get_log(realm)
+        if log.backlog_marker and log.backlog_marker[0] == marker_id:
+            log.backlog_marker = None
+        log.backlog_count += 1
+        cursor = f"{marker}.{position}.{log.backlog_count}.{marker_id[-MARKER_PREFIX_LENGTH:]}"
         self.record_event(realm, cursor)
-        self._add_change(marker_id, marker, self._last_events[prefix][1])
+        log.backlog_marker = marker_id, marker
         return cursor
 
-    def _pad_cursor(self, cursor: str) -> str:
-        self._padding_index = (self._padding_index + 1) % MAX_PADDING**2
-        commit_zeros, index_zeros = divmod(self._padding_index, MAX_PADDING)
-        return "0" * commit_zeros + cursor.replace(".", ".0" + "0" * index_zeros)
+    def _get_log(self, realm: str) -> RealmLog:
+        prefix = realm[:MARKER_PREFIX_LENGTH]
+        return self._logs.get(prefix) or self._logs.setdefault(prefix, RealmLog(realm))
 
-    def _add_change(self, marker_id: str, cursor: str | None, last_cursor: str) -> None:
-        prefix = marker_id[:MARKER_PREFIX_LENGTH]
-        group, changes = self._changes.setdefault(prefix, (last_cursor, {}))
-        changes[marker_id] = cursor
-        self.cursors[prefix + CONDITION_SUFFIX] = f"{last_cursor}/{group}"
-        self.cursors[replace_digits(marker_id, PENDING_DIGITS)] = f"{cursor or ''}/{group}"
+    def _end_backlog(self, log: RealmLog) -> bool:
+        """Return whether it has added a change."""
+        if not log.backlog_marker:
+            return False
+        log.changes.append((log.last_cursor, *log.backlog_marker))
+        log.backlog_marker = None
+        return True
 
-    def _store_changes(self, prefix: str) -> None:
-        if prefix not in self._changes:
-            return
-        realm, last_cursor = self._last_events[prefix]
-        if self.cursors.get(realm) != last_cursor:
-            return
-        for marker_id, cursor in self._changes.pop(prefix)[1].items():
-            self._store_marker(marker_id, cursor)
-            self.cursors.pop(replace_digits(marker_id, PENDING_DIGITS), None)
-        self.cursors.pop(prefix + CONDITION_SUFFIX, None)
+    def _apply_changes(self, log: RealmLog) -> bool:
+        """Apply and remove the changes that the stored cursor has reached. Return whether any."""
+        if not log.changes:
+            return False
+        stored_order, count = compute_stream_order(self._cursors.get(log.realm)), 0
+        for cursor, marker_id, marker in log.changes:
+            if compute_stream_order(cursor) > stored_order:
+                break
+            self._store_marker(marker_id, marker)
+            count += 1
+        del log.changes[:count]
+        return count > 0
 
-    def _store_marker(self, marker_id: str, cursor: str | None) -> None:
-        if cursor is None:
-            self.cursors.pop(marker_id, None)
+    def _store_log(self, log: RealmLog) -> None:
+        log_id = log.realm[:MARKER_PREFIX_LENGTH] + LOG_ID_SUFFIX
+        # An empty log is not deleted, because a caller's store may only overwrite keys.
+        if log.changes or log_id in self._cursors:
+            self._cursors[log_id] = json.dumps(log.changes)
+
+    def _store_marker(self, marker_id: str, marker: str | None) -> None:
+        if marker is None:
+            self._cursors.pop(marker_id, None)
         else:
-            self.cursors[marker_id] = cursor
+            self._cursors[marker_id] = marker

@@ -13,6 +13,7 @@ from .connection import Connection, Request, parse_problem
 from .errors import InvalidResponseError, RealmlogError
 from .session import RealmSession
 from .signer import Signer
+from .stored_markers import get_event_cursor
 from .types import Event, StaleReason, parse_event
 
 IDLE_TIMEOUT_SECONDS = 9
@@ -128,6 +129,7 @@ async def follow_events(
     session: RealmSession, circle: str | None, after: str | None, on_stale: StaleHandler | None
 ) -> AsyncGenerator[Event, None]:
     """Yield the events after the cursor `after`."""
+    after = get_event_cursor(after)
     min_commit: int | None = None
     staleness = StalenessTracker(f"realm {session.realm_id}", on_stale)
 
