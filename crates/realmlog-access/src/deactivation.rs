@@ -25,6 +25,11 @@ impl Directory {
         self.derive_marker("deactivation marker", &format!("{person}/{revocation_count}"))
     }
 
+    /// It says that a reactivation has raised the count to `revocation_count`, to lift that revocation.
+    pub fn derive_reactivation_marker(&self, person: PersonId, revocation_count: u32) -> PersonId {
+        self.derive_marker("reactivation marker", &format!("{person}/{revocation_count}"))
+    }
+
     pub async fn is_subject_revoked(&self, subject: PersonId) -> Result<bool> {
         Ok(self.enroller.get_person_status(subject).await?.is_revoked)
     }
@@ -95,7 +100,9 @@ impl Directory {
             let mut account = stored.clone();
             let status = self.enroller.get_person_status(account.person).await?;
             self.apply_deactivation(&mut account, status).await?;
-            if !account.is_active() {
+            // A lost reactivation also leaves a revocation, but the user's memberships must stay.
+            let marker = self.derive_reactivation_marker(account.person, status.revocation_count);
+            if !account.is_active() && !self.is_subject_revoked(marker).await? {
                 // Its addresses may belong to a later user by now.
                 self.schedule_offboarding(&account, &[]).await?;
                 is_complete &=

@@ -211,8 +211,11 @@ impl<'a> UserChange<'a> {
                 if !directory.deactivate_person(person, status).await? {
                     return Err(report_overtaken_request());
                 }
+                let count = status.revocation_count + 1;
+                let marker = directory.derive_reactivation_marker(person, count);
+                directory.revoke_subject(marker).await?;
                 account.state = AccountState::Restoring;
-                account.lifted_revocation_count = Some(status.revocation_count + 1);
+                account.lifted_revocation_count = Some(count);
             }
             let snapshot = Snapshot { status, stored: Some(stored), version: entry.version };
             if self.commit_account(&mut account, &snapshot).await? {
