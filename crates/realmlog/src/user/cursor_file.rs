@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use realmlog_client::files::{read_json_file, write_json_file};
-use realmlog_client::{AllRealmsSubscription, Client, HEARTBEAT_INTERVAL};
+use realmlog_client::{AllRealmsSubscription, Client, HEARTBEAT_INTERVAL, get_marker_ids};
 use realmlog_protocol::{Cursor, RealmId};
 
 use crate::output::escape_text;
@@ -58,10 +58,19 @@ impl<'a> CursorFile<'a> {
         self.has_changed = true;
     }
 
-    /// Saves the cursors of `subscription`, all of whose events must have been delivered. Those omit
-    /// the oldest of the realms that the reader has left.
-    pub fn save_subscription(&mut self, subscription: &AllRealmsSubscription) -> Result<()> {
-        self.cursors = subscription.get_cursors();
+    /// Saves the cursors of `subscription`, which omit the oldest of the realms that the reader has
+    /// left. All its events must have been delivered, except those of `deferred_realms`.
+    pub fn save_subscription(
+        &mut self,
+        subscription: &AllRealmsSubscription,
+        deferred_realms: &[RealmId],
+    ) -> Result<()> {
+        let is_deferred = |id: &RealmId| {
+            deferred_realms.iter().any(|realm| id == realm || get_marker_ids(*realm).contains(id))
+        };
+        self.cursors.retain(|id, _| is_deferred(id));
+        self.cursors
+            .extend(subscription.get_cursors().into_iter().filter(|it| !is_deferred(&it.0)));
         self.save_cursors()
     }
 

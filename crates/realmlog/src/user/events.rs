@@ -196,11 +196,11 @@ async fn follow_all_realms(
             }
             AllRealmsItem::Heartbeat(reason) => {
                 reasons.report_change(None, reason, session);
-                cursor_file.save_subscription(&subscription)?;
+                cursor_file.save_subscription(&subscription, &[])?;
             }
         }
     }
-    cursor_file.save_subscription(&subscription)
+    cursor_file.save_subscription(&subscription, &[])
 }
 
 /// The last stale reason of each realm, and under `None` that of the whole stream.

@@ -94,9 +94,14 @@ pub async fn forward_events(arguments: Arguments, session: &Session) -> Result<(
             }
             result => result?,
         };
-        receiver.deliver_events(events, &client, session).await?;
+        let deferred_realms = receiver.deliver_events(events, &client, session).await?;
         if subscription.get_cursors() != cursor_file.get_cursors() {
-            cursor_file.save_subscription(&subscription)?;
+            cursor_file.save_subscription(&subscription, &deferred_realms)?;
+        }
+        if !deferred_realms.is_empty() {
+            // The node sends their events again when they are readable, and the others meanwhile.
+            sleep(MIN_RETRY_DELAY).await;
+            subscription = client.subscribe_to_all_realms(cursor_file.get_cursors());
         }
     }
 }

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt};
-use realmlog_client::{BodyStatus, Client, EventQuery, EventView, InRealm, get_current_time};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use realmlog_client::{
+    BodyStatus, Client, ClientError, EventQuery, EventView, InRealm, get_current_time,
+};
 use realmlog_protocol::{Cursor, Domain, ErrorCode, RealmId};
 use reqwest::{StatusCode, Url};
 use serde_json::json;
@@ -18,6 +20,17 @@ pub const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// The realms whose bodies are read again at once.
 const MAX_CONCURRENT_READS: usize = 16;
+/// The node cannot read one realm's bodies now, or the reader has lost access to one of them.
+const DEFERRING_CODES: &[ErrorCode] = &[
+    ErrorCode::StorageUnavailable,
+    ErrorCode::ReplicaBehind,
+    ErrorCode::UnverifiedAbsence,
+    ErrorCode::NotFound,
+    ErrorCode::NotCircleMember,
+    ErrorCode::NotRealmMember,
+    ErrorCode::OutOfScope,
+    ErrorCode::UnknownRealm,
+];
 
 pub struct WebhookReceiver {
     pub http_client: reqwest::Client,
@@ -27,20 +40,32 @@ pub struct WebhookReceiver {
 
 impl WebhookReceiver {
     /// Each attempt reads its bodies again, since a stream's buffers can have any age. Fails if `client` has lost its grant.
+    ///
+    /// Returns the realms whose events it has omitted because their bodies cannot be read now.
     pub async fn deliver_events(
         &self,
         mut events: Vec<InRealm<EventView>>,
         client: &Client,
         session: &Session,
-    ) -> Result<()> {
+    ) -> Result<Vec<RealmId>> {
         let (mut max_count, mut delay) = (events.len(), MIN_RETRY_DELAY);
+        let mut deferred_realms = Vec::new();
         while !events.is_empty() {
             let count = max_count.min(events.len());
             let batch = &mut events[..count];
             let result = match apply_redactions(batch, client).await {
                 Ok(()) => self.send_batch(batch).await,
-                Err(error) if error.is_retryable() => Err(error.into()),
-                Err(error) => return Err(error.into()),
+                Err((realm, error)) if DEFERRING_CODES.contains(&error.code()) => {
+                    session.output.print_notice(
+                        &json!({ "realm": realm, "error": error.to_string() }),
+                        format!("warning: realm {realm} is deferred: {error}"),
+                    );
+                    events.retain(|event| event.realm != realm);
+                    deferred_realms.push(realm);
+                    continue;
+                }
+                Err((_, error)) if error.is_retryable() => Err(error.into()),
+                Err((_, error)) => return Err(error.into()),
             };
             let message = match result {
                 Ok(status) if status.is_success() => {
@@ -62,7 +87,7 @@ impl WebhookReceiver {
             sleep(delay).await;
             delay = MAX_RETRY_DELAY.min(delay * 2);
         }
-        Ok(())
+        Ok(deferred_realms)
     }
 
     async fn send_batch(&self, events: &[InRealm<EventView>]) -> Result<StatusCode> {
@@ -84,7 +109,7 @@ impl WebhookReceiver {
 async fn apply_redactions(
     events: &mut [InRealm<EventView>],
     client: &Client,
-) -> realmlog_client::Result<()> {
+) -> Result<(), (RealmId, ClientError)> {
     let mut events_by_realm = BTreeMap::<_, BTreeMap<_, _>>::new();
     for InRealm { realm, item } in events {
         if item.content.is_some() || item.key.is_some() {
@@ -92,7 +117,9 @@ async fn apply_redactions(
         }
     }
     futures::stream::iter(events_by_realm)
-        .map(|(realm, events)| apply_realm_redactions(realm, events, client))
+        .map(|(realm, events)| {
+            apply_realm_redactions(realm, events, client).map_err(move |error| (realm, error))
+        })
         .buffer_unordered(MAX_CONCURRENT_READS)
         .try_collect()
         .await
@@ -103,7 +130,7 @@ async fn apply_realm_redactions(
     mut events: BTreeMap<Cursor, &mut EventView>,
     client: &Client,
 ) -> realmlog_client::Result<()> {
-    use ErrorCode::{Forbidden, NotRealmMember, OutOfScope, UnknownRealm, UpgradeRequired};
+    use ErrorCode::{Forbidden, UpgradeRequired};
     let add_offset = |cursor: &Cursor, offset| {
         cursor.to_record_version().checked_add_signed(offset).map(Cursor::from_record_version)
     };
@@ -112,15 +139,8 @@ async fn apply_realm_redactions(
         let query = EventQuery { after, before, limit: Some(events.len()), ..Default::default() };
         let page = match client.list_events(realm, &query).await {
             Ok(page) => page,
-            // A reader gets the events up to its removal or the realm's stop, and learns of no later redaction.
-            Err(error)
-                if matches!(
-                    error.code(),
-                    NotRealmMember | OutOfScope | UnknownRealm | Forbidden | UpgradeRequired
-                ) =>
-            {
-                break;
-            }
+            // A reader gets the events up to the realm's stop, and learns of no later redaction.
+            Err(error) if matches!(error.code(), Forbidden | UpgradeRequired) => break,
             // The neighbour of a cursor is no valid token if a generation begins between them.
             Err(error) if error.code() == ErrorCode::InvalidCursor => {
                 if let Some((_, event)) = events.pop_first() {
@@ -131,11 +151,16 @@ async fn apply_realm_redactions(
             Err(error) => return Err(error),
         };
         for current in &page.events {
-            if let Some(event) = events.get_mut(&current.cursor) {
+            if let Some(event) = events.remove(&current.cursor) {
                 apply_body_status(event, current.body_status);
             }
         }
-        events.retain(|cursor, _| page.has_more && *cursor > page.cursor);
+        // A page omits the circles that the reader has left.
+        for (_, event) in
+            events.extract_if(.., |cursor, _| !page.has_more || *cursor <= page.cursor)
+        {
+            apply_event_redaction(realm, event, client).await?;
+        }
     }
     Ok(())
 }
@@ -145,17 +170,8 @@ async fn apply_event_redaction(
     event: &mut EventView,
     client: &Client,
 ) -> realmlog_client::Result<()> {
-    use ErrorCode::{NotCircleMember, NotFound, NotRealmMember, UnknownRealm, UnverifiedAbsence};
-    match client.get_event(realm, event.event_id).await {
-        Ok(detail) => apply_body_status(event, detail.event.body_status),
-        // As for a page, a removed reader learns of no later redaction.
-        Err(error)
-            if matches!(
-                error.code(),
-                NotCircleMember | NotRealmMember | NotFound | UnknownRealm | UnverifiedAbsence
-            ) => {}
-        Err(error) => return Err(error),
-    }
+    let detail = client.get_event(realm, event.event_id).await?;
+    apply_body_status(event, detail.event.body_status);
     Ok(())
 }
 
