@@ -4,7 +4,7 @@
 
 **Cause.** A refusal leaves the key free, and only the first client knows that a copy of its transaction is still in transit. The station must refuse that copy and still take a later call. On an idle realm both have the same basis, and a hold ends without a commit.
 
-**Fix.** The state machine records a fence in the realm's metadata, one of 256 per organization. A transaction passes it with a later basis, or with a token that the station has dictated since. Any other is `expired`, and the message has the token. A transfer or restore loses the fences, so every earlier basis then needs a token.
+**Fix.** The state machine records a fence in the realm's metadata, one of 256 per person. A transaction passes it with a later basis, or with a token that the station has dictated since. Any other is `expired`, and the message has the token. A transfer or restore loses the fences, so every earlier basis then needs a token.
 
 | Rejected | Why |
 |---|---|
@@ -18,6 +18,6 @@
 
 **Tests.** `writes/other_client_refused_before_commit`, `writes/key_fence_outlasts_station_changes`, and `transactions.toml` in `sdk/behaviour`.
 
-**Cost** (not measured). A state read per keyed transaction. Such a refusal appends about 100 bytes to the ledger's log, which no organization's disk share counts. The next call under that key on an idle realm takes one more round trip and backoff, as does a keyed transaction whose basis precedes a transfer or recovery.
+**Cost** (not measured). A state read per keyed transaction. Such a refusal appends about 100 bytes to the ledger's log, which [the disk share counts](key-fences-escape-limits.md). The next call under that key on an idle realm takes one more round trip, as does a keyed transaction whose basis precedes a transfer or recovery.
 
 **Not covered.** Clients of 6391ee76 set no such nonce. A failure that does not reach the realm's rules sets no fence: an unreachable or overloaded station, an ended grant, a function's exception. Neither does a conflict with an exact default version that is older than the first call's.

@@ -3,7 +3,7 @@
 Promise: transactions.md: "After `unknown_outcome`, repeat the call with its key."
 Trigger: another person holds the record, and the first call's request is delayed. Each call is a new process. The
 delayed request commits once the hold has ended. In the control the first request is not delayed.
-The station is of a release without fences, so its refusal does not end the first call.
+That needs a station of a release without fences. On a current one the repetition is refused, and that request ends.
 """
 
 import json
@@ -34,22 +34,30 @@ def call_mcp(url, realm, operations):
     return server.call_tool("transact", realm=realm, operations=operations, idempotency_key="mcp")
 
 
-def run_scenario():
-    alpha = Organization("alpha", binary=BINARY_6391EE76)
-    alpha.add_person("holder")
-    realm = create_realm("project", "alpha", "holder")
-    run_cli("grant", "issue", "agent", "-o", "agent.json", "-c", "alpha")
+def repeat_calls(organization):
+    name, holder = organization.name, f"{organization.name}-holder"
+    organization.add_person(holder)
+    realm = create_realm("project", name, holder)
+    Path("agent.json").unlink(missing_ok=True)
+    run_cli("grant", "issue", "agent", "-o", "agent.json", "-c", name)
     results = {}
     for key, make_call in ("command", call_command), ("mcp", call_mcp):
         operations = [{"action": "record.put", "key": key, "value": "paid", "expect": "any"}]
-        run_cli("record", "put", realm, key, "open", "--hold", "10m", "-c", "holder")
-        proxy = FaultProxy(alpha.nodes[0], fail_first_batch(None if IS_CONTROL else "delay_request"))
+        run_cli("record", "put", realm, key, "open", "--hold", "10m", "-c", holder)
+        proxy = FaultProxy(organization.nodes[0], fail_first_batch(None if IS_CONTROL else "delay_request"))
         results[key] = [make_call(proxy.url, realm, operations)["error"]["code"] for _ in range(2)]
-        run_cli("record", "put", realm, key, "open", "--expect", "any", "-c", "holder")
+        run_cli("record", "put", realm, key, "open", "--expect", "any", "-c", holder)
         proxy.deliver_delayed_requests()
         results[key].append(make_call(proxy.url, realm, operations)["is_repeated"])
-    expected = ["record_held", "record_held", False] if IS_CONTROL else ["unknown_outcome", "unknown_outcome", True]
-    return dict.fromkeys(results, expected), results
+    return results
+
+
+def run_scenario():
+    results = [repeat_calls(Organization("alpha", binary=BINARY_6391EE76)), repeat_calls(Organization("beta"))]
+    expected = [["unknown_outcome", "unknown_outcome", True], ["unknown_outcome", "record_held", False]]
+    if IS_CONTROL:
+        expected = [["record_held", "record_held", False]] * 2
+    return [dict.fromkeys(("command", "mcp"), outcomes) for outcomes in expected], results
 
 
 run_comparison_case(run_scenario)

@@ -191,7 +191,7 @@ impl Client {
         check_claims(position, operations)?;
         let (mut backoff, start_time) =
             (self.connection.transport().start_backoff(), Instant::now());
-        let mut fence_token = rand::random();
+        let (mut fence_token, mut has_dictated_token) = (rand::random(), false);
         loop {
             let credential = self.credential();
             if idempotency.is_some() {
@@ -215,6 +215,10 @@ impl Client {
                 _ => None,
             };
             fence_token = dictated_token.unwrap_or(fence_token);
+            // On an idle realm every call under a fenced key takes this step, so it is no retry.
+            if dictated_token.is_some() && !std::mem::replace(&mut has_dictated_token, true) {
+                continue;
+            }
             let needs_newer_basis = dictated_token.is_none()
                 && (code.is_expiry() || code == ErrorCode::RoleNewerThanBasis);
             let may_sign_again = needs_newer_basis

@@ -1,7 +1,7 @@
 //! Turns the entries of one proposal into one commit per realm, or more after a final action.
 
 use realmlog_ledger::{AppliedCommit, LedgerBatch};
-use realmlog_protocol::{Entry, ErrorCode, Rejection};
+use realmlog_protocol::{Entry, ErrorCode, OrganizationId, Rejection};
 
 use super::{Applied, EntryPosition, Failure, GroupedEntries, Machine, StationState};
 
@@ -11,6 +11,7 @@ impl Machine {
         &self,
         batch: &mut LedgerBatch<'_>,
         mut entries: GroupedEntries,
+        organizations_without_room: &[OrganizationId],
         applied: &mut Applied,
     ) -> Result<(), Failure> {
         let role_changes = self.repeat_role_refusals(&entries, applied)?;
@@ -56,7 +57,7 @@ impl Machine {
             }
         }
         self.record_role_refusals(batch, role_changes, applied)?;
-        self.record_key_fences(batch, keyed_transactions, applied)?;
+        self.record_key_fences(batch, keyed_transactions, organizations_without_room, applied)?;
         self.counters.commits_built.add(applied.commits.len());
         self.counters.events_committed.add(applied.entry_verdicts.iter().flatten().count());
         self.observe_committed_entries(batch, applied)

@@ -10,11 +10,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_core::{History, VerifiedEntry};
 use realmlog_ledger::{LedgerBatch, LedgerError};
 use realmlog_protocol::{
-    Actor, Domain, ErrorCode, Hash, Idempotency, RealmId, Rejection, Timestamp,
-    build_fence_rejection, decode, encode, find_failed_operation,
+    Actor, Domain, ErrorCode, Hash, Idempotency, OrganizationId, RealmId, Rejection, Timestamp,
+    build_fence_rejection, decode, encode, find_failed_operation, reject,
 };
 
 use super::{Applied, EntryPosition, GroupedEntries, Machine, StationState, read_last_recovery};
+
+/// What a fence adds to the ledger's log, rounded up.
+const FENCE_BYTES: u64 = 128;
 
 /// The last refusal of the keys that share a metadata name in one realm.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -24,11 +27,13 @@ struct Fence {
     min_basis: u64,
 }
 
-/// An organization's keys share 256 fences per realm, which bounds their memory. The refusal of
-/// another key with the same name only costs a round trip.
+/// The keys of a person and their agents share 256 fences per realm, which bounds their memory. The
+/// refusal of another key with the same name costs a round trip.
 fn format_metadata_name(actor: &Actor, key: &Hash) -> String {
     let [index, ..] = Idempotency::hash_actor_key(actor, key).0;
-    format!("key_fence {:08x} {index}", truncate_hash(&actor.identity.organization.0))
+    let person_hash = Domain::StateKey.hash(&("key fence", actor.identity));
+    let person_prefix = u64::from_be_bytes(std::array::from_fn(|index| person_hash.0[index]));
+    format!("key_fence {person_prefix:016x} {index}")
 }
 
 fn truncate_hash(hash: &Hash) -> u32 {
@@ -38,6 +43,7 @@ fn truncate_hash(hash: &Hash) -> u32 {
 /// A keyed transaction that has passed its key's fence.
 pub(super) struct KeyedTransaction {
     realm: RealmId,
+    organization: OrganizationId,
     metadata_name: String,
     head_number: u64,
     /// The index in the proposal of operation 0.
@@ -116,6 +122,7 @@ impl Machine {
             let head_number = basis.head_number;
             transactions.push(KeyedTransaction {
                 realm,
+                organization: actor.identity.organization,
                 metadata_name,
                 head_number,
                 first_index,
@@ -125,16 +132,33 @@ impl Machine {
         Ok(transactions)
     }
 
+    /// A refusal is final only with its fence, so it becomes retryable for `organizations_without_room`.
     pub(super) fn record_key_fences(
         &self,
         batch: &mut LedgerBatch<'_>,
         transactions: Vec<KeyedTransaction>,
-        applied: &Applied,
+        organizations_without_room: &[OrganizationId],
+        applied: &mut Applied,
     ) -> Result<(), LedgerError> {
-        let refused = transactions.into_iter().filter(|it| it.needs_fence(&applied.entry_verdicts));
-        let head_numbers =
-            BTreeMap::from_iter(refused.map(|it| ((it.realm, it.metadata_name), it.head_number)));
-        for ((realm, name), head_number) in head_numbers {
+        let mut refusals = BTreeMap::new();
+        for transaction in transactions {
+            if !transaction.needs_fence(&applied.entry_verdicts) {
+                continue;
+            }
+            let KeyedTransaction { realm, organization, metadata_name, head_number, .. } =
+                transaction;
+            if organizations_without_room.contains(&organization) {
+                let verdicts = &mut applied.entry_verdicts[transaction.first_index..];
+                verdicts[..transaction.has_exact_versions.len()].fill(Err(reject!(
+                    StorageUnavailable,
+                    "the realm's rules refuse the transaction now, and its station has no room to record that for the idempotency key"
+                )));
+            } else {
+                refusals.insert((realm, metadata_name), (organization, head_number));
+            }
+        }
+        for ((realm, name), (organization, head_number)) in refusals {
+            applied.refusal_bytes.push((organization, FENCE_BYTES));
             let refusal_count = self.read_fence(&realm, &name).refusal_count + 1;
             let fence = Fence { refusal_count, min_basis: head_number + 1 };
             batch.set_realm_metadata(&realm, &name, Some(encode(&fence).into()))?;

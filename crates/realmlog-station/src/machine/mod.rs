@@ -316,10 +316,15 @@ impl Machine {
                     reject!(StationUnavailable, "realm {realm} has a commit after {head_hash}");
                 return Err(rejection.into());
             }
+            Some(Command::OrderWithoutFences(organizations)) => {
+                let entries = self.restore_entries(prepared_entries, format, encoded_entries)?;
+                applied.entry_verdicts = self.screen_entries(&entries)?;
+                self.build_commits(batch, entries, &organizations, &mut applied)?;
+            }
             None | Some(Command::OrderAfterHead { .. }) => {
                 let entries = self.restore_entries(prepared_entries, format, encoded_entries)?;
                 applied.entry_verdicts = self.screen_entries(&entries)?;
-                self.build_commits(batch, entries, &mut applied)?;
+                self.build_commits(batch, entries, &[], &mut applied)?;
             }
             Some(command) => self.apply_command(batch, command, &mut applied)?,
         }
@@ -363,7 +368,9 @@ impl Machine {
             Command::CompleteImport(realm) => self.complete_import(batch, &realm)?,
             Command::PutIncomingCopy(realm, copy) => self.put_incoming_copy(batch, realm, copy)?,
             Command::DiscardIncomingCopy(realm) => self.discard_incoming_copy(batch, realm)?,
-            Command::CheckEntries | Command::OrderAfterHead { .. } => {
+            Command::CheckEntries
+            | Command::OrderAfterHead { .. }
+            | Command::OrderWithoutFences(_) => {
                 unreachable!("apply_proposal handles the commands that have entries")
             }
             Command::ImportBodies { realm, bodies } => self.import_bodies(batch, realm, bodies)?,

@@ -11,8 +11,8 @@ use realmlog_core::{AgentLineage, VerifiedEntry};
 use realmlog_ledger::AppliedCommit;
 use realmlog_protocol::{
     Body, CertifiedRun, CommitRun, Cursor, Entry, EvidenceId, EvidenceObject, Generation, GrantId,
-    Hash, KeyEpoch, PublicKey, RealmId, Rejection, RevocationSegment, SignedControlEvent,
-    StationIdentity, Timestamp, encode, encode_with_capacity,
+    Hash, KeyEpoch, OrganizationId, PublicKey, RealmId, Rejection, RevocationSegment,
+    SignedControlEvent, StationIdentity, Timestamp, encode, encode_with_capacity,
 };
 use tokio::sync::oneshot;
 
@@ -141,6 +141,9 @@ pub(crate) enum Command {
     UpdateSuccessions(super::SuccessionUpdate),
     /// Like `AdvanceRecovery`, only under the given key epoch. It needs `SUCCESSION_VERSION`.
     ResumeSigning(KeyEpoch, RecoveryProgress),
+    /// Commits the proposal's entries, and records no key fence for these organizations, which have
+    /// no room. It needs `RELEASE_0_4_VERSION`.
+    OrderWithoutFences(Vec<OrganizationId>),
 }
 
 impl From<Command> for Proposal {
@@ -219,6 +222,8 @@ pub(crate) struct Applied {
     pub commits: Vec<Arc<AppliedCommit>>,
     /// One for each realm entry.
     pub entry_verdicts: Vec<Result<EntryPosition, Rejection>>,
+    /// What refusals have added to the ledger, by the organization of their signer.
+    pub refusal_bytes: Vec<(OrganizationId, u64)>,
     /// For each control event, the number of the control commit in which it took effect.
     pub control_verdicts: Vec<Result<u64, Rejection>>,
 }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::receipts::answer_without_proposal;
 use crate::errors::convert_consensus_error;
-use crate::machine::StationState;
+use crate::machine::{Command, EntryWithBody, StationState};
 use crate::node::Node;
 
 /// An erasure needs no other body than a record's encoded key.
@@ -127,6 +127,31 @@ pub(super) fn has_disk_share(node: &Node, entry: &VerifiedEntry) -> bool {
     let organization = entry.get_bundle().get_organization();
     organization == node.organization
         || node.disk_shares.has_share(&organization, Instant::now().into_std())
+}
+
+/// Returns the command that keeps the refused keyed erasures in `entries` from adding fences beyond
+/// the disk's room or their organization's share, if there can be any.
+pub(super) fn build_fence_limit(
+    node: &Node,
+    entries: &[EntryWithBody],
+    is_disk_full: bool,
+) -> Option<Command> {
+    if !is_disk_full && !node.disk_shares.is_enforced() {
+        return None;
+    }
+    let mut organizations = Vec::new();
+    for (entry, _) in entries {
+        let organization = entry.get_bundle().get_organization();
+        if entry.get_event().transaction.as_ref().is_some_and(|link| link.idempotency.is_some())
+            && !organizations.contains(&organization)
+            && (is_disk_full || !has_disk_share(node, entry))
+        {
+            organizations.push(organization);
+        }
+    }
+    (!organizations.is_empty()
+        && node.has_machine_version(StationState::RELEASE_0_4_VERSION) == Ok(true))
+    .then_some(Command::OrderWithoutFences(organizations))
 }
 
 /// Refuses the content of the other organizations that have used their share of the disk budget.

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Input;
 use super::checked_commits::{CheckedCommitRules, Invitation};
-use super::full_disk::{enforce_disk_limits, identify_repeatable_erasure};
+use super::full_disk::{build_fence_limit, enforce_disk_limits, identify_repeatable_erasure};
 use super::local_rules::{check_basis_tenure, check_hold, check_succession_support};
 use super::ordering::Ordering;
 use super::overtaking::refuse_overtaken_events;
@@ -196,6 +196,7 @@ pub(super) fn assemble_sequence(
     }
     postponed.into_iter().for_each(|(_, slot, rejection)| answers.reject_slot(slot, rejection));
     transfers.start_transfers(node, output);
+    let command = command.or_else(|| build_fence_limit(node, &entries, is_disk_full));
     let proposal = Proposal { checkpoints, command, ..evidence.into_proposal() };
     let proposal = EncodedProposal::new(proposal, entries);
     let waiting = WaitingEvents { slots, lookups, dependent_jobs };
@@ -204,7 +205,7 @@ pub(super) fn assemble_sequence(
     output.steps.push(Step::Replicate(Box::new(sequence)));
 }
 
-/// Counts the committed entries of `applied` against the disk shares of their signers' organizations.
+/// Counts the committed entries and recorded refusals of `applied` against the disk shares of their signers' organizations.
 pub(super) fn record_committed_growth(node: &Node, applied: &Applied) {
     if !node.disk_shares.is_enforced() {
         return;
@@ -217,7 +218,7 @@ pub(super) fn record_committed_growth(node: &Node, applied: &Applied) {
                 estimate_event_bytes(&entry.get_event().action, body) as u64;
         }
     }
-    for (organization, byte_count) in growths {
+    for (organization, byte_count) in growths.into_iter().chain(applied.refusal_bytes.clone()) {
         node.disk_shares.record_growth(organization, byte_count);
     }
 }
