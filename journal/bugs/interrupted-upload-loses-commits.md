@@ -8,6 +8,6 @@
 
 **Fix.** It also reads each attempt without one from the newest history's last position on. The volume's key authenticates its blocks. Evidence that was new in the volume is lost with the manifest, so a commit that cannot be imported becomes a claim: a member returns it, or `recover` fails and names it.
 
-**Cost.** Such a realm can need `--reopen REALM_ID@COUNT`. `check faults` has no step for that, so it deletes an interrupted upload before the restore instead of after the recovery.
+**Cost.** Such a realm can need `--reopen REALM_ID@COUNT`. `lossy_restore` and `repeated_restore` take that step, and kill the station during an upload if they can.
 
 **Tests.** The case, and `recovery_archive/interrupted_upload_lacks_evidence`.

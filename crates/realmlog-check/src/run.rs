@@ -28,10 +28,10 @@ pub struct LoadArguments {
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     write_rate: u32,
     /// New requests with transactions per second, beside the other writes
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=10_000))]
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u32).range(0..=10_000))]
     transaction_rate: u32,
     /// New sequences of protections, reservations and claims per second, beside the other writes
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=10_000))]
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(0..=10_000))]
     task_rate: u32,
 }
 

@@ -77,11 +77,6 @@ impl FaultKind {
         self as u8 >= Self::FailedTransfer as u8
     }
 
-    /// Returns whether a run without `--kinds` has it. Adding a kind there changes every seed's schedule.
-    pub fn is_default(self) -> bool {
-        self != Self::Overload && self.get_impairment().is_none()
-    }
-
     /// Returns what it does to a leader that keeps running.
     pub fn get_impairment(self) -> Option<Impairment> {
         match self {

@@ -32,7 +32,7 @@ const OWN_EPISODE_PROBABILITY: f64 = 0.3;
 
 #[derive(Args)]
 pub struct ScheduleArguments {
-    /// Apply only these kinds of fault [default: all but overload and impaired leaders]
+    /// Apply only these kinds of fault [default: all]
     #[arg(long, value_delimiter = ',', value_name = "KIND")]
     kinds: Vec<FaultKind>,
     /// The most faults in one episode
@@ -47,8 +47,7 @@ impl ScheduleArguments {
     fn list_enabled_kinds(&self) -> Vec<FaultKind> {
         let mut kinds = self.kinds.clone();
         if kinds.is_empty() {
-            let is_available =
-                |kind: &&FaultKind| kind.is_default() && (!kind.needs_simulation() || is_active());
+            let is_available = |kind: &&FaultKind| !kind.needs_simulation() || is_active();
             kinds.extend(FaultKind::value_variants().iter().filter(is_available));
         }
         // No episode can follow a divergence.

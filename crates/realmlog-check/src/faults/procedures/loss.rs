@@ -2,6 +2,7 @@
 //! disk. The load never stops.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, slice};
@@ -29,6 +30,9 @@ use crate::history::{Record, StationLoss, Time};
 const DOWNTIME: Duration = Duration::from_millis(1_200);
 /// Bounds each step that only adds to what is lost.
 const OPTIONAL_STEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Exceeds the archive's interval.
+const UPLOAD_TIMEOUT: Duration = Duration::from_millis(700);
+const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) struct Backup {
     pub node: Arc<Node>,
@@ -90,11 +94,18 @@ impl Schedule<'_> {
                     }
                     _ => {}
                 }
+                let uploads = list_unfinished_uploads(&target.organization);
+                if !uploads.is_empty() {
+                    workload.api.recorder.print_progress("the archive has an interrupted upload");
+                }
                 let recovery = async {
                     let command = self.prepare_recovery(target, &backup, *root_generation).await?;
-                    operator.retry_step(|| self.attempt_recovery(&backup, &command)).await
+                    let attempt = || self.recover_with_uploads(&backup, &command, &uploads);
+                    operator.retry_step(attempt).await
                 };
                 tokio::try_join!(recovery, self.restart_leaders(target, rng))?;
+                // The archive's verification would report the commits that the operator has given up.
+                uploads.iter().for_each(|path| _ = fs::remove_file(path));
                 self.probe_recovered_station(target, &loss, &agents).await
             };
             tokio::try_join!(lose_and_recover, self.transfer_after_delay(realm, transfer_rng))?;
@@ -145,9 +156,9 @@ impl Schedule<'_> {
         sleep(Duration::from_millis(rng.random_range(0..1_500))).await;
         let isolated = Vec::from_iter([target.organization_index].into_iter().chain(holder));
         self.isolate_organizations(&isolated).await?;
-        if rng.random() {
-            set_archive_available(&target.organization, false)?;
-        }
+        let has_archive = get_archive_directory(&target.organization).exists();
+        let is_archive_available = rng.random();
+        set_archive_available(&target.organization, is_archive_available)?;
         let revoke = async {
             if let Some(agent) = revoked_agent.filter(|_| rng.random()) {
                 let _ = timeout(OPTIONAL_STEP_TIMEOUT, workload.require_revocation(agent)).await;
@@ -155,9 +166,14 @@ impl Schedule<'_> {
             sleep(Duration::from_millis(rng.random_range(0..2_000))).await;
         };
         let (cursors, ()) = tokio::join!(self.write_and_read_realms(target), revoke);
+        if has_archive && is_archive_available && holder.is_none() {
+            wait_for_upload(target).await;
+        }
         let time = self.destroy_disks(target, backup, holder, rng).await?;
         let unix_time_ms = get_current_time();
         if let Some(holder) = holder {
+            // Their claims would name commits of the holder, which the reopening must not wait for.
+            list_unfinished_uploads(&target.organization).iter().try_for_each(fs::remove_file)?;
             self.isolate_organizations(&[holder]).await?;
         }
         api.recorder.print_progress(&format!("{} has lost every disk", target.organization.name()));
@@ -260,8 +276,6 @@ impl Schedule<'_> {
     }
 
     async fn restore_backup(&self, target: &Target, backup: &Backup) -> Result<()> {
-        // Without their manifest's evidence, their commits would need the operator's override.
-        list_unfinished_uploads(&target.organization).iter().try_for_each(fs::remove_file)?;
         let command = format!("station restore {}", backup.file);
         self.operator.run_command(Some(&backup.node), &command).await?;
         let mut injector = self.injector.lock().await;
@@ -308,6 +322,26 @@ impl Schedule<'_> {
             }
             result => result,
         }
+    }
+
+    /// Once every source has reported, gives up the commits that only the interrupted `uploads` name.
+    /// They cannot be imported if their evidence was in the missing manifest.
+    async fn recover_with_uploads(
+        &self,
+        backup: &Backup,
+        command: &str,
+        uploads: &[PathBuf],
+    ) -> Result<Value> {
+        let result = self.attempt_recovery(backup, command).await;
+        let options = match &result {
+            Err(error) if !uploads.is_empty() => build_reopen_options(&error.to_string()),
+            _ => String::new(),
+        };
+        if options.is_empty() {
+            return result;
+        }
+        self.workload.api.recorder.print_progress(&format!("the upload needs{options}"));
+        self.attempt_recovery(backup, &format!("{command}{options}")).await
     }
 
     /// Kills and starts the station's leader up to twice, at random times after its first election.
@@ -358,4 +392,30 @@ impl Schedule<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns when the station is uploading a volume, or after `UPLOAD_TIMEOUT`.
+async fn wait_for_upload(target: &Target) {
+    let initial_uploads = list_unfinished_uploads(&target.organization);
+    let is_new = |path: &PathBuf| !initial_uploads.contains(path);
+    let poll = async {
+        while !list_unfinished_uploads(&target.organization).iter().any(is_new) {
+            sleep(UPLOAD_POLL_INTERVAL).await;
+        }
+    };
+    _ = timeout(UPLOAD_TIMEOUT, poll).await;
+}
+
+/// Returns the `--reopen` options that give up each highest claim in the `error` of `station recover`
+/// which no node has reported, and keep the next one.
+fn build_reopen_options(error: &str) -> String {
+    let build_option = |reason: &str| {
+        let (claim, remedy) = reason.split_once("; `station recover --reopen ")?;
+        let (realm, counts) = remedy.split_once("@COUNT` keeps one of {")?;
+        let count = counts.split_once('}')?.0.rsplit(", ").nth(1)?;
+        (!claim.contains("reported by")).then(|| format!(" --reopen {realm}@{count}"))
+    };
+    let failures = error.split_once("the station lacks reported commits").unwrap_or_default().1;
+    let reasons = failures.split("no node has sent the lost commits through").skip(1);
+    reasons.filter_map(build_option).collect()
 }
