@@ -71,7 +71,7 @@ fn select_proxy(
         Some(Proxy { host_and_port, authorization: intercept.basic_auth().cloned(), url })
     });
     proxy.map(Some).ok_or_else(|| {
-        format!("{name} must be http://[USER:PASSWORD@]HOST[:PORT], with USER and PASSWORD percent-encoded")
+        format!("{name} must be http://HOST[:PORT], with an optional percent-encoded USER:PASSWORD@ before HOST")
     })
 }
 

@@ -62,7 +62,7 @@ function findProxy(endpoint: URL): HttpProxy | undefined {
   if (!authority || !URL.canParse(`http://${authority}`)) {
     throw new RealmlogError(
       "invalid_request",
-      `${name} must be http://[USER:PASSWORD@]HOST[:PORT], with USER and PASSWORD percent-encoded`,
+      `${name} must be http://HOST[:PORT], with an optional percent-encoded USER:PASSWORD@ before HOST`,
     );
   }
   const headers: Record<string, string> = {};

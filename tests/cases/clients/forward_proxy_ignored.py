@@ -67,7 +67,7 @@ def run_scenario():
         (port, {"HTTPS_PROXY": proxy.build_url(), "NO_PROXY": "ample.test,192.0.2.0/24"}, None),
         (node.client_port, {"https_proxy": invalid_url, "no_proxy": "other.test, example.test"}, None),
         (port, {"HTTPS_PROXY": proxy.build_url("wr0ng")}, "status 407"),
-        (port, {"HTTPS_PROXY": invalid_url}, "HTTPS_PROXY must be"),
+        (port, {"HTTPS_PROXY": invalid_url}, "HTTPS_PROXY must be http://HOST[:PORT], with"),
     ][: 2 if IS_CONTROL else None]:
         results = post_with_each_client(realm, endpoint_port, 1 if expected_error else 30, **variables)
         for name, result in results.items():

@@ -57,8 +57,8 @@ def find_proxy(endpoint: str) -> ProxyOptions:
     if not match or int(match[3] or 0) >= 2**16:
         raise RealmlogError(
             "invalid_request",
-            f"{name} must be http://[USER:PASSWORD@]HOST[:PORT], "
-            "with USER and PASSWORD percent-encoded",
+            f"{name} must be http://HOST[:PORT], "
+            "with an optional percent-encoded USER:PASSWORD@ before HOST",
         )
     headers = {}
     if match[1]:
