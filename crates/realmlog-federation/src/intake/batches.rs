@@ -159,9 +159,14 @@ impl BatchDecoder {
         let (realm, run) = (delivery.get_realm(), &delivery.run.certified.run);
         if is_overloaded {
             self.chunk.drop_run(delivery);
-        } else if context.get_stop_condition(&realm).is_none()
-            && (!context.has_applied_run(run)
-                || context.is_uncertified_head(&realm, delivery.get_last_number()))
+        } else if context.get_stop_condition(&realm).is_some() {
+            // The run's claim makes the node read its redactions, and tell its siblings.
+            let head = context.ledgers.mirror.get_head(&realm);
+            if head.is_some_and(|head| context.is_paused_for_quota(&head)) {
+                self.chunk.drop_run(delivery);
+            }
+        } else if !context.has_applied_run(run)
+            || context.is_uncertified_head(&realm, delivery.get_last_number())
         {
             let entry_count = delivery.run.count_entries().max(run.commits.len());
             self.chunk.add_run(delivery, entry_count);
