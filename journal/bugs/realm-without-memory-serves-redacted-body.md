@@ -10,9 +10,7 @@
 
 The first fix failed with three nodes: a follower gets commits only through its gateway, so it never attempts the refused one. The gateway now announces `Heads { Refused }`, and the follower pauses too. That also covers a follower with a larger disk budget or quota than its gateway, which had the same bug.
 
-**Rejected.** Judging missed record writes, as a pause for disk space does. It loads the whole state for every page, which would keep the memory from the realms that can advance. The scan uses the partial state, so a value that was current at the stored head stays in the files, unserved, until the realm catches up.
-
-**Open.** `deletion/realm_without_memory_keeps_erased_value` shows that value. An untried fix: when a valid redaction names a stored put, scan the missed commits once more with the whole state, from a second cursor.
+**Rejected.** Judging missed record writes, as a pause for disk space does. It loads the whole state for every page, which would keep the memory from the realms that can advance. The scan uses the partial state, and [a second one](realm-without-memory-keeps-erased-value.md) judges record writes when a redaction needs that.
 
 **Cost.** Such a realm's bodies and records cannot be read at that node, where old ones could.
 

@@ -50,6 +50,17 @@ struct PausedRealm {
     /// The mirror's head or the last scanned transfer, and the changes through it.
     tenure_start: (RealmHead, Arc<MissedChanges>),
     refusal: Option<Refusal>,
+    /// The last scanned commit with a redaction whose value a skipped record write may have replaced.
+    rescan_end: u64,
+    rescan: Option<Rescan>,
+}
+
+/// How far the missed commits have been read a second time, with their record writes.
+#[derive(Clone)]
+struct Rescan {
+    head: RealmHead,
+    changes: Arc<MissedChanges>,
+    certifier: Arc<VerifiedStation>,
 }
 
 /// Why the commit after the mirror's head is missing, where only an attempt to get it shows that.
@@ -71,6 +82,8 @@ impl PausedRealm {
             refusal: None,
             certifier: None,
             tenure_start: (head, Arc::default()),
+            rescan_end: head.number,
+            rescan: None,
         }
     }
 
@@ -123,7 +136,7 @@ impl Context {
         self.lacks_disk_space(head) || self.has_refused_commit(head)
     }
 
-    pub(super) fn lacks_disk_space(&self, head: &RealmHead) -> bool {
+    fn lacks_disk_space(&self, head: &RealmHead) -> bool {
         self.is_paused_for_space(&head.realm) || self.is_paused_for_quota(head)
     }
 
@@ -206,7 +219,8 @@ impl Context {
                 self.record_refused_head(realm, claimed_number);
             } else if self.get_space_condition(&realm).is_some() || self.is_paused_for_quota(&head)
             {
-                if scanned_head.number < claimed_number {
+                if scanned_head.number < claimed_number || self.find_rescan_range(&realm).is_some()
+                {
                     unscanned_realms.entry(scanned_head.station).or_default().push(realm);
                 }
                 // The siblings learn of commits only from their gateway.
@@ -227,15 +241,21 @@ impl Context {
 
     /// Reads one page of each of `realms` in turn, for a limited time, so that the next call can include the
     /// realms that have missed a commit meanwhile.
-    async fn scan_station(self: &Arc<Self>, station: OrganizationId, mut realms: Vec<RealmId>) {
+    async fn scan_station(self: &Arc<Self>, station: OrganizationId, realms: Vec<RealmId>) {
         let Some(link) = self.connect_to_first(&self.list_bulk_links(station)).await else {
             return;
         };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        while !realms.is_empty() && Instant::now() < deadline {
-            for realm in std::mem::take(&mut realms) {
-                match self.scan_next_page(link, realm).await {
-                    Ok(true) => realms.push(realm),
+        // The first scan of a busy realm never ends, so the second one has turns of its own.
+        let mut scans = Vec::from_iter(realms.iter().flat_map(|it| [(*it, false), (*it, true)]));
+        while !scans.is_empty() && Instant::now() < deadline {
+            for (realm, is_rescan) in std::mem::take(&mut scans) {
+                let result = match is_rescan {
+                    true => self.rescan_next_page(link, realm).await,
+                    false => self.scan_next_page(link, realm).await,
+                };
+                match result {
+                    Ok(true) => scans.push((realm, is_rescan)),
                     Ok(false) => {}
                     Err(error) => tracing::debug!(%realm, %error, "cannot read missed commits"),
                 }
@@ -253,14 +273,64 @@ impl Context {
         let (commits, end, certifier) =
             self.fetch_certified_commits(link, start, last_number).await?;
         let changes = realms.lock().get(&realm).map(|it| it.changes.clone()).unwrap_or_default();
-        let context = self.clone();
-        let select = move || context.select_missed_entries(&realm, commits, &changes);
-        let entries = run_by_size(true, select).await.ok_or(FederationError::ShuttingDown)??;
-        self.resolve_missed_evidence(link, realm, &entries).await?;
+        // Loading the records for every page would take the memory from the realms that can advance.
+        let may_lack_memory = |it| self.has_refused_commit(&it) && !self.lacks_disk_space(&it);
+        let uses_records = !self.ledgers.mirror.get_head(&realm).is_some_and(may_lack_memory);
+        let entries = self.prepare_entries(link, realm, commits, changes, uses_records).await?;
         let context = self.clone();
         let carry_out = move || context.carry_out_entries(start, entries, end, certifier);
         run_by_size(true, carry_out).await.ok_or(FederationError::ShuttingDown)??;
         Ok(true)
+    }
+
+    /// Returns the head and the changes from which the second scan of `realm` continues, and its last
+    /// commit, unless it has reached that.
+    fn find_rescan_range(&self, realm: &RealmId) -> Option<(RealmHead, Arc<MissedChanges>, u64)> {
+        let stored_head = self.ledgers.mirror.get_head(realm)?;
+        let realms = self.erasures.missed_commits.realms.lock();
+        let paused = realms.get(realm).filter(|it| it.stored_hash == stored_head.commit_hash)?;
+        let rescan = paused.rescan.clone().filter(|it| !self.key_epochs.is_retired(&it.certifier));
+        let (start, changes) =
+            rescan.map_or((stored_head, Arc::default()), |it| (it.head, it.changes));
+        let last_number = paused.rescan_end.min(paused.scanned_head.number);
+        (start.number < last_number).then_some((start, changes, last_number))
+    }
+
+    /// Reads a page again with its record writes. Returns `false` if no redaction depends on one.
+    async fn rescan_next_page(self: &Arc<Self>, link: Link, realm: RealmId) -> Result<bool> {
+        let stored_hash = self.ledgers.mirror.get_head(&realm).map(|head| head.commit_hash);
+        let Some((start, mut changes, last_number)) = self.find_rescan_range(&realm) else {
+            return Ok(false);
+        };
+        let (commits, head, certifier) =
+            self.fetch_certified_commits(link, start, last_number).await?;
+        let entries = self.prepare_entries(link, realm, commits, changes.clone(), true).await?;
+        let context = self.clone();
+        let erase = move || context.erase_bodies(&realm, entries, &mut changes).map(|_| changes);
+        let changes = run_by_size(true, erase).await.ok_or(FederationError::ShuttingDown)??;
+        let mut realms = self.erasures.missed_commits.realms.lock();
+        if let Some(paused) =
+            realms.get_mut(&realm).filter(|it| Some(it.stored_hash) == stored_hash)
+        {
+            paused.rescan = Some(Rescan { head, changes, certifier });
+        }
+        Ok(true)
+    }
+
+    /// Returns the entries of `commits` that must be judged, once their evidence is fetched.
+    async fn prepare_entries(
+        self: &Arc<Self>,
+        link: Link,
+        realm: RealmId,
+        commits: Vec<Commit>,
+        changes: Arc<MissedChanges>,
+        uses_records: bool,
+    ) -> Result<Vec<Entry>> {
+        let context = self.clone();
+        let select = move || context.select_missed_entries(&realm, commits, &changes, uses_records);
+        let entries = run_by_size(true, select).await.ok_or(FederationError::ShuttingDown)??;
+        self.resolve_missed_evidence(link, realm, &entries).await?;
+        Ok(entries)
     }
 
     /// Returns commits that follow `head` within its tenure, the head after them, and its certifier.
@@ -342,12 +412,11 @@ impl Context {
         else {
             return Ok(());
         };
-        let redactions = self.judge_missed_entries(&realm, entries, &mut changes)?;
-        if !redactions.is_empty() {
-            let is_replaced = |circle, key| changes.is_replaced(circle, key);
-            self.ledgers.mirror.erase_missed_redactions(&realm, &redactions, is_replaced)?;
-        }
+        let has_kept_value = self.erase_bodies(&realm, entries, &mut changes)?;
         if let Some(paused) = realms.lock().get_mut(&realm).filter(|it| is_at_start(it)) {
+            if has_kept_value && paused.refusal.is_some() {
+                paused.rescan_end = end.number;
+            }
             if end.station != start.station {
                 paused.tenure_start = (end, changes.clone());
             }
@@ -355,6 +424,20 @@ impl Context {
             (paused.changes, paused.scanned_head) = (changes, end);
         }
         Ok(())
+    }
+
+    /// Adds `entries` to `changes`, and erases what their valid redactions cover. Returns whether one of
+    /// those names a value that still counts as current. Blocks.
+    fn erase_bodies(
+        &self,
+        realm: &RealmId,
+        entries: Vec<Entry>,
+        changes: &mut Arc<MissedChanges>,
+    ) -> Result<bool> {
+        let redactions = self.judge_missed_entries(realm, entries, changes)?;
+        let is_replaced = |circle, key| changes.is_replaced(circle, key);
+        Ok(!redactions.is_empty()
+            && self.ledgers.mirror.erase_missed_redactions(realm, &redactions, is_replaced)?)
     }
 }
 

@@ -76,12 +76,14 @@ fn is_record_write(event: &Event) -> bool {
 }
 
 impl Context {
-    /// Returns the entries of `commits` that can redact, replace or end something that is stored. Blocks.
+    /// Returns the entries of `commits` that can redact, replace or end something that is stored.
+    /// Record writes are among them only with `uses_records`, which loads the whole state. Blocks.
     pub(super) fn select_missed_entries(
         &self,
         realm: &RealmId,
         commits: Vec<Commit>,
         changes: &MissedChanges,
+        uses_records: bool,
     ) -> Result<Vec<Entry>> {
         let is_relevant = |state: &RealmState, event: &Event| match event.action {
             Action::RecordPut { key, .. } | Action::RecordDelete { key, .. } => {
@@ -92,18 +94,15 @@ impl Context {
             ref action => action.is_removal(),
         };
         let entries = commits.into_iter().flat_map(|commit| commit.entries);
-        let select = |state: &RealmState, uses_records: bool| {
+        let select = |state: &RealmState, _: &LedgerHistory| {
             Vec::from_iter(entries.filter(|Entry { event, .. }| {
                 (uses_records || !is_record_write(event)) && is_relevant(state, event)
             }))
         };
         let mirror = &self.ledgers.mirror;
-        let may_lack_memory =
-            |head| self.has_refused_commit(&head) && !self.lacks_disk_space(&head);
-        Ok(match mirror.get_head(realm).is_some_and(may_lack_memory) {
-            // Loading the records for every page would take the memory from the realms that can advance.
-            true => mirror.read_partial_state_with_history(realm, |state, _| select(state, false)),
-            false => mirror.read_state_with_history(realm, |state, _| select(state, true)),
+        Ok(match uses_records {
+            true => mirror.read_state_with_history(realm, select),
+            false => mirror.read_partial_state_with_history(realm, select),
         }?)
     }
 

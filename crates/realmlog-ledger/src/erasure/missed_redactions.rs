@@ -33,24 +33,25 @@ impl Ledger {
 
     /// Queues the bodies that `redactions` cover for erasure. They follow the head of `realm`, and
     /// `is_replaced` tells whether a commit after that head has written a record. A repetition is
-    /// harmless, and is needed after a restart. Blocks.
+    /// harmless, and is needed after a restart. Returns whether it has kept a record's current value. Blocks.
     pub fn erase_missed_redactions(
         &self,
         realm: &RealmId,
         redactions: &[(CircleId, MessageReference)],
         is_replaced: impl Fn(CircleId, RecordKey) -> bool,
-    ) -> crate::Result<()> {
+    ) -> crate::Result<bool> {
         let _guard = self.shared.maintenance_lock.lock();
-        self.shared.read(|content| -> Result<()> {
+        self.shared.read(|content| -> Result<bool> {
             let reader =
                 content.inspect_realm(realm, |it| RealmReader::new(content, &it.summary.view));
-            let Some(mut reader) = reader else { return Ok(()) };
-            let mut bodies = Vec::new();
+            let Some(mut reader) = reader else { return Ok(false) };
+            let (mut bodies, mut has_kept_value) = (Vec::new(), false);
             for (circle, message) in redactions {
-                if let Some(post) = reader.find_post(*circle, message)?
-                    && !content.is_needed_value(realm, &post, &is_replaced)?
-                {
-                    bodies.extend(reader.locate_unerased_body(&post)?);
+                if let Some(post) = reader.find_post(*circle, message)? {
+                    match content.is_needed_value(realm, &post, &is_replaced)? {
+                        true => has_kept_value = true,
+                        false => bodies.extend(reader.locate_unerased_body(&post)?),
+                    }
                 }
                 content.visit_edits(*realm, *circle, message, |edits| {
                     for edit in edits {
@@ -60,7 +61,7 @@ impl Ledger {
                 })?;
             }
             if bodies.is_empty() {
-                return Ok(());
+                return Ok(has_kept_value);
             }
             // Without the list the bodies read as gone, which is better than keeping them.
             if let Err(error) = content.store.list_missed_redactions(&bodies) {
@@ -72,7 +73,7 @@ impl Ledger {
                 let erasures = &mut content.state.lock().erasures;
                 bodies.into_iter().for_each(|body| _ = erasures.queue_expired_body(body));
             });
-            Ok(())
+            Ok(has_kept_value)
         })
     }
 }
