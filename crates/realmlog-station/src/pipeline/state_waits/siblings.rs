@@ -20,6 +20,8 @@ const STATE_CHANNEL: Channel = Channel::new(43, Priority::High);
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// Once half of the siblings have a state, the others get as long again, and at least this.
+const MIN_MINORITY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node keeps a state for longer after its use, unless other loads need the memory.
 const RESIDENCE_TIME: Duration = Duration::from_secs(20);
 
@@ -59,21 +61,29 @@ pub(super) fn may_lack_state(node: &Node, realm: &RealmId, time: Timestamp) -> b
             .is_none_or(|time| time.elapsed() > RESIDENCE_TIME)
 }
 
-/// Returns once each sibling that answers has the state of `realm`, or after [`LOAD_TIMEOUT`].
+/// Returns once each sibling that answers has the state of `realm`, or after [`LOAD_TIMEOUT`] or
+/// [`MIN_MINORITY_TIMEOUT`].
 pub(super) async fn wait_for_siblings(node: &Node, realm: RealmId) {
     if node.ledgers.governed.find_large_state_time(&realm).is_none() {
         return;
     }
-    let (request, deadline) = (encode(&realm), Instant::now() + LOAD_TIMEOUT);
+    let (request, start_time) = (encode(&realm), Instant::now());
+    let mut deadline = start_time + LOAD_TIMEOUT;
     let mut sessions = node.transport.list_sessions();
     sessions.retain(|session| {
         matches!(session.link(), Link::Sibling(_))
             && session.protocol_version() >= ProtocolVersion::V4
     });
     // Each round renews the use of the state at the siblings that already have it.
-    while join_all(sessions.iter().map(|it| is_loading(it, &request))).await.contains(&true)
-        && Instant::now() < deadline
-    {
+    loop {
+        let answers = join_all(sessions.iter().map(|it| is_loading(it, &request))).await;
+        let (loading_count, now) = (answers.into_iter().filter(|it| *it).count(), Instant::now());
+        if loading_count == 0 || now >= deadline {
+            break;
+        }
+        if 2 * loading_count <= sessions.len() {
+            deadline = deadline.min(now + MIN_MINORITY_TIMEOUT.max(now - start_time));
+        }
         sleep(POLL_INTERVAL).await;
     }
     let mut times = node.sibling_states.confirmation_times.lock();
