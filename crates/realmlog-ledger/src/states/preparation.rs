@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use realmlog_protocol::{Action, Event, RealmId, Timestamp};
+use realmlog_protocol::{Action, Event, ExpectedVersion, RealmId, Timestamp};
 use realmlog_store::StoreError;
 use tokio::time::{Instant, sleep};
 
@@ -29,7 +29,9 @@ const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub enum StateUse {
     /// To read it, or to apply events that add no item.
     Access,
-    /// To apply commits that can add items.
+    /// To apply events that can add a hold or a claim to an existing record, as draining a queue does.
+    Hold,
+    /// To apply commits that can add other items.
     Growth,
     /// To apply commits that the own station has lost, which may take all the memory that they had.
     Recovery,
@@ -39,10 +41,22 @@ impl StateUse {
     /// Returns the use of applying `event`.
     pub fn from_event(event: &Event) -> Self {
         let has_key = event.transaction.as_ref().is_some_and(|link| link.idempotency.is_some());
-        let is_message = matches!(event.action, Action::MessagePost | Action::MessageEdit(_));
-        match (is_message || event.action.is_erasure()) && !has_key {
-            true => Self::Access,
-            false => Self::Growth,
+        match event.action {
+            _ if has_key => Self::Growth,
+            Action::RecordPut { expected: ExpectedVersion::Exact(_), hold_until, .. } => {
+                hold_until.map_or(Self::Access, |_| Self::Hold)
+            }
+            Action::TaskClaim { .. } => Self::Hold,
+            Action::MessagePost
+            | Action::MessageEdit(_)
+            | Action::MemberSetRole { .. }
+            | Action::RecordCheck { .. }
+            | Action::TaskExtend { .. }
+            | Action::TaskRelease { .. }
+            | Action::RealmUpgrade { .. }
+            | Action::RealmTransfer(_) => Self::Access,
+            ref action if action.is_erasure() => Self::Access,
+            _ => Self::Growth,
         }
     }
 }
@@ -55,6 +69,7 @@ impl Content {
             (self.states.budget.memory_limit, usize::from(self.kind == LedgerKind::Mirror));
         match state_use {
             StateUse::Access => limit / 16 * (12 - mirror_share),
+            StateUse::Hold => subtract_buffer_bytes(limit) / 32 * (23 - 2 * mirror_share),
             // A checkpoint of a changing state needs up to half of its memory again.
             StateUse::Growth => subtract_buffer_bytes(limit) / 16 * (11 - mirror_share),
             StateUse::Recovery => limit / 16 * 12,

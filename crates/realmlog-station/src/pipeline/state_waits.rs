@@ -44,16 +44,17 @@ pub(super) fn defer_unready_realms(
         return;
     }
     let get_key = |job: &Job<VerifiedEntry>| (job.slot.get_batch_id(), job.item.get_event().realm);
-    let growing_jobs =
-        jobs.iter().filter(|job| StateUse::from_event(job.item.get_event()) == StateUse::Growth);
-    let growing_keys = HashSet::from_iter(growing_jobs.map(get_key));
+    let mut state_uses = HashMap::default();
+    for job in jobs.iter() {
+        let state_use = state_uses.entry(get_key(job)).or_insert(StateUse::Access);
+        *state_use = StateUse::from_event(job.item.get_event()).max(*state_use);
+    }
     let requested_realms =
         HashSet::from_iter(jobs.iter().map(|job| (job.slot.get_sender(), get_key(job).1)));
     let (mut verdicts, mut groups) = (HashMap::default(), BTreeMap::<_, Vec<_>>::new());
     for job in std::mem::take(jobs) {
         let key @ (_, realm) = get_key(&job);
-        let state_use =
-            if growing_keys.contains(&key) { StateUse::Growth } else { StateUse::Access };
+        let state_use = state_uses[&key];
         let is_unready = || {
             ledger.needs_state_preparation(&realm, state_use)
                 || siblings::may_lack_state(node, &realm, job.item.get_entry().admission.time)
