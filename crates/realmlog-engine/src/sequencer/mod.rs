@@ -276,7 +276,7 @@ impl<Reply, Command> Sequencer<Reply, Command> {
         let is_isolated = self.suspects.is_isolated(&sender, now);
         let is_limited = !request.is_urgent() && !is_isolated;
         let held_cost = is_limited
-            .then(|| self.uplink_limit.charge_request(&request.delivery_costs, now))
+            .then(|| self.uplink_limit.charge_request(sender, &request.delivery_costs, now))
             .flatten();
         let jobs = request.into_jobs(key, now);
         if let Some(cost) = held_cost {

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use realmlog_protocol::PersonId;
+use smallvec::SmallVec;
 
-use super::Request;
 use super::fair_queue::FairQueue;
 use super::person_limits::{PersonCharge, PersonSender};
+use super::{Party, Request, Sender};
 
 /// Recent costs lose a quarter in each such interval, so they are about those of the last second.
 const DECAY_INTERVAL: Duration = Duration::from_millis(250);
@@ -22,6 +23,8 @@ const HEAVY_DIVISOR: usize = 8;
 const MIN_HEAVY_BYTES: usize = 512 << 10;
 /// A recent cost is at most this many times the threshold, so that a person is soon light again.
 const MAX_COST_FACTOR: usize = 8;
+/// A heavy person's requests from any further address or organization count as heavy.
+const MAX_SOURCE_COUNT: usize = 64;
 /// The limit applies for this long after a light person's request.
 const CONTENTION_DURATION: Duration = Duration::from_secs(5);
 
@@ -69,10 +72,27 @@ pub(super) enum Departure {
 
 struct Usage {
     recent_bytes: usize,
+    /// The part of each source address or organization, any of which may only have named the person.
+    source_bytes: SmallVec<[(Sender, usize); 1]>,
     is_heavy: bool,
     /// Such a person, who may have paused or been revoked since, needs no protection from the others.
     has_been_heavy: bool,
     last_request_time: Instant,
+}
+
+impl Usage {
+    /// Returns whether `source` is then above an equal share of `threshold_bytes`.
+    fn charge_source(&mut self, source: Sender, byte_count: usize, threshold_bytes: usize) -> bool {
+        let sources = &mut self.source_bytes;
+        let index = sources.iter().position(|(other, _)| *other == source).unwrap_or(sources.len());
+        if index == MAX_SOURCE_COUNT {
+            return true;
+        } else if index == sources.len() {
+            sources.push((source, 0));
+        }
+        sources[index].1 = (sources[index].1 + byte_count).min(MAX_COST_FACTOR * threshold_bytes);
+        sources[index].1 > threshold_bytes / sources.len()
+    }
 }
 
 pub(super) struct UplinkLimit {
@@ -122,21 +142,30 @@ impl UplinkLimit {
 
     /// Charges the `costs` of one request. If it must wait, returns the heavy persons' part, under
     /// the name of one of them. A request that holds a light person's event never waits.
-    pub fn charge_request(&mut self, costs: &[DeliveryCost], now: Instant) -> Option<DeliveryCost> {
+    pub fn charge_request(
+        &mut self,
+        sender: Sender,
+        costs: &[DeliveryCost],
+        now: Instant,
+    ) -> Option<DeliveryCost> {
+        let source =
+            std::iter::successors(Some(sender), |it| it.get_group()).last().unwrap_or(sender);
         self.decay_costs(now);
         let threshold_bytes = self.compute_threshold_bytes();
         let (mut heavy_cost, mut has_light_event) = (None::<DeliveryCost>, false);
         for &DeliveryCost { person, byte_count } in costs {
             let usage = self.usages.entry(person).or_insert(Usage {
                 recent_bytes: 0,
+                source_bytes: SmallVec::new(),
                 is_heavy: false,
                 has_been_heavy: false,
                 last_request_time: now,
             });
-            if usage.is_heavy {
+            let is_heavy_source = usage.charge_source(source, byte_count, threshold_bytes);
+            if usage.is_heavy && is_heavy_source {
                 heavy_cost.get_or_insert(DeliveryCost { person, byte_count: 0 }).byte_count +=
                     byte_count;
-            } else {
+            } else if !usage.is_heavy {
                 has_light_event = true;
                 // One large request must not raise the threshold or the lowest rate.
                 self.light_bytes += byte_count.min(threshold_bytes);
@@ -286,6 +315,10 @@ impl UplinkLimit {
         self.usages.retain(|_, usage| {
             let is_recent = now < usage.last_request_time + CONTENTION_DURATION;
             usage.recent_bytes = decay_bytes(usage.recent_bytes);
+            usage.source_bytes.retain(|(_, byte_count)| {
+                *byte_count = decay_bytes(*byte_count);
+                *byte_count > 0
+            });
             usage.is_heavy &= usage.recent_bytes > threshold_bytes;
             self.heavy_person_count += usize::from(is_recent && usage.has_been_heavy);
             is_recent

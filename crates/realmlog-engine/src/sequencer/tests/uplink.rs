@@ -154,15 +154,37 @@ fn a_large_request_that_causes_no_delay_is_not_repaid() {
 #[test]
 fn a_request_of_several_persons_waits_only_if_all_are_heavy() {
     let now = Instant::now();
-    let mut limit = UplinkLimit::new(now);
+    let (mut limit, sender) = (UplinkLimit::new(now), Sender::Client(ClientId::generate(), None));
     let build_cost = |person: u8, byte_count| DeliveryCost {
         person: PersonId(realmlog_crypto::sha256(&[person])),
         byte_count,
     };
     for costs in [[build_cost(0, 1 << 20)], [build_cost(1, 1)], [build_cost(0, 1 << 20)]] {
-        assert!(limit.charge_request(&costs, now).is_none());
+        assert!(limit.charge_request(sender, &costs, now).is_none());
     }
-    assert!(limit.charge_request(&[build_cost(0, 1000), build_cost(1, 1)], now).is_none());
-    let cost = limit.charge_request(&[build_cost(0, 10), build_cost(0, 1)], now).unwrap();
+    assert!(limit.charge_request(sender, &[build_cost(0, 1000), build_cost(1, 1)], now).is_none());
+    let cost = limit.charge_request(sender, &[build_cost(0, 10), build_cost(0, 1)], now).unwrap();
     assert_eq!((cost.person, cost.byte_count), (build_cost(0, 0).person, 11));
+}
+
+#[test]
+fn a_heavy_person_waits_only_at_the_addresses_above_an_equal_share() {
+    let now = Instant::now();
+    let mut limit = UplinkLimit::new(now);
+    let mut must_wait = |address: &str, person: u8, byte_count| {
+        let sender = crate::sequencer::sender::create_test_sender(address);
+        let person = PersonId(realmlog_crypto::sha256(&[person]));
+        limit.charge_request(sender, &[DeliveryCost { person, byte_count }], now).is_some()
+    };
+    for (address, person, byte_count) in
+        [("10.0.0.1", 0, 1 << 20), ("10.0.0.2", 1, 1), ("10.0.0.1", 0, 1 << 20)]
+    {
+        assert!(!must_wait(address, person, byte_count));
+    }
+    assert!(must_wait("10.0.0.1", 0, 1));
+    assert!(!must_wait("10.0.0.3", 0, 200 << 10));
+    assert!(must_wait("10.0.0.3", 0, 200 << 10));
+    let addresses = (0..100).map(|index| format!("10.0.1.{index}"));
+    let passed_count = addresses.filter(|address| !must_wait(address, 0, 100 << 10)).count();
+    assert_eq!(passed_count, 3);
 }
