@@ -11,3 +11,15 @@
 - **Tests.** Both cases, `disk/overtaken_post_commits_behind_removal` and `full_station_commits_a_removal_behind_large_posts`.
 - **Cost.** The overtaken events must be signed again. A request with a removal behind content costs one search of the log.
 - **Limit.** A batch that an SDK or the node divides into several requests still waits for its first part.
+
+## Open: a removal in a later part
+
+`disk/removal_waits_behind_divided_request`. Sending the removal is easy. The repetition is not: if the disk has room by then, its first part holds only posts, and the leader searches only the events of one part. These designs were checked against the code, and none was built:
+
+| Design | Obstacle |
+|---|---|
+| Append the removal to every part | With room, it commits behind the first part, and the valid posts of the others are refused |
+| Do not divide while the station is full | The repetition is divided once there is room, and a member does not know the station's disk |
+| The dividing node searches its ledger for the removal before each part | A mirror lags, and the removal of an attempt that has timed out can still be in flight. Only the leader's `UndecidedEvents` knows that |
+| Append a copy with an invalid body, which becomes a lookup | A member refuses it before forwarding, and `UndecidedEvents` registers only overtakable entries, so the race remains |
+| Give each part the keys of the later removals of its realms | It should work. The leader adds them to `OrderedBatch::events`, and registers removals as undecided too. It needs a field in the follower's submission and in the V4 forwarding message, and a part may be passed only if its answer says that the station has used the keys |

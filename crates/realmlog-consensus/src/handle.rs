@@ -150,6 +150,13 @@ impl Consensus {
         Some(self.node.get_running()?.replica.compute_agreed_time()).filter(|time_ms| *time_ms > 0)
     }
 
+    /// While station time ignores a jump of the clocks, returns a time between the two. Station time
+    /// needs a day to reach it.
+    pub fn find_first_ignored_time(&self) -> Option<u64> {
+        let time_ms = self.node.get_running()?.replica.compute_proposal_time();
+        self.node.jump_filter.lock().find_first_ignored_time(time_ms).filter(|_| time_ms > 0)
+    }
+
     /// Returns bounds on the present time that one wrong clock of a minority cannot falsify, or `None`
     /// while no quorum is reachable. The upper one is not below station time.
     pub fn compute_time_bounds(&self) -> Option<RangeInclusive<u64>> {

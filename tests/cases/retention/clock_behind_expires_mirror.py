@@ -11,13 +11,14 @@ import time
 from harness import (
     IS_CONTROL,
     count_body_statuses,
-    create_faketime_environment,
     create_organization,
+    enable_faketime,
     invite_person,
     post_lines,
     run_case,
     run_cli,
     set_clock_offset,
+    simulate_reboot,
 )
 
 MESSAGE_COUNT = 20
@@ -33,13 +34,12 @@ def run_scenario():
     # 31 days pass for both nodes and for the clients.
     for node in (alpha, beta):
         node.stop_server()
-        environment = create_faketime_environment(node)
+        enable_faketime(node)
+        simulate_reboot(node)
         set_clock_offset(node, "+31d")
-        node.start_server(env=environment)
+        node.start_server()
         node.wait_until_ready()
-        if node is alpha:
-            client_environment = environment
-    os.environ.update(client_environment)
+    os.environ.update(alpha.process_options["env"])
     post_lines("project", "alpha", [f"CONFIRMED-MESSAGE-{index}" for index in range(MESSAGE_COUNT // 2)])
     post_lines("project", "beta", [f"CONFIRMED-MESSAGE-{index}" for index in range(MESSAGE_COUNT // 2)])
     # A checkpoint and a maintenance pass record the bodies' age.

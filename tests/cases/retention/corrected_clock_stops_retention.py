@@ -16,6 +16,7 @@ from harness import (
     run_case,
     run_json,
     set_clock_offset,
+    simulate_reboot,
     wait_until,
 )
 
@@ -29,6 +30,7 @@ def run_scenario():
     for offset in "+0" if IS_CONTROL else "+365d", "+0":
         node.stop_server()
         set_clock_offset(node, offset)
+        simulate_reboot(node)
         node.start_server()
         node.wait_until_listening()
         time.sleep(5)

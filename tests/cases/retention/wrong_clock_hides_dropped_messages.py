@@ -16,6 +16,7 @@ from harness import (
     run_cli,
     run_comparison_case,
     run_json,
+    simulate_reboot,
     wait_until,
 )
 
@@ -61,7 +62,9 @@ def check_wrong_clock():
 
     wait_until(post_filler, 90, "beta drops the messages", interval_seconds=0.1)
     node.stop_server()
-    node.start_server(env=build_faketime_environment(FAKETIME="+0" if IS_CONTROL else "+2d"))
+    node.process_options["env"] = build_faketime_environment(FAKETIME="+0" if IS_CONTROL else "+2d")
+    simulate_reboot(node)
+    node.start_server()
     node.wait_until_ready(60)
     time.sleep(3)
     return list_statuses(realm, nodes[0]), list_statuses(realm, node)

@@ -17,6 +17,7 @@ from harness import (
     run_case,
     run_cli,
     set_clock_offset,
+    simulate_reboot,
     summarize_result,
 )
 
@@ -34,6 +35,9 @@ def run_scenario():
     target.stop_server()
     os.environ.update(create_faketime_environment(former))
     set_clock_offset(former, "+2d")
+    for node in former, target:
+        node.process_options["env"] = dict(os.environ)
+        simulate_reboot(node)
     former.restart_server("" if IS_CONTROL else '[storage]\nmessage_retention = "1d"\n')
     target.restart_server()
     retry_cli("post", realm, "before the transfer", "-c", "beta")

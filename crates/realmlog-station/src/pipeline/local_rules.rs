@@ -117,6 +117,17 @@ pub(super) fn check_hold(node: &Node, action: &Action) -> Result<(), Rejection> 
             skipped_times.end
         );
     }
+    // A hold that is counted from such clocks would last as long as their jump.
+    if let Some(hold_until) = action.get_hold_end()
+        && let Some(ignored_time) = node.consensus.find_first_ignored_time()
+    {
+        require!(
+            hold_until < ignored_time,
+            InvalidRequest,
+            "hold_until {hold_until} is over 24 hours after station time, which ignores a jump of the \
+             station's clocks; its operator must correct them or restart each node"
+        );
+    }
     Ok(())
 }
 
