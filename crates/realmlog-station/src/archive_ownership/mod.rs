@@ -63,6 +63,8 @@ pub(crate) struct ArchiveOwnership {
     state: Mutex<ProcessState>,
     /// The lease's holder when the operator last confirmed this station at this process.
     overridden_holder: Mutex<KeyEpoch>,
+    /// Concurrent writes of the marker would share its temporary file.
+    marker_lock: Arc<Mutex<()>>,
     /// The list that this node has last written to the archive, with the Raft term.
     published_sites: tokio::sync::Mutex<Option<(u64, OwnerSites)>>,
 }
@@ -182,7 +184,7 @@ impl Node {
 
     /// Records the operator's confirmation at this node's site.
     pub async fn confirm_archive_ownership(&self) -> Result<(), Rejection> {
-        mark_site(self.get_site()?, self.read_recovery_epoch()?).await?;
+        self.mark_site(self.read_recovery_epoch()?).await?;
         let ownership = &self.maintenance.archive_ownership;
         if let Some(archive) = self.maintenance.archive.get()
             && let Ok(holder) = self.read_lease_holder(archive).await
@@ -238,7 +240,7 @@ impl Node {
             && archive.is_unused().await.map_err(convert_archive_error)?
         {
             self.read_authority().await?;
-            mark_site(site, recovery_epoch).await?;
+            self.mark_site(recovery_epoch).await?;
         }
         require!(is_marked(), StorageUnavailable, "{UNCONFIRMED_MESSAGE}");
         if state == LeaseState::Silent {
@@ -286,7 +288,7 @@ impl Node {
         let sites = archive.read_owner_sites().await.map_err(convert_archive_error)?;
         let status = self.consensus.get_status();
         if sites.is_replaced_by(site.id, |index| status.has_member(index)) {
-            mark_site(site, recovery_epoch).await?;
+            self.mark_site(recovery_epoch).await?;
         }
         Ok(())
     }
@@ -361,7 +363,7 @@ impl Node {
         let has_permission = self.has_permission()?;
         require!(record.recovery_epoch == recovery_epoch, StationUnavailable, "a recovery began");
         if has_permission && site.read_marker() != Some(recovery_epoch) {
-            mark_site(site, recovery_epoch).await?;
+            self.mark_site(recovery_epoch).await?;
         }
         let mut next = record.clone();
         let status = self.consensus.get_status();
@@ -385,18 +387,17 @@ impl Node {
         let site = self.config.site.as_ref();
         site.ok_or_else(|| reject!(InvalidRequest, "the station's configuration has no site"))
     }
-}
 
-async fn mark_site(site: &NodeSite, recovery_epoch: KeyEpoch) -> Result<(), Rejection> {
-    // Concurrent writes would share the temporary file.
-    static WRITE_LOCK: Mutex<()> = Mutex::new(());
-    let site = site.clone();
-    let write = tokio::task::spawn_blocking(move || {
-        let _guard = WRITE_LOCK.lock();
-        site.write_marker(recovery_epoch)
-    })
-    .await;
-    write.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
-        reject!(StorageUnavailable, "cannot write archive-owner.bin to identity/: {error}")
-    })
+    async fn mark_site(&self, recovery_epoch: KeyEpoch) -> Result<(), Rejection> {
+        let site = self.get_site()?.clone();
+        let marker_lock = self.maintenance.archive_ownership.marker_lock.clone();
+        let write = tokio::task::spawn_blocking(move || {
+            let _guard = marker_lock.lock();
+            site.write_marker(recovery_epoch)
+        })
+        .await;
+        write.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
+            reject!(StorageUnavailable, "cannot write archive-owner.bin to identity/: {error}")
+        })
+    }
 }
