@@ -49,6 +49,7 @@ REQUIREMENTS = [
     require_program("nginx", r'start_nginx|"nginx"'),
     require_program("haproxy", r'start_haproxy|"haproxy"'),
     require_program("minio"),
+    require_program("chromedriver"),
     require_program("nft"),
     require_program("setpriv"),
     require_program("openssl", r"openssl|create_authority"),
