@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use realmlog_client::files::{read_json_file, write_json_file};
-use realmlog_client::{ClientError, Connection, GrantQuery, GrantView};
+use realmlog_client::{ClientError, Connection, GrantQuery, GrantRequest, GrantView};
 use realmlog_protocol::{
     ControlAction, ErrorCode, EvidenceObject, Grant, GrantId, GrantKind, PersonId, SigningKey,
     Timestamp, reject,
@@ -28,6 +28,7 @@ use crate::state_history::{StateHistory, read_state_history};
 const NEXT_KEYS_FILE_NAME: &str = "keys.next.json";
 const UNFINISHED_MESSAGE: &str =
     "the enrolling key is revoked, but not every grant that it issued; repeat the command";
+const UNCOPIED_MESSAGE: &str = "all grants of the old key are revoked, but the accounts are not copied yet; repeat the command";
 const MAX_CONCURRENT_PERSONS: usize = 256;
 /// The station grants a revoked person no key for more than 24 hours.
 const OFFBOARDING_KEY_LIFETIME: Duration = Duration::from_secs(23 * 60 * 60);
@@ -65,7 +66,12 @@ pub async fn replace_keys(
     let (history, read_error) = match read_state_history(old, root_key, trusted_until).await {
         // A thief who has made the state unreadable must not be able to keep the grants live.
         Err(error) if is_state_unreadable(&error) => (StateHistory::default(), Some(error)),
-        result => (result.context(UNFINISHED_MESSAGE)?, None),
+        // The state may become readable again, as when the archive returns.
+        Err(error) => {
+            rotate_hosting_keys(new, root_key, &views).await.context(UNFINISHED_MESSAGE)?;
+            return Err(error.context(UNCOPIED_MESSAGE));
+        }
+        Ok(history) => (history, None),
     };
 
     let replace = async {
@@ -155,6 +161,42 @@ async fn list_replaced_grants(old: &Directory, new: &Directory) -> Result<Vec<Gr
     Ok(views)
 }
 
+/// Revokes the grants of `views` that the old key can use. Each person first gets the hosting key of
+/// `new`, and so stays live until a repetition can tell who has an account.
+async fn rotate_hosting_keys(
+    new: &Directory,
+    root_key: &SigningKey,
+    views: &[GrantView],
+) -> Result<()> {
+    let connection = new.enroller.connection();
+    let derive_key = |grant: &Grant| new.secret.derive_hosting_key(grant.person).public_key();
+    let is_old = |grant: &Grant| grant.subject_key != derive_key(grant);
+    let grants = select_lasting_grants(views).into_values().filter(|grant| is_old(grant));
+    let renewals = grants.map(|grant| async move {
+        let request = GrantRequest::renewal(grant, derive_key(grant));
+        match connection.issue_root_grants(root_key, vec![request]).await {
+            // Such as a person who has been offboarded since the listing.
+            Err(error @ ClientError::Refused(_)) if !error.is_retryable() => Ok(()),
+            result => Ok(result.map(drop)?),
+        }
+    });
+    run_concurrently(renewals).await?;
+    let old_views = views.iter().filter(|view| is_old(&view.grant));
+    run_concurrently(old_views.map(|view| revoke_single_grant(connection, root_key, view.id)))
+        .await
+        .map(drop)
+}
+
+/// Returns each person's grant that ends last, unless it is temporary.
+fn select_lasting_grants(views: &[GrantView]) -> BTreeMap<PersonId, &Grant> {
+    let mut grants = Vec::from_iter(views.iter().map(|view| &view.grant));
+    grants.retain(|grant| !is_temporary_grant(grant));
+    grants.sort_by_key(|grant| grant.expires_at.unwrap_or(Timestamp::MAX));
+    let mut lasting_grants = BTreeMap::new();
+    lasting_grants.extend(grants.into_iter().map(|grant| (grant.person, grant)));
+    lasting_grants
+}
+
 /// Fails if the command has replaced the old key, of which no grant is left, in another directory.
 /// A second new key would divide the instances.
 async fn refuse_replaced_key(
@@ -233,11 +275,7 @@ async fn import_accounts(
         .iter()
         .map(|entry| async move { Ok(new.store.delete_value(&entry.key, entry.version).await?) });
     run_concurrently(deletions).await?;
-    let mut grants = Vec::from_iter(views.iter().map(|view| &view.grant));
-    grants.retain(|grant| !is_temporary_grant(grant));
-    grants.sort_by_key(|grant| grant.expires_at.unwrap_or(Timestamp::MAX));
-    let mut lasting_grants = BTreeMap::new();
-    lasting_grants.extend(grants.into_iter().map(|grant| (grant.person, grant)));
+    let lasting_grants = select_lasting_grants(views);
     let imports = accounts.values().map(|account| {
         import_account(new, root_key, account, lasting_grants.get(&account.person).copied())
     });
