@@ -95,7 +95,8 @@ pub trait NodeView: DisplayNameSender + Send + Sync + 'static {
     /// Fails if the node accepts no more commits of `realm` from its station.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
 
-    /// Fails if this node has refused commits of `realm` for lack of disk space.
+    /// Fails if this node has refused commits of `realm` for lack of disk space, or has served the head of
+    /// one that it still lacks.
     fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection>;
     /// Returns the newest head among those commits, unless they have removed `member`.
     fn get_scanned_head(

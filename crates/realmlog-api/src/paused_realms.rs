@@ -21,7 +21,8 @@ impl Reader {
     ) -> Result<T> {
         let scanned_head = (state.node.check_disk_share(&realm).is_err())
             .then(|| state.node.get_scanned_head(&realm, &self.bundle.get_identity()))
-            .flatten();
+            .flatten()
+            .filter(|head| state.station.check_scanned_floor(&realm, head.number).is_ok());
         let head = scanned_head.map(|head| Head {
             commit_number: head.number,
             commit_hash: head.commit_hash,
@@ -37,6 +38,7 @@ impl Reader {
             let read = |source: &RealmSource<'_>| read(source, Some(head));
             // A refusal may not hold at that head.
             if let Ok(result) = self.read_stored_realm(state, realm, None, read).await {
+                state.station.record_scanned_head(realm, head.commit_number).await?;
                 return Ok(result);
             }
         }

@@ -14,8 +14,8 @@ use realmlog_ledger::{
     CertifiedCommit, CommitId, Fork, LateTransfer, RealmHead, RedactionChain, UnconfirmedTakeover,
 };
 use realmlog_protocol::{
-    Body, CommitCertificate, CommitHeader, Cursor, Entry, EvidenceId, GrantId, Hash, KeyEpoch,
-    OrganizationId, RealmId, Rejection, Timestamp, reject,
+    Body, CommitCertificate, CommitHeader, Cursor, Entry, ErrorCode, EvidenceId, GrantId, Hash,
+    KeyEpoch, OrganizationId, RealmId, Rejection, Timestamp, reject,
 };
 use realmlog_station::{PeerCall, PeerServices, Station};
 use realmlog_transport::{Link, NodeId, Transport};
@@ -339,7 +339,14 @@ impl NodeView for Node {
     }
 
     fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection> {
-        self.federation.check_disk_share(realm)
+        self.federation.check_disk_share(realm)?;
+        let Some(head) = self.ledgers.get_head(realm) else { return Ok(()) };
+        self.station.check_scanned_floor(realm, head.number).or_else(|rejection| {
+            // The mirror policy's refusal is the more precise one.
+            let refusal = self.federation.check_realm(realm).err();
+            let is_denied = refusal.is_some_and(|it| it.code == ErrorCode::Forbidden);
+            if is_denied { Ok(()) } else { Err(rejection) }
+        })
     }
 
     fn is_station_denied(&self, station: &OrganizationId) -> bool {

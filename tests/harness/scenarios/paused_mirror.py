@@ -1,5 +1,7 @@
 """The member beta, whose disk budget is used up, has missed commits of alpha's realm, and has read them."""
 
+import json
+
 from harness import (
     create_organization,
     create_realm,
@@ -32,6 +34,18 @@ class PausedMirror:
 
     def post_message(self, text, context):
         return run_json("post", self.realm, text, "-c", context)["event_id"]
+
+    def read_head_number(self, context):
+        """Return the commit number of the head that the node of `context` serves, or None after an error."""
+        options = ["--id", self.realm, "-c", context, "--json", "--retry-timeout", "5s"]
+        result = run_cli("events", self.realm, *options, check=False)
+        return None if result.returncode else json.loads(result.stdout)["head"]["commit_number"]
+
+    def wait_for_served_head(self, station_context="alpha"):
+        """Return the number of the station's head once the member has served it."""
+        number = self.read_head_number(station_context)
+        wait_until(lambda: self.read_head_number("beta") == number, TIMEOUT_SECONDS, "the member serves the head")
+        return number
 
     def redact_marker(self, marker):
         """Redact alpha's post `marker`, and return whether it leaves the member's files."""

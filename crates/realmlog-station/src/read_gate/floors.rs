@@ -18,6 +18,8 @@ use crate::node::Node;
 const SYNC_INTERVAL: Duration = Duration::from_millis(10);
 const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Set in the commit count of a record that holds a scanned floor.
+const SCANNED_FLAG: u64 = 1 << 63;
 
 #[derive(Default)]
 struct Floor {
@@ -37,6 +39,8 @@ pub(super) struct Floors {
     floors: HashMap<RealmId, Floor>,
     /// The realms whose floors wait for the next sync.
     unsaved_realms: Vec<RealmId>,
+    /// See [`super::scanned_floors`]. Each has its commit count, and the sync that makes it durable.
+    scanned_floors: HashMap<RealmId, (u64, u64)>,
     needs_replacement: bool,
     needs_empty_sync: bool,
     started_sync_count: u64,
@@ -54,12 +58,17 @@ pub(super) struct SyncProgress {
 
 impl Floors {
     pub fn new(header: Header, records: Vec<FloorRecord>) -> Self {
+        let (scanned_records, records): (Vec<_>, Vec<_>) =
+            records.into_iter().partition(|(_, count, _)| count & SCANNED_FLAG != 0);
+        let scanned_floors = HashMap::from_iter(
+            scanned_records.into_iter().map(|(realm, count, _)| (realm, (count ^ SCANNED_FLAG, 0))),
+        );
         let mut floors = HashMap::default();
         // The last record of a realm counts.
         floors.extend(records.into_iter().map(|(realm, commit_count, redaction_hash)| {
             (realm, Floor { commit_count, redaction_hash, ..Floor::default() })
         }));
-        Self { header, floors, ..Self::default() }
+        Self { header, floors, scanned_floors, ..Self::default() }
     }
 
     pub fn get_header(&self) -> Header {
@@ -98,6 +107,32 @@ impl Floors {
     pub fn replace_floor(&mut self, record: FloorRecord) -> u64 {
         self.floors.remove(&record.0);
         self.raise_floor(record)
+    }
+
+    /// Returns 0 for a realm without a scanned floor.
+    pub fn get_scanned_count(&self, realm: &RealmId) -> u64 {
+        self.scanned_floors.get(realm).map_or(0, |(commit_count, _)| *commit_count)
+    }
+
+    /// Returns the sync after which the scanned floor of `realm` is durably at least `commit_count`.
+    pub fn raise_scanned_floor(&mut self, realm: RealmId, commit_count: u64) -> u64 {
+        match self.scanned_floors.get(&realm) {
+            Some(&(floor, sync_number)) if floor >= commit_count => sync_number,
+            _ => self.replace_scanned_floor(realm, commit_count),
+        }
+    }
+
+    /// Like [`Self::raise_scanned_floor`], but may lower the floor.
+    pub fn replace_scanned_floor(&mut self, realm: RealmId, commit_count: u64) -> u64 {
+        let sync_number = self.started_sync_count + 1;
+        self.scanned_floors.insert(realm, (commit_count, sync_number));
+        sync_number
+    }
+
+    /// Lists the records of the scanned floors that sync `first_sync_number` or a later one makes durable.
+    fn list_scanned_records(&self, first_sync_number: u64) -> Vec<FloorRecord> {
+        let floors = self.scanned_floors.iter().filter(|(_, it)| it.1 >= first_sync_number);
+        floors.map(|(realm, it)| (*realm, it.0 | SCANNED_FLAG, Default::default())).collect()
     }
 
     /// Returns the sync that makes `header` durable.
@@ -156,15 +191,18 @@ impl Floors {
     pub fn reset(&mut self, header: Header) -> u64 {
         self.floors.clear();
         self.unsaved_realms.clear();
+        self.scanned_floors.clear();
         self.set_header(header)
     }
 
     /// Takes the next sync's records, and its header if it replaces the file.
     fn start_sync(&mut self, file: &FloorFile) -> Option<(Option<Header>, Vec<FloorRecord>)> {
         let realms = std::mem::take(&mut self.unsaved_realms);
+        let scanned_records = self.list_scanned_records(self.started_sync_count + 1);
+        let record_count = realms.len() + scanned_records.len();
         let is_replacement =
-            std::mem::take(&mut self.needs_replacement) || !file.has_space(realms.len());
-        if !std::mem::take(&mut self.needs_empty_sync) && realms.is_empty() && !is_replacement {
+            std::mem::take(&mut self.needs_replacement) || !file.has_space(record_count);
+        if !std::mem::take(&mut self.needs_empty_sync) && record_count == 0 && !is_replacement {
             return None;
         }
         self.started_sync_count += 1;
@@ -173,8 +211,11 @@ impl Floors {
             (*realm, floor.commit_count, floor.redaction_hash)
         };
         Some(match is_replacement {
-            true => (Some(self.header), self.list_floors().collect()),
-            false => (None, realms.iter().map(build_record).collect()),
+            true => (
+                Some(self.header),
+                self.list_floors().chain(self.list_scanned_records(0)).collect(),
+            ),
+            false => (None, realms.iter().map(build_record).chain(scanned_records).collect()),
         })
     }
 }

@@ -12,6 +12,7 @@ mod floors;
 mod head_requests;
 mod lost_floors;
 mod releases;
+mod scanned_floors;
 mod station_heads;
 mod station_time;
 mod tenures;
@@ -77,6 +78,9 @@ pub(crate) struct ReadGate {
     callers: Mutex<HashSet<OrganizationId>>,
     head_requests: HeadRequests,
     pending_tenures: PendingTenures,
+    /// The realms whose scanned floor has refused a read since their station was last asked.
+    unreached_scanned_floors: Mutex<HashSet<RealmId>>,
+    scanned_floor_unreached: Notify,
 }
 
 impl ReadGate {
@@ -101,6 +105,8 @@ impl ReadGate {
             callers: Default::default(),
             head_requests: Default::default(),
             pending_tenures: Default::default(),
+            unreached_scanned_floors: Default::default(),
+            scanned_floor_unreached: Default::default(),
         })
     }
 
@@ -117,6 +123,7 @@ pub(crate) fn start_read_gate(node: &Arc<Node>, tasks: &mut JoinSet<()>) {
     tasks.spawn(delegation::supervise_delegation(node.clone()));
     tasks.spawn(tenures::replicate_tenures(node.clone()));
     tasks.spawn(floors::run_floor_syncs(node.clone()));
+    tasks.spawn(scanned_floors::follow_scanned_floors(node.clone()));
     tasks.spawn(lost_floors::supervise_floors(node.clone()));
 }
 
@@ -431,7 +438,13 @@ impl Station {
         let head =
             head.ok_or_else(|| reject!(UnknownRealm, "this node has no commit of realm {realm}"))?;
         let floor = node.build_floor_record(&head);
-        let sync_number = node.read_gate.state.write().floors.replace_floor(floor);
+        let sync_number = {
+            let floors = &mut node.read_gate.state.write().floors;
+            if floors.get_scanned_count(&realm) > 0 {
+                floors.replace_scanned_floor(realm, head.number + 1);
+            }
+            floors.replace_floor(floor)
+        };
         node.wait_for_floor_sync(sync_number).await?;
         node.check_readable(&realm).map(|_| head.number)
     }

@@ -1,0 +1,66 @@
+//! The floors of heads that a node has served without storing their commits, for lack of room.
+//!
+//! The node cannot return those commits to a recovering station, which may therefore lose them. Such a
+//! floor falls to the head that the station reports.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use realmlog_protocol::{RealmId, Rejection, reject};
+
+use crate::Station;
+use crate::node::Node;
+
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Station {
+    /// Fails if this node has served a head of `realm` after commit `number`, which it had not stored.
+    pub fn check_scanned_floor(&self, realm: &RealmId, number: u64) -> Result<(), Rejection> {
+        let gate = &self.node.read_gate;
+        let floor = gate.state.read().floors.get_scanned_count(realm);
+        if number + 1 >= floor || self.node.is_governed_by_own_station(realm) {
+            return Ok(());
+        }
+        gate.unreached_scanned_floors.lock().insert(*realm);
+        gate.scanned_floor_unreached.notify_one();
+        Err(reject!(
+            ReplicaBehind,
+            "this node has served commit {} of realm {realm} without room to store it, and must read it from the station again",
+            floor - 1
+        ))
+    }
+
+    /// Like [`Self::record_served`], for the head at commit `number`, which this node has not stored.
+    pub async fn record_scanned_head(&self, realm: RealmId, number: u64) -> Result<(), Rejection> {
+        let state = &self.node.read_gate.state;
+        let sync_number = state.write().floors.raise_scanned_floor(realm, number + 1);
+        self.node.wait_for_floor_sync(sync_number).await
+    }
+}
+
+/// Asks the stations for the heads of the realms whose scanned floor has refused a read.
+pub(super) async fn follow_scanned_floors(node: Arc<Node>) {
+    loop {
+        node.read_gate.scanned_floor_unreached.notified().await;
+        let realms = std::mem::take(&mut *node.read_gate.unreached_scanned_floors.lock());
+        join_all(realms.into_iter().map(|realm| lower_scanned_floor(&node, realm))).await;
+        tokio::time::sleep(REQUEST_INTERVAL).await;
+    }
+}
+
+async fn lower_scanned_floor(node: &Arc<Node>, realm: RealmId) -> Option<()> {
+    let gate = &node.read_gate;
+    let floor = gate.state.read().floors.get_scanned_count(&realm);
+    let scanned_station = node.peers.get()?.find_scanned_station(&realm);
+    let station = scanned_station.unwrap_or(node.ledgers.get_head(&realm)?.station);
+    let heads = node.fetch_station_heads(station).await.ok()?;
+    let (_, commit_count) = heads.commit_counts.iter().find(|(id, _)| *id == realm)?;
+    let floors = &mut gate.state.write().floors;
+    // A head that was served during the call can be newer than the report.
+    if *commit_count < floor && floors.get_scanned_count(&realm) == floor {
+        floors.replace_scanned_floor(realm, *commit_count);
+        gate.sync_requested.notify_one();
+    }
+    Some(())
+}
