@@ -9,11 +9,21 @@
 
 **Cost.** A key rotation also repeats the scan of that station's paused realms.
 
+## After a restart
+
+A second model, testing that fix, found that its new scan also made the head go back, and repeated two open leads.
+
+| Case | How it showed | Cause | Fix |
+|---|---|---|---|
+| `reads/paused_mirror_head_goes_back`, `reads/paused_mirror_head_after_rotation` | The node served commit 6 after commit 11, after its restart and after each rotation of the station's key | The scanned head was only in memory, and in no floor | A second floor per realm, in the same file, which needs no new space on a full disk. Bit 63 of the count marks its records |
+| `deletion/paused_mirror_forgets_transfer` | After a restart, its clients' events stayed `unknown` if the former station had rotated its key or was down | The new scan asked only the former station, and took only a current key | The mirror saves the next station and scans there too. A confirmed transfer covers a retired key's page |
+
+Raising the ordinary floor was no option: the node cannot return those commits to a recovery, so the realm could stay unreadable, and every list of realms would be incomplete during a pause.
+The second floor falls to the head that the station reports, which `reads/paused_mirror_head_returns` tests.
+
+**Cost.** One sync per served head. After a restart, the realm is unreadable at that node for about 12 s, and for as long as its station is down. An earlier release would read the second floor as an unreachable one.
+
 ## Open
 
-**`reads/paused_mirror_head_goes_back`.** The scanned head is only in memory and in no read floor, so after a restart the node answers with its stored head, which is older.
-A floor at the scanned head, or a stored mark of the pause, would refuse those reads. It would also make the realm unreadable at that node for good if the station is then lost, since the node never stored the commits up to that floor.
-A fix needs a way to lift it, as `station accept-state` is for a lost disk.
-
-Without a case, by reading: a restart loses a scanned transfer too, and the new scan passes it only while the former station serves it under a current key.
+By reading: if a page of 1 MiB does not reach from the stored head to the transfer, the new scan passes it only while the former station's key is current.
 A redaction that only a paused mirror has read is lost in the station's recovery, after which that mirror alone reports the body as redacted.

@@ -10,9 +10,10 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use realmlog_core::{SignaturePolicy, VerifiedStation, Verifier};
-use realmlog_ledger::RealmHead;
+use realmlog_ledger::{RealmHead, TransferCommit};
 use realmlog_protocol::{
-    Action, CertifiedRun, Commit, CommitCertificate, Entry, Hash, Identity, OrganizationId, RealmId,
+    Action, CertifiedRun, Commit, CommitCertificate, Entry, Hash, Identity, OrganizationId,
+    RealmId, decode, encode,
 };
 use realmlog_transport::Link;
 use tokio::time::Instant;
@@ -28,6 +29,8 @@ use crate::workers::run_by_size;
 const MAX_BUDGET_PAUSE: Duration = Duration::from_secs(10);
 const PAGE_BYTES: u32 = 1 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// The commit number and the next station of the last transfer that a scan has passed.
+const TRANSFER_METADATA_NAME: &str = "scanned transfer";
 
 #[derive(Default)]
 pub(crate) struct MissedCommits {
@@ -200,6 +203,27 @@ impl Context {
             .then_some(scanned_head.station)
     }
 
+    /// Returns the next station of the last scanned transfer, also from before a restart, if that
+    /// transfer follows both the mirror's head and commit `number`.
+    pub fn find_saved_station(&self, realm: &RealmId, number: u64) -> Option<OrganizationId> {
+        let value = self.ledgers.mirror.get_realm_metadata(realm, TRANSFER_METADATA_NAME)?;
+        let (transfer_number, station): (u64, _) = decode(&value).ok()?;
+        let stored_number = self.ledgers.mirror.get_head(realm)?.number;
+        (transfer_number > number.max(stored_number)).then_some(station)
+    }
+
+    /// Saves the transfer that ends at `head`, unless a later one is saved. Blocks.
+    fn save_scanned_transfer(&self, head: &RealmHead) -> Result<()> {
+        if self.find_saved_station(&head.realm, head.number).is_none() {
+            let value = encode(&(head.number, head.station)).into();
+            let mut batch = self.ledgers.mirror.begin_batch();
+            batch.set_realm_metadata(&head.realm, TRANSFER_METADATA_NAME, Some(value))?;
+            batch.finish()?;
+            self.sync_request.notify_one();
+        }
+        Ok(())
+    }
+
     /// Forgets the realms that advance again, and starts to read the commits that the others have missed.
     pub fn follow_missed_commits(self: &Arc<Self>) {
         let MissedCommits { realms, scanning_stations } = &self.erasures.missed_commits;
@@ -222,6 +246,11 @@ impl Context {
                 if scanned_head.number < claimed_number || self.find_rescan_range(&realm).is_some()
                 {
                     unscanned_realms.entry(scanned_head.station).or_default().push(realm);
+                    // The former station may be down, or may have deleted its copy.
+                    let next_station = self.find_saved_station(&realm, scanned_head.number);
+                    if let Some(station) = next_station.filter(|it| *it != scanned_head.station) {
+                        unscanned_realms.entry(station).or_default().push(realm);
+                    }
                 }
                 // The siblings learn of commits only from their gateway.
                 if self.is_gateway() && scanned_head.number > head.number {
@@ -380,7 +409,8 @@ impl Context {
         Ok((commits, head, certifier))
     }
 
-    /// Returns the current key of `station` whose `certificate` covers `head`.
+    /// Returns the key of `station` whose `certificate` covers `head`, if that key is current or `head` is
+    /// a confirmed transfer.
     async fn find_certifier(
         self: &Arc<Self>,
         link: Link,
@@ -392,7 +422,12 @@ impl Context {
             .await?;
         let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
         let key = verifier.verify_certificate(head.commit_hash, certificate);
-        Ok(key.ok().filter(|key| key.organization == station && !self.key_epochs.is_retired(key)))
+        let Some(key) = key.ok().filter(|key| key.organization == station) else { return Ok(None) };
+        let RealmHead { realm, number, commit_hash: hash, .. } = *head;
+        let transfer = TransferCommit { realm, number, hash, former_station: station };
+        let is_trusted = !self.key_epochs.is_retired(&key)
+            || (head.station != station && self.confirm_transfer(&transfer, link).await);
+        Ok(is_trusted.then_some(key))
     }
 
     /// Erases what the valid redactions of `entries` cover, and moves the scanned head from `start` to
@@ -413,6 +448,12 @@ impl Context {
             return Ok(());
         };
         let has_kept_value = self.erase_bodies(&realm, entries, &mut changes)?;
+        // A full disk must not stop the scan.
+        if end.station != start.station
+            && let Err(error) = self.save_scanned_transfer(&end)
+        {
+            tracing::debug!(%realm, %error, "cannot save a scanned transfer");
+        }
         if let Some(paused) = realms.lock().get_mut(&realm).filter(|it| is_at_start(it)) {
             if has_kept_value && paused.refusal.is_some() {
                 paused.rescan_end = end.number;

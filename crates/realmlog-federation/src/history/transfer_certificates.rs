@@ -97,7 +97,7 @@ impl Context {
 
     /// Returns whether the former station or this node's operator confirms `transfer`, which
     /// `source` has offered.
-    pub(super) async fn confirm_transfer(
+    pub async fn confirm_transfer(
         self: &Arc<Self>,
         transfer: &TransferCommit,
         source: Link,

@@ -257,6 +257,7 @@ impl Context {
             self.start_excluded_replay(realm, source, head.number);
             if self.is_authoritative_source(&realm, source)
                 || self.find_scanned_station(&realm).map(Link::Organization) == Some(source)
+                || self.find_saved_station(&realm, 0).map(Link::Organization) == Some(source)
             {
                 self.record_refused_head(realm, head.number);
             }
