@@ -11,7 +11,7 @@ The refusal ends when the verified head names an admitted station. This also res
 
 The recovery's exemption would have been shorter. It lifts the refusal for every source and reader, so one false claim would have made the node follow and serve a denied station's realm.
 
-**Cost.** A dishonest admitted organization can make a node store such a realm, within the denied station's quotas. It is not served. One probe per announcement of a refused realm.
+**Cost.** A dishonest admitted organization can make a node store such a realm, within the denied station's quotas. It is [not served](refused-realm-served-during-replay.md). One probe per announcement of a refused realm.
 
 **What remains,** from reading. Reads get `forbidden` for the round trip of the probe. A follower resumes a realm only after the new station's first commit. The commits of the denied tenure are not dropped
 during the replay, so they must fit in the disk budget.

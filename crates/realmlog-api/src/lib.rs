@@ -106,6 +106,9 @@ pub trait NodeView: DisplayNameSender + Send + Sync + 'static {
     ) -> Option<realmlog_ledger::RealmHead>;
     /// Returns whether the mirror policy excludes `station` by `denied_stations` or `allowed_stations`.
     fn is_station_denied(&self, station: &OrganizationId) -> bool;
+    /// Returns whether the mirror policy refuses `realm`. During a replay that can end the refusal,
+    /// [`Self::check_realm`] gives `replica_behind` instead of `forbidden`.
+    fn is_refused_by_policy(&self, realm: &RealmId) -> bool;
     /// Returns why `realm` has been unable to commit or catch up for some time, if it has.
     fn get_stall_reason(&self, realm: &RealmId) -> Option<String>;
     /// Applies the commits that the node has received and deferred. Called before each read.

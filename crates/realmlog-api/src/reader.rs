@@ -279,6 +279,7 @@ impl ContentVersion {
 pub(crate) fn check_mirroring(node: &dyn NodeView, realm: &RealmId) -> Result<()> {
     node.check_disk_share(realm)?;
     node.check_realm(realm).or_else(|rejection| match rejection.code {
+        ErrorCode::ReplicaBehind if node.is_refused_by_policy(realm) => Err(rejection.into()),
         // `replica_behind` precedes both until the proof is durable.
         ErrorCode::Quarantined | ErrorCode::Diverged | ErrorCode::ReplicaBehind => Ok(()),
         _ => Err(rejection.into()),

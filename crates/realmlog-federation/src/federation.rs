@@ -447,6 +447,11 @@ impl Federation {
         self.0.list_body_failures()
     }
 
+    /// Returns whether the mirror policy refuses `realm`, also during a replay that can end the refusal.
+    pub fn is_refused_by_policy(&self, realm: &RealmId) -> bool {
+        self.0.is_refused_by_policy(realm)
+    }
+
     /// Fails if this node accepts no more commits of `realm`.
     pub fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection> {
         let Some(condition) = self.0.get_reported_stop_condition(realm) else { return Ok(()) };

@@ -353,6 +353,10 @@ impl NodeView for Node {
         self.config.federation.mirror_policy.find_station_exclusion(station).is_some()
     }
 
+    fn is_refused_by_policy(&self, realm: &RealmId) -> bool {
+        self.federation.is_refused_by_policy(realm)
+    }
+
     fn get_stall_reason(&self, realm: &RealmId) -> Option<String> {
         self.stalls.get_stall(realm).map(|stall| stall.cause)
     }
