@@ -9,3 +9,6 @@
 **Open.** No fix was implemented: the nodes would have to learn the addresses from another party. Running `set-address` for every node on one of them repairs it.
 
 **Test.** `operations/moved_nodes_do_not_find_each_other` is expected to fail.
+
+**Checked by** another model: there is no fix for that case, which has one organization. No node knows an address at which anything listens, and `node status --wait` fails visibly.
+The argument does not cover an organization with a reachable partner. Each node could leave its new address there, as a hint that the TLS handshake then verifies. That fix is not built, so this part stays an open bug.

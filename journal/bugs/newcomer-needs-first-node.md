@@ -11,3 +11,6 @@
 **Cost.** `consortium join` waits up to 6 s for members that do not answer.
 
 **Test.** `operations/isolated_newcomer_is_not_told` passes. `operations/newcomer_needs_first_node` is expected to fail.
+
+**Checked by** another model: the argument holds. The newcomer knows only a dead address, the member knows nothing of the newcomer, and the case has no third party, so no message can pass.
+With one reachable member the directory spreads. `consortium join` reports the failure. This is a limit.

@@ -13,6 +13,7 @@ from harness import (
     create_organization,
     create_realm,
     find_files_with,
+    is_commit_before_copy,
     read_body_status,
     recover_station,
     restore_backup,
@@ -34,6 +35,7 @@ def run_scenario():
     (node,) = create_organization("alpha", tables=TABLE + create_archive_table("archive"))
     (other,) = create_organization("beta", tables=TABLE)
     realm = create_realm("project", "alpha", "beta")
+    alpha_id = run_json("realm", "show", realm, "-c", "alpha")["head"]["station"]
     run_cli("circle", "create", "project/private", "-c", "alpha")
     node.run_command("station", "backup", "alpha.backup")
     post_id = run_json("post", "project/private", MARKER, "-c", "alpha")["event_id"]
@@ -49,7 +51,10 @@ def run_scenario():
     # A copy waits for the archive, so this is the window in which the realm must not open at alpha.
     wait_until(lambda: transfer.poll() is not None, 15)
     returned_post = run_cli("post", realm, "at alpha again", "-c", "alpha", check=False)
-    is_open = returned_post.returncode == 0 and transfer.poll() == 0
+    assert not is_commit_before_copy() or transfer.wait(60) == 0, "the uncopied return must commit"
+    is_open = (
+        returned_post.returncode == 0 and run_json("realm", "show", realm, "-c", "beta")["head"]["station"] == alpha_id
+    )
     wait_until(lambda: not find_files_with(other.directory / "data", MARKER), 30 * is_open)
     transfer.kill()
     node.kill_server()

@@ -18,6 +18,7 @@ from harness import (
     Organization,
     create_realm,
     enable_fault_injection,
+    is_commit_before_copy,
     retry_cli,
     run_case,
     run_cli,
@@ -62,6 +63,7 @@ def run_scenario():
     set_faults(alpha.nodes, transfer="ignore_recovery")
 
     realm = create_realm("project", "alpha", "beta", is_accepted=False)
+    alpha_id = run_json("realm", "show", realm, "-c", "alpha")["head"]["station"]
     run_cli("circle", "create", f"{realm}/private", "-c", "alpha")
     alpha.nodes[0].run_command("station", "backup", "second.backup")
     event_id = run_json("post", f"{realm}/private", MARKER, "-c", "alpha")["event_id"]
@@ -76,7 +78,8 @@ def run_scenario():
     # A copy waits for the archive, so this is the window in which the realm must not open at alpha.
     wait_until(lambda: transfer.poll() is not None, 15)
     post = run_cli("post", realm, "at alpha again", "-c", "alpha", "--retry-timeout", "10s", check=False)
-    is_open = post.returncode == 0 and transfer.poll() == 0
+    assert not is_commit_before_copy() or transfer.wait(60) == 0, "the uncopied return must commit"
+    is_open = post.returncode == 0 and run_json("realm", "show", realm, "-c", "beta")["head"]["station"] == alpha_id
     wait_until(lambda: not has_marker("beta0/data"), 30 * is_open)
     transfer.kill()
     alpha.stop_servers(signal.SIGKILL)

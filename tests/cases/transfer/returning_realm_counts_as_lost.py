@@ -15,10 +15,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import IS_CONTROL, SigningOrganization, find_leader, run_case, wait_until
+from harness import IS_CONTROL, SigningOrganization, find_leader, is_commit_before_copy, run_case, wait_until
 
 
-def transfer_realm(realm, target, owner):
+def transfer_realm(realm, target, owner, may_fail=False):
     path = f"acceptance-{time.monotonic_ns()}.json"
     arguments = ("station", "accept-transfer", realm.id, "--output", path)
     wait_until(
@@ -27,6 +27,9 @@ def transfer_realm(realm, target, owner):
         "an acceptance",
         interval_seconds=0.1,
     )
+    if not may_fail:
+        owner.run_command("realm", "transfer", path)
+        return
     target_id = json.loads(Path(path).read_text())["transfer"]["station"]
     # A transfer fails if the next station is silent for 10 s during the copy.
     is_transferred = lambda: (
@@ -63,7 +66,7 @@ def return_realm(realm, station, owner, stopped_peer):
         owner.wait_for_commit(realm, node)
     min_event_count = realm.basis["commit_number"] + 2 if IS_CONTROL else 1
     with ThreadPoolExecutor() as executor:
-        transfer = executor.submit(transfer_realm, realm, station, owner)
+        transfer = executor.submit(transfer_realm, realm, station, owner, not (IS_CONTROL or is_commit_before_copy()))
         deadline = time.monotonic() + 60
         while count_governed_events(leader) < min_event_count:
             if time.monotonic() > deadline:
