@@ -74,6 +74,7 @@ from harness.raw_events import (
 )
 from harness.realms import (
     count_body_statuses,
+    count_wrong_lists,
     create_pending_realm,
     create_realm,
     create_shared_realm,

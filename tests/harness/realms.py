@@ -113,3 +113,21 @@ def count_body_statuses(circle, context, node=None):
     if result.returncode:
         return json.loads(result.stderr)["error"]["code"]
     return dict(collections.Counter(event["body_status"] for event in json.loads(result.stdout)["events"]))
+
+
+def count_wrong_lists(realm, context):
+    """List the realms of `context` until `realm` appears, and return how many complete lists have omitted it."""
+    wrong_lists = []
+
+    def has_realm():
+        result = run_cli("realm", "list", "--json", "-c", context, "--retry-timeout", "1s", check=False)
+        if result.returncode:
+            return False
+        realm_list = json.loads(result.stdout)
+        is_listed = any(view["id"] == realm for view in realm_list["realms"])
+        if not is_listed and not realm_list["is_incomplete"]:
+            wrong_lists.append(realm_list)
+        return is_listed
+
+    wait_until(has_realm, 90, f"{context} lists realm {realm}")
+    return len(wrong_lists)

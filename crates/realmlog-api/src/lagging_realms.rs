@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::future::join_all;
-use realmlog_protocol::{Identity, RealmId};
+use realmlog_protocol::{ErrorCode, Identity, RealmId};
 
 use crate::ApiState;
 
@@ -23,11 +23,20 @@ impl ApiState {
             waits.map(|(realm, count)| self.hub.wait_for_commit(*realm, count.checked_sub(1)));
         let _ = tokio::time::timeout(CATCH_UP_TIMEOUT, join_all(waits)).await;
         let heads = self.ledgers.mirror.list_heads().into_iter().map(|head| head.realm);
-        let mut realms = HashSet::from_iter(heads.filter(|realm| self.is_partial_copy(realm)));
+        let is_lagging =
+            |realm: &RealmId| self.is_partial_copy(realm) || self.is_replaying_refused(realm);
+        let mut realms = HashSet::from_iter(heads.filter(is_lagging));
+        realms.extend(self.station.list_extended_prefixes());
         // Any organization can claim a realm that does not exist, so a certified commit must show it.
         claims.retain(|(realm, count)| (1..*count).contains(&self.hub.get_commit_count(realm)));
         realms.extend(claims.into_iter().map(|(realm, _)| realm));
         realms
+    }
+
+    /// Returns whether `realm` is being replayed past an excluded station, which records no claim.
+    fn is_replaying_refused(&self, realm: &RealmId) -> bool {
+        self.node.is_refused_by_policy(realm)
+            && self.node.check_realm(realm).is_err_and(|it| it.code == ErrorCode::ReplicaBehind)
     }
 
     /// Returns whether the mirror's copy of `realm` ends before the commit that added this

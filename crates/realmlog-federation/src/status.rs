@@ -152,17 +152,26 @@ impl Context {
     }
 
     /// A copy without this organization can name a former station, so there any source is credible
-    /// until a pull fails.
+    /// until a pull fails. A copy that continues after this organization's removal shows a new invitation,
+    /// so there a failed pull changes nothing.
     pub fn list_claimed_commit_counts(&self) -> Vec<(RealmId, u64)> {
         let find_count = |realm| {
-            let RealmCondition::CatchingUp { target_commit_count, last_error, .. } =
-                self.get_realm_condition(&realm)?
+            let RealmCondition::CatchingUp {
+                applied_commit_count,
+                target_commit_count,
+                last_error,
+                ..
+            } = self.get_realm_condition(&realm)?
             else {
                 return None;
             };
             let is_joining =
                 !self.ledgers.mirror.has_current_organization(&realm, &self.organization);
-            (self.has_authoritative_claim(&realm) || (is_joining && last_error.is_none()))
+            let last_visible =
+                self.ledgers.mirror.get_last_visible_commit(&realm, &self.organization);
+            let is_rejoining = last_visible.is_some_and(|number| number + 1 < applied_commit_count);
+            let is_credible = is_joining && (last_error.is_none() || is_rejoining);
+            (self.has_authoritative_claim(&realm) || is_credible)
                 .then_some((realm, target_commit_count))
         };
         self.list_lagging_realms().into_iter().filter_map(find_count).collect()

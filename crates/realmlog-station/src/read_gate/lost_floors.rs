@@ -55,8 +55,9 @@ pub(super) struct StationReports {
     has_all_reports: bool,
     /// Whether the ledgers hold a realm that does not pass the gate.
     has_waiting_realms: bool,
-    /// The stored realms that [`Self::is_left_prefix`] holds for. They do not count as waiting.
-    pub left_prefixes: HashSet<RealmId>,
+    /// The stored realms that [`Self::is_left_prefix`] holds for, each with the number of its head.
+    /// They do not count as waiting.
+    pub left_prefixes: HashMap<RealmId, u64>,
     /// Whether every stored or reported realm passes the gate, or is refused by the mirror policy.
     pub has_all_known_realms: bool,
 }
@@ -336,14 +337,15 @@ impl Node {
                 && self.read_state().check_realm_complete(&self.ledgers.governed, realm).is_err()
         };
         let has_only_closed_realms = realms.iter().all(is_closed_by_recovery);
-        let has_withdrawn_station = |realm: &&RealmId| {
-            let head = self.ledgers.get_head(realm);
-            head.is_some_and(|head| self.transport.directory().is_peer_withdrawn(&head.station))
-        };
-        let mut left_prefixes =
-            HashSet::from_iter(realms.iter().filter(has_withdrawn_station).copied());
+        let heads = realms.iter().filter_map(|realm| self.ledgers.get_head(realm));
+        let heads = heads.filter(|it| self.transport.directory().is_peer_withdrawn(&it.station));
+        let mut left_prefixes = HashMap::from_iter(heads.map(|head| (head.realm, head.number)));
         let state = &mut *gate.state.write();
+        // A copy grows if the organization has been added again, so its station is asked again.
+        let mut extended_prefixes = std::mem::take(&mut state.reports.left_prefixes);
+        extended_prefixes.retain(|realm, number| left_prefixes.get(realm) != Some(number));
         for report in state.reports.reports.values_mut() {
+            extended_prefixes.keys().for_each(|realm| _ = report.left_realms.remove(realm));
             report.commit_counts.retain(|realm, _| {
                 state.floors.get_commit_count(realm).is_none()
                     && !self.is_governed_by_own_station(realm)
@@ -356,8 +358,9 @@ impl Node {
                 awaited_stations.insert(record.id);
             }
         }
-        left_prefixes.retain(|realm| state.reports.is_left_prefix(realm));
-        let waiting_realms = Vec::from_iter(realms.iter().filter(|it| !left_prefixes.contains(it)));
+        left_prefixes.retain(|realm, _| state.reports.is_left_prefix(realm));
+        let waiting_realms =
+            Vec::from_iter(realms.iter().filter(|it| !left_prefixes.contains_key(*it)));
         state.reports.has_waiting_realms = !waiting_realms.is_empty();
         state.reports.left_prefixes = left_prefixes;
         let reported_realms =

@@ -385,7 +385,16 @@ impl Station {
     /// Returns whether the copy of `realm` ends before this organization's removal, and can never reach
     /// it. Such a copy is not served, and no list waits for it.
     pub fn has_left_prefix(&self, realm: &RealmId) -> bool {
-        self.node.read_gate.state.read().reports.left_prefixes.contains(realm)
+        self.node.read_gate.state.read().reports.left_prefixes.contains_key(realm)
+    }
+
+    /// Lists the left prefixes that have grown since they were judged, as after a new invitation.
+    pub fn list_extended_prefixes(&self) -> Vec<RealmId> {
+        let mut prefixes = self.node.read_gate.state.read().reports.left_prefixes.clone();
+        prefixes.retain(|realm, number| {
+            self.node.ledgers.get_head(realm).is_some_and(|head| head.number != *number)
+        });
+        prefixes.into_keys().collect()
     }
 
     /// Returns a count that rises before a realm with a member here leaves the governed ledger.
