@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use realmlog_protocol::{ErrorCode, Rejection};
 use realmlog_server::config::NodeConfig;
 use realmlog_server::operator::{OperatorClient, StationStatus};
 use realmlog_testkit::retry_until_ok;
 use realmlog_transport::{NodeAddress, NodeIndex};
+use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::certification::CertifiedKey;
@@ -16,6 +18,26 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub async fn get_station_status(node: &OperatorClient) -> Result<StationStatus> {
     node.get("/operator/station/status").await
+}
+
+/// Sends an idempotent request that `node` passes to its leader. Repeats it during an election or a stall.
+pub async fn post_to_leader(
+    node: &OperatorClient,
+    path: &str,
+    body: &impl Serialize,
+) -> Result<()> {
+    use ErrorCode::{AuthorityUnavailable, StationUnavailable};
+    let deadline = Instant::now() + ACTIVATION_TIMEOUT;
+    loop {
+        let result = node.post::<()>(path, body).await;
+        let code = result.as_ref().err().and_then(|it| Some(it.downcast_ref::<Rejection>()?.code));
+        if !matches!(code, Some(AuthorityUnavailable | StationUnavailable))
+            || Instant::now() >= deadline
+        {
+            return result;
+        }
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Returns whether the station may have lost data, and signs nothing until `station recover`.

@@ -18,7 +18,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use super::certification::CertifiedKey;
-use super::nodes::{POLL_INTERVAL, StationNodes};
+use super::nodes::{POLL_INTERVAL, StationNodes, post_to_leader};
 use crate::output::{Output, escape_text};
 use crate::setup::ConfigArgument;
 
@@ -98,13 +98,13 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
     nodes.wait_until_key_is_current(&key).await?;
     if let Some(MembersFile { list, directory }) = &members {
         node.post::<Vec<MemberView>>("/operator/directory", directory).await?;
-        node.post::<()>("/operator/station/member-list", list).await?;
+        post_to_leader(node, "/operator/station/member-list", list).await?;
     }
 
     let timeout = Duration::from_secs(arguments.wait.into());
     let skip_path =
         format!("/operator/station/archive-skip?read_timeout_seconds={}", arguments.wait);
-    let skip_archive = async || node.post::<()>(&skip_path, &()).await;
+    let skip_archive = async || post_to_leader(node, &skip_path, &()).await;
     let mut printer = SkipPrinter::default();
     while let Some(error) = wait_for_archive(&nodes, timeout, &mut printer).await? {
         ensure!(
@@ -134,7 +134,7 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
                 arguments.skip_revocations,
                 "the station signs nothing: {lost_revocation_count} revocations after the backup have reached neither a peer nor the archive; add --skip-revocations, and repeat them at once"
             );
-            node.post::<()>("/operator/station/recovery-skip", &()).await?;
+            post_to_leader(node, "/operator/station/recovery-skip", &()).await?;
             continue;
         };
         if let Some(error) = &recovery.body_search_error {
@@ -159,13 +159,13 @@ pub async fn recover_station(arguments: Arguments, output: Output) -> Result<()>
                 format_failure
             )
         );
-        node.post::<()>("/operator/station/recovery-skip", &()).await?;
+        post_to_leader(node, "/operator/station/recovery-skip", &()).await?;
         text += &format!("; its recovery lasts until {cause}");
         break;
     }
     if arguments.reopen_all || !arguments.reopen.is_empty() {
         let reopening = build_reopening(&arguments.reopen, arguments.reopen_all);
-        node.post::<()>("/operator/station/reopening", &reopening).await?;
+        post_to_leader(node, "/operator/station/reopening", &reopening).await?;
     }
     nodes.submit_resumes(&key).await?;
     let status = wait_for_realms(&nodes, key_epoch, timeout).await?;
