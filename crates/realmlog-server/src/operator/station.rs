@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep};
 use super::routes::{NodeState, RouteError, RouteResult, run_blocking};
 use super::transfer_retention::check_transferred_retention;
 use crate::backup::write_backup;
-use crate::backup_time::{read_backup_time, record_backup_time};
+use crate::backup_time::{record_backup_start, record_backup_time};
 use crate::identity::StationSecret;
 use crate::node::Node;
 
@@ -50,6 +50,7 @@ pub(super) fn build_routes() -> Router<Arc<Node>> {
         .route("/transfer-confirmation", post(confirm_transfer))
         .route("/state-acceptance", post(accept_state))
         .route("/backup", get(stream_backup))
+        .route("/backup-confirmation", post(confirm_backup))
         .route("/data-loss", post(declare_data_loss))
         .route("/archive-skip", post(skip_archive_failure))
         .route("/member-list", post(accept_member_list))
@@ -218,10 +219,7 @@ async fn stream_backup(
     let erasure_suspension = node.ledgers.governed.suspend_erasure();
     let write_checkpoint = async {
         let barrier = consensus.wait_for_read_barrier().await?;
-        // A station that is restored from its first backup must know of one too.
-        if read_backup_time(&node.station) == 0 {
-            record_backup_time(&node, barrier.time_ms).await;
-        }
+        record_backup_start(&node, barrier.time_ms).await;
         consensus.compact_log().await.map(|()| barrier.time_ms)
     };
     let hint =
@@ -241,19 +239,21 @@ async fn stream_backup(
     };
     let files = run_blocking(export_files).await?;
     let (sender, mut receiver) = mpsc::channel(MAX_BUFFERED_CHUNKS);
-    let weak_node = Arc::downgrade(&node);
     tokio::task::spawn_blocking(move || {
-        match write_backup(ChunkWriter(sender.clone()), organization, time, files) {
+        if let Err(error) = write_backup(ChunkWriter(sender.clone()), organization, time, files) {
             // This fails only if the client has gone.
-            Err(error) => drop(sender.blocking_send(Err(error))),
-            Ok(_) => {
-                if let Some(node) = weak_node.upgrade() {
-                    Handle::current().block_on(record_backup_time(&node, time));
-                }
-            }
+            let _ = sender.blocking_send(Err(error));
         }
     });
     Ok(Body::from_stream(futures::stream::poll_fn(move |context| receiver.poll_recv(context))))
+}
+
+/// `time` is that of a backup that the client has stored and verified.
+async fn confirm_backup(
+    State(node): NodeState,
+    Json(time): Json<realmlog_protocol::Timestamp>,
+) -> RouteResult<()> {
+    Ok(Json(record_backup_time(&node, time).await?))
 }
 
 /// Sends what a blocking thread writes to a response body.

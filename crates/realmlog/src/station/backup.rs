@@ -8,11 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
+use realmlog_protocol::Timestamp;
 use realmlog_server::backup::{restore_backup, verify_backup};
 use realmlog_server::operator::OperatorClient;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
+use super::nodes::{get_station_status, post_to_leader};
 use crate::offline_key::check_path_is_unused;
 use crate::output::{Output, format_time};
 use crate::setup::ConfigArgument;
@@ -51,7 +53,8 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
     let BackupArguments { common: Arguments { file: path, config }, skip_scrub } = arguments;
     check_path_is_unused(&path)?;
     let partial_file = create_partial_file(&path)?;
-    download_backup(&config.connect()?, partial_file.as_file(), skip_scrub).await?;
+    let node = config.connect()?;
+    download_backup(&node, partial_file.as_file(), skip_scrub).await?;
     let header = verify_backup(partial_file.path())?;
     partial_file
         .persist_noclobber(&path)
@@ -59,10 +62,23 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
         .with_context(|| format!("cannot create {}", path.display()))?;
     File::open(std::path::absolute(&path)?.with_file_name(""))?.sync_all()?;
     let byte_count = fs::metadata(&path)?.len();
+    if let Err(error) = confirm_backup(&node, header.time).await {
+        eprintln!(
+            "the station has not recorded this backup, so full members may pause its realms until the next: {error:#}"
+        );
+    }
     output.print(
         &json!({ "organization": header.organization, "time": header.time, "byte_count": byte_count }),
         format!("wrote and verified {} ({}), as of {}\nit holds no keys: also keep a copy of each node's node.toml and identity/", path.display(), HumanBytes(byte_count), format_time(header.time)),
     )
+}
+
+/// Lets the station's members drop the commits before `time`. A node of release 0.3.0 tells them of no backup.
+async fn confirm_backup(node: &OperatorClient, time: Timestamp) -> Result<()> {
+    match get_station_status(node).await?.max_machine_version {
+        Some(_) => post_to_leader(node, "/operator/station/backup-confirmation", &time).await,
+        None => Ok(()),
+    }
 }
 
 /// Creates a file of mode 0600 beside `path`, with a name that no overlapping command uses.
