@@ -287,6 +287,23 @@ impl Content {
         self.remote.source.get().map_or(0, |source| source.get_archived_time(station))
     }
 
+    /// Returns whether the mirrored realm of `view` has come to its station after `archived_time`. That
+    /// station's archive or backup then has none of its commits, however old they are.
+    fn is_transferred_after(&self, view: &RealmView, archived_time: Timestamp) -> bool {
+        if self.kind != LedgerKind::Mirror || view.head.timestamp <= archived_time {
+            return false;
+        }
+        let transfer = self.inspect_realm(&view.head.realm, |realm| {
+            let number = realm.summary.tenures.last()?.0.checked_sub(1)?;
+            (number >= realm.summary.view.remote_commit_count)
+                .then(|| (number, RealmReader::starting_at(self, realm, number)))
+        });
+        transfer.flatten().is_some_and(|(number, mut reader)| {
+            let chunk = reader.read_first_chunk(number, number);
+            !chunk.is_ok_and(|chunk| chunk.header.summary.timestamp <= archived_time)
+        })
+    }
+
     fn plan_realms(
         &self,
         drops_unarchived_commits: bool,
@@ -301,7 +318,10 @@ impl Content {
         });
         let plan_realm = |view: RealmView| {
             // Before the policy, which keeps everything of a station that has gone since.
-            let archived_time = self.get_archived_time(&view.head.station);
+            let archived_time = match self.get_archived_time(&view.head.station) {
+                time if time > 1 && self.is_transferred_after(&view, time) => 1,
+                time => time,
+            };
             let policy = self.get_release_policy(&view.head.realm);
             // A station with an archive catches up, so its realms pause instead.
             let awaits_archive = archived_time > 0

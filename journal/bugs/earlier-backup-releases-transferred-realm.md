@@ -1,0 +1,15 @@
+# A backup from before a transfer let members drop the realm
+
+**Found by** a model acting as tester of [the announced backup time](full-member-drops-unarchived-commits.md).
+
+**How it showed.** A realm moved to a station whose last backup was later than the realm's old commits. The former station dropped them from 60% of its budget, and a restore of that backup lost the whole realm.
+
+**Cause.** A member compared only each commit's time with the announced one. The backup does not have the realm at all.
+
+**Fix.** A mirror drops nothing of a realm whose last transfer is later than the announced time. That also holds for an archive.
+
+**Cost.** Each release reads one commit header per transferred realm. A full former station gets its space back only after the new station's next backup or round.
+
+**What remains.** A node that replays the realm drops commits before it reaches the transfer.
+
+**Test.** `recovery_archive/earlier_backup_releases_transferred_realm`.
