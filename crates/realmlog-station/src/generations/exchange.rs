@@ -14,8 +14,9 @@ use realmlog_protocol::{
 };
 use realmlog_transport::{Channel, Frame, Link, Priority, create_frame_handler};
 
+use crate::errors::convert_ledger_error;
 use crate::leader_requests::LeaderRequest;
-use crate::machine::Command;
+use crate::machine::{Command, read_succession_headers};
 use crate::node::Node;
 
 /// A list of [`GenerationEntry`] to any node. The response is an optional list for the same realms.
@@ -93,8 +94,12 @@ impl Node {
     ) -> Result<Vec<GenerationEntry>, Rejection> {
         let entries: Vec<GenerationEntry> = decode_payload(payload)?;
         self.wait_for_barrier().await?;
-        let own_entries = entries.iter().map(|entry| self.describe_generation(entry.realm));
-        let own_entries = own_entries.filter(|entry| !entry.generation.is_original()).collect();
+        let (mut own_entries, reads_log) = (Vec::new(), self.has_known_peer_support(&caller));
+        for entry in entries.iter().map(|entry| self.describe_generation(entry.realm)) {
+            if !(entry.generation.is_original() || (reads_log && self.is_wholly_logged(&entry)?)) {
+                own_entries.push(entry);
+            }
+        }
         self.require_intact_ledger()?;
         self.accept_generations(caller, entries).await?;
         Ok(own_entries)
@@ -142,6 +147,14 @@ impl Node {
     fn describe_generation(&self, realm: RealmId) -> GenerationEntry {
         let is_governed = self.ledgers.governed.is_governed_by(&realm, &self.organization);
         GenerationEntry { realm, generation: self.get_committed_generation(&realm), is_governed }
+    }
+
+    /// Returns whether the generation of `entry` begins at a succession of this station. A log that has any
+    /// of its commits has it too, and a stored copy would give its tokens to the commits of another branch.
+    fn is_wholly_logged(&self, entry: &GenerationEntry) -> Result<bool, Rejection> {
+        let headers = read_succession_headers(&self.ledgers.governed, entry.realm);
+        let headers = headers.map_err(convert_ledger_error)?;
+        Ok(headers.iter().any(|header| header.number == entry.generation.first_commit))
     }
 
     /// Stores those of `entries` whose realm `sender` governs, and waits until this node has them.
