@@ -158,9 +158,23 @@ impl Context {
                 self.pull_commits(realm, source.into(), 0).await?;
                 let ids = chains.each_ref().map(|chain| chain.certificate.station_certificate);
                 self.resolve_certificates(source, realm, &ids, &[]).await?;
-                let mut batch = self.ledgers.mirror.begin_batch();
-                self.judge_fork(&mut batch, realm, chains)?;
-                batch.finish()?;
+                let judge_fork = || {
+                    let mut batch = self.ledgers.mirror.begin_batch();
+                    self.judge_fork(&mut batch, realm, chains)?;
+                    Ok::<_, FederationError>(batch.finish().map(drop)?)
+                };
+                let commit_count = self.get_next_number(&realm);
+                judge_fork()?;
+                // The verdict depends on the head, and a lagging node has yet to get its sibling's branch.
+                let last_numbers = chains.iter().filter_map(|it| Some(it.headers.last()?.number));
+                if matches!(source, Link::Sibling(_))
+                    && let Some(number) = last_numbers.min().filter(|it| *it >= commit_count)
+                    && self.incidents.get_condition(&realm).is_none()
+                {
+                    let result = self.pull_commits(realm, source.into(), number).await;
+                    judge_fork()?;
+                    result?;
+                }
             }
         }
         Ok(())
