@@ -16,9 +16,17 @@ The kept commits [took the shares of other stations](unarchived-commits-take-oth
 **Cost.** A member whose budget is below 25 minutes of writes lags by up to that time. During a long outage of the store, a full member serves none of that station's paused realms.
 
 **Fix for a station with backups.** Without an archive, the station replicates the time of its last backup and announces it as its archived time, so the same rule applies. A restore of the last backup then gets back every commit that a member has applied. The test is the case.
-The first backup records its time before its checkpoint, so that a station restored from it still announces one. Later ones record it once they have been sent.
+The command [confirms each backup](failed-backup-releases-commits.md) once it is durable. A backup [covers no realm that came later](earlier-backup-releases-transferred-realm.md).
 
 **Cost.** This is the table's second row. A member whose budget is below the traffic between two backups pauses until the next one, for good if none follows. Backed-up commits go from 60% of the budget instead of 80%, which matters for the restore of an earlier backup.
+The kept commits also take the room of the member's own station: with a budget of 96 MiB, it refused content after 6 MB (`disk/partner_backup_fills_member`, open). A model that tested the fix kept it, since a backup, an archive or a larger budget ends that state without loss. It found no cheap rule:
+
+| Rule | Verdict |
+|---|---|
+| The announcement lapses after some days, or when the own station needs room | Drops a possible only copy |
+| Keep the first commits after the backup, and drop later ones | Follows, and keeps as long a prefix as the pause. But a mirror can release only a prefix of a log, and the recovery would need an override |
+| Pause at half of the budget | Leaves room to the own station, and pauses members whose disks are half empty |
+
 The cases that need a member to drop commits after a backup now inject `hides_backups`, which is what a station of 0.3.0 does.
 
 **What remains.** The restore of an earlier backup, or of none, as argued below. A member with its own archive could keep those commits there: it would upload each block of `dropping/fetch.rs` before the drop and use the store as one more source, which the anchors already verify. Redactions would have to rewrite those objects. That was not built.

@@ -120,6 +120,11 @@ impl Context {
             && self.get_mirrored_station(realm).is_some_and(|id| !self.has_station_share(&id))
     }
 
+    /// Returns whether the mirror keeps the commits of `realm` until its station's archive or backup has them.
+    pub fn keeps_uncopied_commits(&self, realm: &RealmId) -> bool {
+        self.get_mirrored_station(realm).and_then(|id| self.find_archived_time(&id)) > Some(0)
+    }
+
     /// Returns whether history of `realm` may use the share of its station: after a pause, or once the
     /// shares have been in effect for `delay` since the first call.
     pub(super) fn request_backlog_share(&self, realm: &RealmId, delay: Duration) -> bool {

@@ -158,6 +158,8 @@ impl Context {
         let applied_commit_count = self.get_next_number(realm);
         let cause = if applied_commit_count > number || self.is_refused_by_policy(realm) {
             return None;
+        } else if self.is_share_exhausted(realm) && self.keeps_uncopied_commits(realm) {
+            "its station has used its share of this node's disk_budget, with commits that stay until it archives them or takes a backup"
         } else if self.is_share_exhausted(realm) {
             "its station has used its share of this node's disk_budget"
         } else if paused_at.elapsed() < MAX_BUDGET_PAUSE {
