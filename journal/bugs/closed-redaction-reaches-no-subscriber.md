@@ -21,5 +21,6 @@ A closed realm can erase a current value, so `watch_records` reads the put that 
 A cursor of the other release matches nothing, which repeats the list. The highest count has fallen from 1,048,575 to 525,375.
 
 **Limit.** Released clients parse a 32-bit index, and a closed realm can commit no generation. There are more lists than indexes, and a recovered station does not know the lost ones, so some cursor always matches two lists: now once in 17 million recoveries that change a short list. Only repeating the list at each start avoids that, with which `wait` never advances.
+A model that checked this argument accepts it for released clients only. A later client could send a full digest of its list beside the cursor, which is a costly fix in every SDK and stored cursor.
 
 **Tests.** `deletion/closed_redaction_reaches_no_subscriber`, `deletion/closed_redaction_resumes_in_every_interface` and `deletion/closed_redaction_reaches_record_watchers`.

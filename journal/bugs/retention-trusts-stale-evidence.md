@@ -22,5 +22,6 @@ It costs one write per boot and step. A node that was down during a step can add
 
 **Across reboots there is no fix.** A station whose machines all boot with clocks that are further and further ahead sees what that case's station sees: starts that are more than one validity apart, with little uptime between them.
 One must expire nothing, and the other must expire messages, so no rule on the station's own clocks serves both. A single such step within the validity is believed for the same reason. Another model has checked this argument. Only a time from outside, such as an operator's, could tell them apart.
+A second check accepts it only for a station without peers and without an object store. Otherwise such a time exists: a gap could count once a connected peer's or the store's clock agrees, and a liar could only bring back today's rule. That was not built.
 
 A snapshot of a majority that is started without `--restored` still counts as original.

@@ -1,7 +1,7 @@
 """Messages must expire again once a clock that was ahead at a start has been corrected.
 
-Promise: AUTH-12, RET-1. The only node starts once with its clock a year ahead, takes no event, and restarts with the
-correct time. A later post must expire after one period. The control restarts twice with the correct time.
+Promise: AUTH-12, RET-1. The only node boots once with its clock a year ahead, takes no event, and reboots with the
+correct time. A later post must expire after one period. The control reboots twice with the correct time.
 """
 
 import time
