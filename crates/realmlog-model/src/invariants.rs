@@ -13,19 +13,22 @@ impl State {
             violations.push(Violation::ReportedCommitLost);
         }
         // Its holder can have reported from an older backup. A denial then stops that holder's branch.
-        let was_only_in_backup = |index: u8| {
+        let was_only_in_backup = |holder: u8, index: u8| {
             self.has_older_restore
-                && self.backup.is_some_and(|it| it.station != id && self.is_prefix(index, it.head))
+                && holder != id
+                && self
+                    .backup
+                    .is_some_and(|it| it.station == holder && self.is_prefix(index, it.head))
         };
         let is_lost = |index: u8| {
             self.get_commit(index).certifier == id
                 && self.abandoned_commits & (1 << index) == 0
                 && !self.is_prefix(index, head)
-                && !was_only_in_backup(index)
         };
-        if !opening.is_reopened
-            && self.nodes.iter().any(|node| self.list_log(node.head).any(is_lost))
-        {
+        let holds_lost_commit = |(holder, node): (u8, &Node)| {
+            self.list_log(node.head).any(|it| is_lost(it) && !was_only_in_backup(holder, it))
+        };
+        if !opening.is_reopened && (0..).zip(&self.nodes).any(holds_lost_commit) {
             violations.push(Violation::HeldCommitLost);
         }
     }
