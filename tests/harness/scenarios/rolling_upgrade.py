@@ -6,6 +6,7 @@ import time
 
 from harness import (
     BINARY,
+    BINARY_0_3_0,
     IS_CONTROL,
     Organization,
     create_realm,
@@ -76,11 +77,22 @@ def is_revocation_enforced(organization, realm, label):
     return result.returncode != 0 and "revoked" in result.stderr
 
 
-def transfer_realm(realm, target, path):
+def transfer_realm(realm, target, path, may_require_upgrade):
+    """Return whether `realm` has moved to `target`. It must take a post in either case."""
     command = ["station", "accept-transfer", realm, "--output", path, "--config", target.nodes[0].directory]
-    retry_cli(*command, binary=target.nodes[0].binary)
-    run_cli("realm", "transfer", path, "-c", "alpha")
+
+    is_refused = lambda result: may_require_upgrade and "upgrade_required" in result.stderr
+    deadline = time.monotonic() + 30
+    while True:
+        result = run_cli(*command, binary=target.nodes[0].binary, check=time.monotonic() > deadline)
+        if result.returncode == 0 or is_refused(result):
+            break
+        time.sleep(0.5)
+    if result.returncode == 0:
+        result = run_cli("realm", "transfer", path, "-c", "alpha", check=False)
+        assert result.returncode == 0 or is_refused(result), summarize_result(result)
     retry_cli("post", realm, f"after {path}", "-c", "alpha", timeout_seconds=TIMEOUT_SECONDS)
+    return result.returncode == 0
 
 
 def read_events(circle, context, node):
@@ -103,7 +115,7 @@ def run_rolling_upgrade(old_binary):
     run_cli("circle", "create", f"{moving_realm}/private", "-c", "alpha", binary=old_binary)
     run_cli("post", f"{moving_realm}/private", "a private body", "-c", "alpha", binary=old_binary)
     writers = [Writer(fixed_realm, "beta", old_binary), Writer(beta_realm, "alpha", old_binary)]
-    problems = []
+    problems, transfer_count = [], 0
 
     steps = [(organization, node) for organization in organizations for node in organization.nodes]
     for index, (organization, node) in enumerate(steps):
@@ -119,7 +131,10 @@ def run_rolling_upgrade(old_binary):
             )
         if not is_revocation_enforced(organization, fixed_realm, f"person{index}"):
             problems.append(f"the revocation of step {index} is not enforced")
-        transfer_realm(moving_realm, organizations[(index + 1) % 2], f"acceptance{index}.json")
+        # The control has no node that could refuse.
+        may_require_upgrade = not IS_CONTROL and any(other.binary == BINARY_0_3_0 for _, other in steps)
+        target = organizations[(transfer_count + 1) % 2]
+        transfer_count += transfer_realm(moving_realm, target, f"acceptance{index}.json", may_require_upgrade)
 
     for writer in writers:
         writer.stop_event.set()
@@ -132,4 +147,6 @@ def run_rolling_upgrade(old_binary):
         if organization is alpha and "a private body" not in read_events(f"{moving_realm}/private", "alpha", node):
             problems.append(f"{node.directory} lacks the private body")
     post_counts = [len(writer.confirmed_texts) for writer in writers]
-    return all(post_counts) and not problems, f"{post_counts} confirmed posts; problems: {problems}"
+    return all(
+        post_counts
+    ) and not problems, f"{post_counts} confirmed posts, {transfer_count} transfers; problems: {problems}"
