@@ -17,3 +17,5 @@ a member that was down during the transfer stays `diverged` after the new statio
 
 No fix was implemented, and by reading none is small. When the proof arrives, the member cannot tell it from a fork without a transfer, so it must stop. To continue later it would have to pull a stopped realm, and to apply a transfer that a retired key has certified.
 Such a transfer counts only with a confirmation under the former station's current key, which has lost it. That station could confirm a lost transfer once it has verified it, but a stolen key of the lost period could then take a reopened realm over, where it can now only stop it.
+
+**Since then.** `forks/fork_proof_stops_lagging_member` passes, and is no longer expected to fail.

@@ -18,3 +18,5 @@ Now `install-key` skips and names an unreachable minority if there is no leader,
 
 **Open regression** of the fix for a lost leader, found by another model. `install-key` compares only epochs, so it installs a different key of the committed epoch and exits with 0, although the station signs nothing.
 The fix stays, because without it the right key cannot be installed either. `operations/second_key_of_epoch_is_installed` is expected to fail.
+
+**Since then.** `operations/second_key_of_epoch_is_installed` passes, and is no longer expected to fail.

@@ -11,3 +11,5 @@ Models found these by reading. None makes a node apply an invalid commit.
 **Why the withheld bundle has no fix.** An event names its key only through the hash of its bundle. To a member without that bundle, a forged signature looks like a valid one whose bundle is out of reach.
 A quarantine on that alone would let any member stop an honest station's realm. The test's event also names another realm, which could be checked without the bundle, but a station would then forge the signature instead.
 The member never applies the commit, and logs that it has dropped the proof.
+
+**Since then.** `peers/large_removal_stalls_member` and `peers/retired_key_keeps_realm_closed` pass, and are no longer expected to fail.

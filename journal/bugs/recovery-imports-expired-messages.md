@@ -17,3 +17,5 @@
 and a member's record of the station's setting is unsigned.
 
 **Fixed later** by [one expiry time per message](../message-expiry.md).
+
+**Since then.** `recovery_bodies/recovery_imports_expired_messages` passes, and is no longer expected to fail.

@@ -18,3 +18,5 @@
 
 No fix is possible while those members run 0.2.0. That version answers another organization only from its governed ledger, so the signed redaction cannot be obtained. The absence of a body at a member proves nothing, and erasing on that word would let any member destroy a message.
 Asking such a member again after its upgrade would repair the station later, and is not implemented.
+
+**Since then.** `upgrade/released_member_withholds_closed_redaction` passes, and is no longer expected to fail.

@@ -32,3 +32,5 @@ The leader now remembers that recovery's key epoch, and defers only earlier keys
 
 **Open regression,** found by the last promise check. An `install-key` after the skip makes the present recovery count as the earlier one, so the same commits are deferred again, and a `--reopen` while their holder is down gives them up.
 `forks/rotation_after_skip_defers_confirmed_post` is expected to fail, and passes without the deferral. The deferral stays, because the loss that it ends needs no operator's override. No fix was tried.
+
+**Since then.** `forks/restart_after_skip_adopts_abandoned_history` and `forks/rotation_after_skip_defers_confirmed_post` pass, and are no longer expected to fail.

@@ -17,3 +17,5 @@ A recovery now also asks each peer for the certificates of its key epoch in the 
 
 **Open.** A peer of version 0.2.0 lacks that call (`upgrade/released_station_hides_reused_key_epoch`, expected to fail). Reading the frontiers from the own mirrors would cover it, and was not tried.
 The halt did occur with a peer that is only a member, one that the restored directory lacks, and a skipped one once it returned. Without any peer, a cursor of the first recovery got `invalid_cursor`.
+
+**Since then.** `upgrade/released_station_hides_reused_key_epoch` passes, and is no longer expected to fail.

@@ -16,3 +16,5 @@ The first used to require a start during the outage without a replay. No stream 
 
 **Open.** After `--skip-unreachable`, only the skipped organization may know of a realm that began after the backup. No reachable copy names it, and [waiting for every skipped organization](skipped-outsider-blocks-tail.md) was a bug too. `reads/tail_replays_skipped_members_realm` is expected to fail.
 A fix needs a stream position that names the recovery, so that the server can start a realm that returns late after its recovered commits. That changes the API and every SDK, and was not attempted.
+
+**Since then.** `reads/tail_replays_skipped_members_realm` passes, and is no longer expected to fail.

@@ -15,3 +15,5 @@ A fix must also let each node erase by its own setting, and keep a body until th
 **Tests.** `transfer/transfer_restarts_retention` and `transfer/transfer_restarts_retention_of_replicas` are expected to fail.
 
 **Fixed later** by [one expiry time per message](../message-expiry.md).
+
+**Since then.** `transfer/transfer_restarts_retention` and `transfer/transfer_restarts_retention_of_replicas` pass, and are no longer expected to fail.
