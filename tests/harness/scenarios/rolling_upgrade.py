@@ -135,6 +135,9 @@ def run_rolling_upgrade(old_binary):
         may_require_upgrade = not IS_CONTROL and any(other.binary == BINARY_0_3_0 for _, other in steps)
         target = organizations[(transfer_count + 1) % 2]
         transfer_count += transfer_realm(moving_realm, target, f"acceptance{index}.json", may_require_upgrade)
+    # The private body must have made the round trip, also if only the last step's transfer has committed.
+    if transfer_count % 2:
+        transfer_count += transfer_realm(moving_realm, alpha, "last-acceptance.json", may_require_upgrade=False)
 
     for writer in writers:
         writer.stop_event.set()
@@ -147,6 +150,5 @@ def run_rolling_upgrade(old_binary):
         if organization is alpha and "a private body" not in read_events(f"{moving_realm}/private", "alpha", node):
             problems.append(f"{node.directory} lacks the private body")
     post_counts = [len(writer.confirmed_texts) for writer in writers]
-    return all(
-        post_counts
-    ) and not problems, f"{post_counts} confirmed posts, {transfer_count} transfers; problems: {problems}"
+    summary = f"{post_counts} confirmed posts, {transfer_count} transfers; problems: {problems}"
+    return all(post_counts) and not problems, summary
