@@ -25,8 +25,6 @@ pub struct ConsensusConfig {
     /// A file that records the log's progress. On another volume than `directory`, it exposes a
     /// rollback of that volume.
     pub witness_path: Option<PathBuf>,
-    /// A file with which the node detects a jump of the clocks across a restart within one boot.
-    pub clock_reference_path: Option<PathBuf>,
     /// The interval between a leader's heartbeats.
     pub heartbeat_interval: Duration,
     /// The longest time that a follower waits for a silent leader before it starts an election.
@@ -52,7 +50,6 @@ impl ConsensusConfig {
             disk: Disk::new(),
             is_restored: false,
             witness_path: None,
-            clock_reference_path: None,
             heartbeat_interval: Duration::from_millis(150),
             leader_timeout: Duration::from_millis(1300),
             checkpoint_log_bytes: 128 << 20,

@@ -9,7 +9,7 @@ use std::time::Instant;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::clock_jumps::{JumpFilter, ReferenceFile};
+use crate::clock_jumps::JumpFilter;
 use crate::machine_host::MachineHost;
 use crate::message::{Body, Header, Message, NO_RESPONSE};
 use crate::peers::CONTACT_TIMEOUT;
@@ -61,7 +61,6 @@ pub(crate) struct Node {
     pub rollback_check: std::sync::OnceLock<crate::RollbackCheck>,
     /// When a measurement last found free disk space.
     pub last_writable_time: Mutex<Option<Instant>>,
-    reference_file: Mutex<ReferenceFile>,
     is_disk_full: AtomicBool,
     is_file_system_full: AtomicBool,
     is_reserve_low: AtomicBool,
@@ -72,7 +71,6 @@ pub(crate) struct Node {
 
 impl Node {
     pub fn new(config: ConsensusConfig, network: Arc<dyn Network>, machine: MachineHost) -> Self {
-        let reference_file = ReferenceFile::read(config.clock_reference_path.clone());
         Self {
             config,
             rollback_check: Default::default(),
@@ -85,8 +83,7 @@ impl Node {
             command_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_COMMANDS)),
             recovery_reason: Mutex::default(),
             needs_forced_recovery: AtomicBool::new(false),
-            jump_filter: Mutex::new(JumpFilter::from_reference(reference_file.boot_time_ms)),
-            reference_file: Mutex::new(reference_file),
+            jump_filter: Mutex::default(),
             preservation: Mutex::default(),
             last_writable_time: Mutex::default(),
             is_disk_full: AtomicBool::new(false),
@@ -95,21 +92,6 @@ impl Node {
             is_reserve_exhausted: AtomicBool::new(false),
             phase: RwLock::default(),
             reports: Mutex::default(),
-        }
-    }
-
-    /// Updates the jump filter's file in the background. The next call repeats a failed write.
-    pub fn save_clock_reference(self: &Arc<Self>) {
-        let boot_time_ms = self.jump_filter.lock().get_reference();
-        if self.reference_file.try_lock().is_some_and(|file| file.is_outdated(boot_time_ms)) {
-            let node = Arc::clone(self);
-            tokio::task::spawn_blocking(move || {
-                let mut file = node.reference_file.lock();
-                let boot_time_ms = node.jump_filter.lock().get_reference();
-                if let Err(error) = file.save(boot_time_ms) {
-                    tracing::debug!(%error, "the clock reference was not saved");
-                }
-            });
         }
     }
 

@@ -345,7 +345,6 @@ impl Monitor {
                 recovery::request_state_verdicts(&replica);
                 // Every replica follows the clocks, so that a new leader knows of a jump too.
                 replica.compute_proposal_time();
-                node.save_clock_reference();
                 if self.leader_link.report_disconnection(&replica) && health.leader.is_some() {
                     self.ticker.next_tick_at = Instant::now() + INITIAL_TICK_INTERVAL;
                 }

@@ -26,7 +26,6 @@ const HEAD_LOG_FILE: &str = "heads.log";
 const RAFT_WITNESS_FILE: &str = "raft.witness";
 const RETENTION_FILE: &str = "retention.bin";
 const BOOT_TIME_FILE: &str = "boot-time.bin";
-const CLOCK_REFERENCE_FILE: &str = "clock-reference.bin";
 const MIN_TOKEN_LENGTH: usize = 32;
 
 /// The station key with the objects that certify it.
@@ -136,10 +135,6 @@ impl IdentityDirectory {
 
     pub(crate) fn get_retention_path(&self) -> PathBuf {
         self.0.join(RETENTION_FILE)
-    }
-
-    pub(crate) fn get_clock_reference_path(&self) -> PathBuf {
-        self.0.join(CLOCK_REFERENCE_FILE)
     }
 
     pub(crate) fn get_boot_time_path(&self) -> PathBuf {

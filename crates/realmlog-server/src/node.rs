@@ -359,7 +359,6 @@ fn build_consensus_config(
     consensus.clock = clock.clone();
     consensus.is_restored = options.is_restored;
     consensus.witness_path = Some(config.identity().get_raft_witness_path());
-    consensus.clock_reference_path = Some(config.identity().get_clock_reference_path());
     config.storage.fit_consensus_config(&mut consensus);
     if let Some(byte_count) = config.storage.checkpoint_log_bytes {
         consensus.checkpoint_log_bytes = byte_count.0;
