@@ -201,7 +201,10 @@ impl Node {
             }
         }
         let screen = |time| {
-            screen_events(&self.read_state().control, candidates.iter().map(|it| &it.1), time)
+            // Grants expire by the clocks, which the state machine does not follow across an ignored jump.
+            let min_time = self.consensus.find_first_ignored_time().map_or(0, |_| time);
+            let events = candidates.iter().map(|it| &it.1);
+            screen_events(&self.read_state().control, events, time, min_time)
         };
         let mut time = self.consensus.compute_agreed_time().unwrap_or(0);
         let mut early_verdicts = screen(time);

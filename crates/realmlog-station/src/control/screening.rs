@@ -40,12 +40,13 @@ impl ChangedSubjects {
 /// Returns the verdict on each of `events` that must not be proposed. One that an earlier accepted
 /// event affects is left to the state machine, if its size is bounded.
 ///
-/// An event is refused only if it is invalid at `time` and at the time of the head, between which
-/// the proposals in progress lie.
+/// An event is refused only if it is invalid at `time` and at `min_time` or the later time of the head,
+/// between which the proposals in progress lie.
 pub(super) fn screen_events<'a>(
     control: &ControlState,
     events: impl Iterator<Item = &'a VerifiedControlEvent>,
     time: Timestamp,
+    min_time: Timestamp,
 ) -> Vec<Option<Result<u64, Rejection>>> {
     let mut changed = ChangedSubjects::default();
     let screen_event = |event: &VerifiedControlEvent| {
@@ -53,7 +54,8 @@ pub(super) fn screen_events<'a>(
         let verdict = control.check_event(event, time).transpose().filter(|verdict| {
             verdict.is_ok()
                 || action.get_new_grant().is_some_and(|grant| !grant.scope.is_within_limits())
-                || !(changed.affect_event(control, event) || control.check_event(event, 0).is_ok())
+                || !(changed.affect_event(control, event)
+                    || control.check_event(event, min_time).is_ok())
         });
         if verdict.is_none() {
             changed.add_action(control, action);
