@@ -4,7 +4,7 @@
 //! station therefore records a fence, and from then on takes only what was signed after it. A later
 //! basis proves that. An idle realm has none, so a nonce that the station has dictated proves it too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use realmlog_core::{History, VerifiedEntry};
@@ -132,7 +132,8 @@ impl Machine {
         Ok(transactions)
     }
 
-    /// A refusal is final only with its fence, so it becomes retryable for `organizations_without_room`.
+    /// A refusal is final only with its fence, so it becomes retryable for `organizations_without_room`,
+    /// and if a transaction that the fence should have stopped has committed in this proposal.
     pub(super) fn record_key_fences(
         &self,
         batch: &mut LedgerBatch<'_>,
@@ -140,16 +141,26 @@ impl Machine {
         organizations_without_room: &[OrganizationId],
         applied: &mut Applied,
     ) -> Result<(), LedgerError> {
-        let mut refusals = BTreeMap::new();
-        for transaction in transactions {
+        let (mut refusals, mut committed_names) = (BTreeMap::new(), BTreeSet::new());
+        for transaction in transactions.into_iter().rev() {
+            if applied.entry_verdicts[transaction.first_index].is_ok() {
+                committed_names.insert((transaction.realm, transaction.metadata_name));
+                continue;
+            }
             if !transaction.needs_fence(&applied.entry_verdicts) {
                 continue;
             }
             let KeyedTransaction { realm, organization, metadata_name, head_number, .. } =
                 transaction;
-            if organizations_without_room.contains(&organization) {
-                let verdicts = &mut applied.entry_verdicts[transaction.first_index..];
-                verdicts[..transaction.has_exact_versions.len()].fill(Err(reject!(
+            let verdicts = &mut applied.entry_verdicts[transaction.first_index..];
+            let verdicts = &mut verdicts[..transaction.has_exact_versions.len()];
+            if committed_names.contains(&(realm, metadata_name.clone())) {
+                verdicts.fill(Err(reject!(
+                    Overloaded,
+                    "another call that may have this idempotency key has just committed"
+                )));
+            } else if organizations_without_room.contains(&organization) {
+                verdicts.fill(Err(reject!(
                     StorageUnavailable,
                     "the realm's rules refuse the transaction now, and its station has no room to record that for the idempotency key"
                 )));
