@@ -247,8 +247,13 @@ impl<'a> CheckedCommitRules<'a> {
                 "circle {name:?} already exists"
             );
         }
+        let has_concurrent_rival = self.concurrent.contains(&checked);
+        if has_concurrent_rival {
+            // Otherwise two deferred creations would defer each other in turns.
+            self.proposals.mark_deferred(checked);
+        }
         require!(
-            !self.concurrent.contains(&checked) && !self.creations.contains(checked),
+            !has_concurrent_rival && !self.creations.contains(checked),
             Overloaded,
             "another creation of circle {name:?} is undecided"
         );

@@ -1,6 +1,7 @@
 //! Keeps a redaction and the event that it names from both committing if it would not cover that
 //! event. The realm's rules accept any redaction, so the leader refuses whichever comes second.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use foldhash::{HashMap, HashSet};
@@ -28,7 +29,8 @@ pub(super) struct ProposedMessages {
     target_index: OnceLock<HashMap<TargetId, Option<Origin>>>,
     redactions: HashMap<TargetId, HashSet<Origin>>,
     edits: Vec<(RealmId, Origin)>,
-    checked_events: Vec<CheckedEvent>,
+    /// Each with whether this proposal has deferred it.
+    checked_events: Vec<(CheckedEvent, AtomicBool)>,
 }
 
 impl ProposedMessages {
@@ -56,7 +58,8 @@ impl MessageRegistry {
         own.targets.reserve_exact(jobs.len());
         for Job { item: entry, body, .. } in jobs {
             let event = entry.get_event();
-            own.checked_events.extend(CheckedEvent::from_entry(entry, body.as_ref()));
+            let checked = CheckedEvent::from_entry(entry, body.as_ref());
+            own.checked_events.extend(checked.map(|checked| (checked, AtomicBool::new(false))));
             if let Action::MessageEdit(_) = event.action {
                 own.edits.push((event.realm, (event.circle, entry.get_bundle().get_identity())));
             }
@@ -107,7 +110,14 @@ impl RedactionRules {
     }
 
     pub fn list_concurrent_checked_events(&self) -> impl Iterator<Item = &CheckedEvent> {
-        self.concurrent.iter().flat_map(|proposal| &proposal.checked_events)
+        let events = self.concurrent.iter().flat_map(|proposal| &proposal.checked_events);
+        events.filter(|(_, is_deferred)| !is_deferred.load(Ordering::Relaxed)).map(|(it, _)| it)
+    }
+
+    /// Tells later proposals that this one holds no event that equals `checked`.
+    pub fn mark_deferred(&self, checked: &CheckedEvent) {
+        let events = self.own.checked_events.iter().filter(|(own, _)| own == checked);
+        events.for_each(|(_, is_deferred)| is_deferred.store(true, Ordering::Relaxed));
     }
 
     /// Lists the signers of the concurrent proposals' messages and record writes in `circle`.
