@@ -8,10 +8,9 @@
 
 **Fix.** The reference follows a correction back, as far as its first reading or what station time has followed.
 
-**A jump while the nodes are stopped** (`persons/start_with_wrong_clock_expires_grants`). The filter trusted each process's first reading. Its reference is now in `identity/clock-reference.bin`, valid for one boot. Retention's file could not serve: it exists only with retention, and follows every step.
-A node empties the file while it ignores a jump, so a restart still accepts a true jump, as the releases document. Any other restart in that state accepts it too.
+**A jump while the nodes are stopped** (`persons/start_with_wrong_clock_expires_grants`) stays open. Commit f46e16af kept the filter's reference in a file for one boot, which passed that case. It was undone, because it [started a paused machine in the past](paused-machine-starts-behind.md).
 
-**A hold during an ignored jump** (`records/ignored_jump_prolongs_hold`). Clients count holds from the clocks, so such a hold lasted as long as the jump, and the file would have made that more common. The station now refuses it and names the remedy.
+**A hold during an ignored jump** (`records/ignored_jump_prolongs_hold`). Clients count holds from the clocks, so such a hold lasted as long as the jump. The station now refuses it and names the remedy.
 
 **Open.** `persons/boot_with_wrong_clock_expires_grants`. To a station, a boot two years ahead and its correction equal two years of downtime and clocks that are then set back. These options were considered, and none was built:
 
@@ -22,6 +21,6 @@ A node empties the file while it ignores a jump, so a restart still accepts a tr
 | Propose nothing after a long gap until peers or the operator confirm the time | It can work. It needs a durable time of the last run and a new command, and stops an unattended start |
 | Take the end of a client's hold as evidence of the time | Clients count it from `GET /v1/time`, so it repeats the station's clocks |
 
-**Cost.** If the machines are paused for over 24 hours while their nodes are stopped, each node needs a second restart. Until then, as after a pause of running nodes, new holds are refused, the pause does not count toward earlier holds or `not_after`, and `doctor` fails.
+**Cost.** New holds are refused while a jump is ignored.
 
 **Test.** `replication/clock_jump_after_corrected_jump`, and the cases above. Five cases that shift the clock by days at a restart now simulate a reboot too, so that station time still follows it.

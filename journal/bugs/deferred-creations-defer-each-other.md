@@ -1,4 +1,4 @@
-# Open: deferred creations of a circle defer each other
+# Deferred creations of a circle deferred each other
 
 **Found by** a model acting as tester.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `register_entries` lists every checked event of a proposal before it is judged, so a deferred one counts as undecided until its proposal ends. It is then assembled again at once, while its rival's proposal is in flight, and the reverse, until `request_timeout`.
 
-**Likely fix.** Let only the checked events that a proposal has passed defer others, or let the older slot win among deferred ones.
+**Fix.** A proposal marks a creation that it defers for a concurrent rival, and later proposals ignore it.
 
-**Test.** `writes/deferred_creations_defer_each_other`, expected to fail. It needs requests that overlap in time, and tries 100 rounds.
+**Test.** `writes/deferred_creations_defer_each_other`. It needs requests that overlap in time, and tries 100 rounds.

@@ -1,4 +1,4 @@
-# Open: a key's fence does not cover its own proposal
+# A key's fence did not cover its own proposal
 
 **Found by** a model acting as tester, in the unreleased [fences](other-client-refused-before-commit.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** `refuse_fenced_transactions` reads all fences before the proposal's commits are built, and `record_key_fences` writes them afterwards.
 
-**Likely fix.** In `record_key_fences`, if a later transaction of the same actor and key has committed in this proposal, replace the refusal with a retryable error. The client's next attempt then gets the first call's receipts. `KeyedTransaction` needs the key for that.
+**Fix.** If a later transaction under the same fence has committed in the proposal, the refusal becomes `overloaded`. The client's next attempt gets the first call's receipts.
 
-**Test.** `writes/delayed_call_commits_beside_refusal`, expected to fail.
+**Test.** `writes/delayed_call_commits_beside_refusal`.
+
+**Cost.** Another key of that person that shares the fence can need one more attempt.

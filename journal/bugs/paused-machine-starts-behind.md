@@ -1,16 +1,13 @@
-# Open: a station starts in the past after its machine was paused
+# A station ran in the past after its machine was paused (partly open)
 
-**Found by** a model acting as tester, in the [reference across restarts](corrected-clocks.md). Both cases pass without that file.
+**Found by** a model acting as tester, in the [reference across restarts](corrected-clocks.md) of f46e16af.
 
-The uptime of a paused virtual machine stands still. If its node was stopped for the pause, the next start takes the right clock for a jump, and ignores it.
+**How it showed.** After a pause of two days with the node stopped, a hold of one hour still applied. A keyed transaction committed twice within seconds, across the restart that `doctor` advises.
 
-| How it showed | Cause | Test, expected to fail |
-|---|---|---|
-| A hold of one hour still applies after two days, and every new hold is refused | Station time continues from before the pause until a second restart | `records/paused_machine_prolongs_hold` |
-| A keyed transaction commits twice within seconds | The first commit has a time of two days ago. The next restart, which `doctor` advises, accepts the jump, and the key's 24 hours have passed | `writes/accepted_jump_ends_new_key` |
+**Cause.** The uptime of a paused virtual machine stands still, so the next start took the right clock for a jump, and ignored it. The first commit got a time of two days ago. The second restart accepted the jump, and the key's 24 hours had passed.
 
-By the code, a pause of running nodes has the same effects, also in earlier builds.
+**Fix.** The reference was undone: a process trusts its first reading again. The bug that it had fixed refuses valid grants, which is the lesser harm.
 
-**Likely fix.** Trust a process's first reading again, which brings back `persons/start_with_wrong_clock_expires_grants`. Or refuse new idempotency keys, like new holds, while a jump is ignored, which leaves the first row. Ending old holds needs a time from outside, such as a peer's or the operator's.
+**Test.** `records/paused_machine_prolongs_hold`.
 
-**What held.** A node that is stopped for two days while the uptime advances, as tested in a time namespace, ignores no jump. During the ignored jump, expired tokens and grants neither read nor post, and new messages do not expire early once it is accepted.
+**Open.** A pause of running nodes ends a key in the same way, also in the releases. `writes/accepted_jump_ends_new_key` is expected to fail. Untried: refuse new keys with a retryable error while a jump is ignored, and still answer repetitions.

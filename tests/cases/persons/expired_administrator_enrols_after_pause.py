@@ -1,12 +1,12 @@
 """An administrator whose grant has expired must not enrol or revoke a person after the machine was paused.
 
 Promise: AUTH-4, and replication.md: "Grants and tokens are judged by the clocks". The grant lasts one hour. The machine
-is paused for two days while its node is stopped, and the clocks of the node and of all commands are right afterwards.
-Needs libfaketime. `--control` reboots the machine too.
+is paused for two days while its node runs, and the clocks of the node and of all commands are right afterwards.
+Needs libfaketime. `--control` stops the node for the pause.
 """
 
 from harness import Organization, enable_faketime, run_cli, run_comparison_case, run_json
-from harness.scenarios.paused_machine import restart_after_pause
+from harness.scenarios.paused_machine import pause_running_node
 
 
 def run_scenario():
@@ -14,7 +14,7 @@ def run_scenario():
     options = "--root-key", alpha.root_key_path, "--lifetime", "1h", "-o", "temporary.json"
     run_cli("grant", "issue", "temporary", *options)
     grant_id = run_json("whoami", "-c", "alpha")["grant_id"]
-    restart_after_pause(alpha.nodes[0])
+    pause_running_node(alpha.nodes[0])
     commands = {
         "enrolment": ["grant", "issue", "guest", "-o", "guest.json", "--credential", "temporary.json"],
         "the guest's realm": ["realm", "create", "project", "--credential", "guest.json"],

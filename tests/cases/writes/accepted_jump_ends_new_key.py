@@ -1,21 +1,21 @@
 """A restart must not end an idempotency key that is seconds old while the clocks are right and do not step.
 
-Promise: transactions.md, "Idempotency keys". The machine was paused for two days while its node was stopped. A keyed
+Promise: transactions.md, "Idempotency keys". The machine was paused for two days while its node ran. A keyed
 transaction commits, the node restarts as `doctor` advises, and the call is repeated. Needs libfaketime. `--control`
-reboots the machine after the pause.
+stops the node for the pause.
 """
 
 import json
 from pathlib import Path
 
 from harness import create_organization, create_realm, enable_faketime, run_comparison_case, run_json
-from harness.scenarios.paused_machine import restart_after_pause
+from harness.scenarios.paused_machine import pause_running_node
 
 
 def run_scenario():
     (node,) = create_organization("alpha", prepare_node=enable_faketime)
     realm = create_realm("project", "alpha")
-    restart_after_pause(node)
+    pause_running_node(node)
     Path("operations.json").write_text(json.dumps([{"action": "message.post", "text": "payment"}]))
     arguments = "transaction", realm, "--file", "operations.json", "--idempotency-key", "payment"
     first_call = run_json(*arguments)

@@ -1,24 +1,29 @@
-"""Simulates a virtual machine that is paused for two days while its node is stopped."""
+"""Simulates a virtual machine that is paused for two days: its clocks advance, and its uptime does not."""
 
 import os
-from pathlib import Path
 
-from harness import BINARY, IS_CONTROL, set_clock_offset, simulate_reboot, wait_until
+from harness import IS_CONTROL, set_clock_offset, simulate_reboot, wait_until
+
+
+def advance_clocks(node):
+    """Advance the clocks of `node` and of later commands."""
+    set_clock_offset(node, "+48h")
+    os.environ.update(node.process_options["env"])
 
 
 def restart_after_pause(node):
-    """Advance the clocks of `node` and of later commands, but not the uptime. The control also reboots."""
-    reference_path = node.directory / "identity/clock-reference.bin"
-    read_reference = lambda: reference_path.read_bytes() if reference_path.exists() else b""
-    # The node writes the file in the background. A build without that file never does.
-    has_reference = b"clock-reference.bin" in Path(BINARY).read_bytes()
-    wait_until(lambda: not has_reference or read_reference(), 60, "the clock reference")
-    previous_reference = read_reference()
+    """Pause the machine while `node` is stopped. The control also reboots."""
     node.stop_server()
-    set_clock_offset(node, "+48h")
-    os.environ.update(node.process_options["env"])
+    advance_clocks(node)
     if IS_CONTROL:
         simulate_reboot(node)
     node.start_server()
     node.wait_until_ready()
-    wait_until(lambda: not has_reference or read_reference() != previous_reference, 60, "the node's first reading")
+
+
+def pause_running_node(node):
+    """Pause the machine while `node` runs, so that station time ignores the jump. The control stops the node."""
+    if IS_CONTROL:
+        return restart_after_pause(node)
+    advance_clocks(node)
+    wait_until(lambda: node.get_replica_status()["ignored_clock_jump_ms"] > 0, 30, "the jump")
