@@ -190,7 +190,8 @@ impl Context {
         }
     }
 
-    /// Keeps `incident` unless the realm already has one that is as severe.
+    /// Keeps `incident` unless the realm already has one that is as severe. A divergence takes the proof
+    /// of a later key, because a sibling ignores a proof whose keys are both retired.
     pub(super) fn record_incident(
         self: &Arc<Self>,
         batch: &mut LedgerBatch<'_>,
@@ -198,6 +199,16 @@ impl Context {
         mut incident: Incident,
     ) -> Result<()> {
         self.update_record(batch, realm, |record| {
+            let has_later_key = record.get_abandonment().is_some_and(|earlier| {
+                (earlier.verdict, earlier.station) == (incident.verdict, incident.station)
+                    && earlier.key_epoch < incident.key_epoch
+            });
+            if has_later_key && let Some(earlier) = &mut record.incident {
+                self.incidents.charge_proof(&mut incident);
+                let Some(proof) = incident.proof else { return false };
+                (earlier.key_epoch, earlier.proof) = (incident.key_epoch, Some(proof));
+                return true;
+            }
             let is_new =
                 record.incident.as_ref().is_none_or(|earlier| earlier.verdict < incident.verdict);
             if is_new {

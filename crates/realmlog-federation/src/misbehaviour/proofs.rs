@@ -140,6 +140,16 @@ impl Context {
         if self.incidents.get_condition(&realm).is_some()
             || !self.is_accepting_commits(&realm, source.into())
         {
+            // A proof under a later key replaces the stored one.
+            if let MisbehaviourProof::Fork(chains) = proof
+                && self.is_on_abandoned_branch(&realm)
+            {
+                let ids = chains.each_ref().map(|chain| chain.certificate.station_certificate);
+                self.resolve_certificates(source, realm, &ids, &[]).await?;
+                let mut batch = self.ledgers.mirror.begin_batch();
+                self.judge_fork(&mut batch, realm, chains)?;
+                batch.finish()?;
+            }
             return Ok(());
         }
         match proof {
