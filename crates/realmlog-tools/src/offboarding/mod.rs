@@ -9,7 +9,9 @@ mod holds;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use realmlog_client::{CircleReference, Client, GrantRequest, RealmList, Result, get_current_time};
+use realmlog_client::{
+    CircleReference, Client, ControlCommit, GrantRequest, RealmList, Result, get_current_time,
+};
 use realmlog_protocol::{Action, ErrorCode, Grant, Identity, RealmId, Rejection, Scope};
 use serde::Serialize;
 
@@ -67,10 +69,9 @@ pub async fn offboard_realms(
     person: &Client,
     plan: RealmPlan,
     report_progress: impl Fn(usize),
-) -> Result<Departure> {
+) -> Result<(Departure, ControlCommit)> {
     let departure = carry_out_plan(person, plan, report_progress).await?;
-    person.revoke_grant(person.credential().grant_id()).await?;
-    Ok(departure)
+    Ok((departure, person.revoke_grant(person.credential().grant_id()).await?))
 }
 
 /// Carries out `plan` in every open realm with the temporary key of `person`.

@@ -8,8 +8,8 @@ use clap::{Args, Subcommand};
 use futures::{StreamExt, stream};
 use realmlog_client::files::{lock_file, save_bundle};
 use realmlog_client::{
-    ClientError, ControlCommit, Credential, EffectiveScope, GrantQuery, GrantRequest, GrantView,
-    collect_write_results, select_by_name,
+    Client, ClientError, ControlCommit, Credential, EffectiveScope, GrantQuery, GrantRequest,
+    GrantView, collect_write_results, select_by_name,
 };
 use realmlog_protocol::{
     CircleScope, ControlAction, ErrorCode, EvidenceBundle, GrantId, GrantKind, Permission,
@@ -413,6 +413,22 @@ pub struct RevocationReport {
 }
 
 impl RevocationReport {
+    /// Extends a wait that has reached every station to the revocation in `commit`.
+    pub async fn wait_for_later_revocation(
+        &mut self,
+        client: &Client,
+        commit: &ControlCommit,
+    ) -> Result<()> {
+        if self.unreachable_count == 0 {
+            let delivery = client.wait_for_revocation(commit.revocation_count).await;
+            let delivery = delivery
+                .context("the revocation is in force, but its delivery is not confirmed")?;
+            (self.value["delivery"], self.unreachable_count) =
+                (json!(delivery), delivery.unreachable.len());
+        }
+        Ok(())
+    }
+
     /// Prints the report, and then fails if a station has not stored the revocation.
     pub fn print_report(self, session: &Session) -> Result<()> {
         session.output.print(&self.value, self.lines.join("\n"))?;

@@ -70,9 +70,12 @@ pub async fn offboard_person(
                 let report_progress = |realm_count| { progress.set_length(realm_count as u64); progress.inc(1); };
                 anyhow::Ok(offboard_realms(&person, plan, report_progress).await?)
             };
-            let departure = departure.await.with_context(|| {
+            let (departure, commit) = departure.await.with_context(|| {
                 format!("the keys are revoked; {}", format_repetition_hint(grant.person))
             })?;
+            if wait {
+                report.wait_for_later_revocation(client, &commit).await?;
+            }
             is_complete = !plan.keep_memberships && departure.is_complete();
             let Departure { outcomes, list, former_holds } = departure;
             report.lines.extend(outcomes.iter().flat_map(|outcome| format_outcome(outcome, plan)));
