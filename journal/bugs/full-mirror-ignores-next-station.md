@@ -1,0 +1,16 @@
+# A node without room never learns of a transfer whose former station is gone
+
+**Found by** a model that tested [missed transfers](paused-mirror-misses-recovery-and-transfer.md). **Open.**
+
+A realm is transferred while a member's node, whose disk budget is used up, is stopped. The former station is then shut down, and the next station has committed a redaction.
+
+| Member | Symptom, 45 s after the node's start | Test |
+|---|---|---|
+| One node | It serves the redacted body as `available`, and keeps it in its files | `deletion/full_mirror_ignores_next_station` |
+| Three nodes, of which two have read the transfer | The third keeps the body, and a post through it fails with `replica_behind` | `deletion/full_follower_misses_transfer` |
+
+**Cause.** By reading: `send_head_to_machine` records a refused head only from a sibling, or from the stored, scanned or saved station. The next station's claim is dropped, so a single node does not count as paused.
+A follower gets its gateway's `Heads { Refused }`, but `follow_missed_commits` reads only from those same stations.
+
+**Likely fix.** Let a scan read one page from any member that claims a later head. The former station's certificate proves the page, as in a pull, and only a proven page should pause the realm, since a claim can be false.
+For a follower, scanning from the stations that its siblings have saved is enough.
