@@ -4,15 +4,8 @@ Promise: B-3, and no token of a lost history names another event. A node asks th
 starts. In the control the station is down by then.
 """
 
-import json
-
-from harness import IS_CONTROL, Organization, retry_cli, run_case, wait_until
-from harness.scenarios.abandoned_commits import replace_commits, wait_for_divergence
-
-
-def map_cursors(realm, context):
-    events = json.loads(retry_cli("events", realm, "-c", context, "--json").stdout)["events"]
-    return {event["cursor"]: event["event_id"] for event in events}
+from harness import IS_CONTROL, Organization, run_case, wait_until
+from harness.scenarios.abandoned_commits import map_cursors, replace_commits, wait_for_divergence
 
 
 def run_scenario():

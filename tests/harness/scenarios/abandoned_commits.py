@@ -38,3 +38,8 @@ def wait_for_divergence(realm, node, description=None):
         return (view.get("stop_reason") or {}).get("code") == "diverged"
 
     return bool(wait_until(is_diverged, 60, description))
+
+
+def map_cursors(realm, context):
+    events = json.loads(retry_cli("events", realm, "-c", context, "--json").stdout)["events"]
+    return {event["cursor"]: event["event_id"] for event in events}
