@@ -33,6 +33,12 @@ def is_successful(*command: str) -> bool:
     return bool(shutil.which(command[0])) and subprocess.run(command, capture_output=True).returncode == 0
 
 
+def has_time_namespaces() -> bool:
+    """Return whether a program enters a new time namespace at `exec`, which older kernels do only at `fork`."""
+    test_command = f'test "$(readlink /proc/$$/ns/time)" != "$(readlink /proc/{os.getpid()}/ns/time)"'
+    return is_successful("unshare", "--time", "sh", "-c", test_command)
+
+
 VOLUME_PATTERN = r"LoopVolume|open_fixture|move_\w+_to_volume|mkfs"
 REQUIREMENTS = [
     Requirement(
@@ -40,6 +46,7 @@ REQUIREMENTS = [
         rf'{VOLUME_PATTERN}|mount_file_system|NameServer|"u?mount"|"(ip|tc|nft)[" ]|unshare|setpriv|chown|\buser=',
         has_namespaces,
     ),
+    Requirement("time namespaces", '"--boottime"', has_time_namespaces),
     Requirement("loop devices", VOLUME_PATTERN, lambda: is_successful("losetup", "--find")),
     require_program("mkfs.ext4", VOLUME_PATTERN),
     require_program("xz", "open_fixture"),
