@@ -8,21 +8,12 @@ import struct
 import time
 
 from harness import IS_CONTROL, SigningOrganization, run_case, summarize_result
-from harness.scenarios.memory_limits import limit_memory
+from harness.scenarios.memory_limits import limit_memory, submit_events
 from harness.scenarios.stress_support import BulkWriter, encode_version, put_records, refresh_basis
 
 MEMORY_KIB = 10 << 10
 MIN_RECORD_COUNT = 14_000
 BATCH_SIZE = 100
-
-
-def submit_events(writer, submissions):
-    """Return "committed", or the code of a refusal or of a lack of memory."""
-    while (outcome := writer.submit_batch(submissions)[-1]).status == "unknown":
-        if outcome.code == "storage_unavailable":
-            break
-        time.sleep(0.1)
-    return outcome.code or outcome.status
 
 
 def run_scenario():
