@@ -190,11 +190,16 @@ impl NodeConfig {
 
     /// Reads `path`: a configuration file, or a directory that holds [`CONFIG_FILE_NAME`].
     pub fn load(path: &Path) -> Result<Self> {
-        let path = if path.is_dir() { path.join(CONFIG_FILE_NAME) } else { path.to_owned() };
+        let path = Self::resolve_path(path);
         let text = fs::read_to_string(&path)
             .with_context(|| format!("cannot read configuration file {}", path.display()))?;
         Self::parse(&text, path.parent().unwrap_or(Path::new("")))
             .with_context(|| format!("invalid configuration file {}", path.display()))
+    }
+
+    /// Returns the file that [`Self::load`] reads for `path`.
+    pub(crate) fn resolve_path(path: &Path) -> PathBuf {
+        if path.is_dir() { path.join(CONFIG_FILE_NAME) } else { path.to_owned() }
     }
 
     pub(crate) fn parse(text: &str, base_directory: &Path) -> Result<Self> {

@@ -74,12 +74,12 @@ pub fn begin_move(config: &NodeConfig) -> Result<String> {
 }
 
 /// Lets the node of `config` run from its sealed data, without a recovery.
-pub fn finish_move(config: &NodeConfig, code: &str) -> Result<()> {
+pub fn finish_move(config: &NodeConfig, config_path: &Path, code: &str) -> Result<()> {
     let (_lock, consensus) = lock_replica(config)?;
     // Unsealed data has no digests, and the Raft log tells whether its move has already finished.
     if realmlog_consensus::check_unsealed(&consensus).is_err() {
         verify_digests(&config.data_directory, code).context("cannot finish the move")?;
-        sync_copy(config).context("cannot finish the move")?;
+        sync_copy(config, config_path).context("cannot finish the move")?;
     }
     realmlog_consensus::finish_move(&consensus, code).context("cannot finish the move")?;
     Ok(remove_digests(&config.data_directory)?)
@@ -87,9 +87,9 @@ pub fn finish_move(config: &NodeConfig, code: &str) -> Result<()> {
 
 /// Syncs the files of `config`, which the tool that copied them has probably not done. `syncfs` would
 /// also wait for the writes of every other program, and delay the syncs of other nodes.
-fn sync_copy(config: &NodeConfig) -> Result<()> {
+fn sync_copy(config: &NodeConfig, config_path: &Path) -> Result<()> {
     let mut paths = vec![config.data_directory.clone(), config.identity_directory.clone()];
-    paths.push(config.identity_directory.with_file_name(CONFIG_FILE_NAME));
+    paths.push(NodeConfig::resolve_path(config_path));
     if let Some(tls) = &config.tls {
         paths.extend([tls.certificate_file.clone(), tls.private_key_file.clone()]);
     }

@@ -118,9 +118,9 @@ pub async fn run(command: Command, json: bool) -> Result<()> {
             );
             Output { json }.print(&json!({ "code": code }), text)
         }
-        Command::FinishMove { code, config } => {
-            let config = config.load()?;
-            finish_move(&config, &code)?;
+        Command::FinishMove { code, config: argument } => {
+            let config = argument.load()?;
+            finish_move(&config, &argument.config, &code)?;
             let text = "Unsealed this copy. Start the node, and erase every other copy.";
             Output { json }.print(&json!({ "data_directory": config.data_directory }), text)
         }
