@@ -7,6 +7,6 @@ It takes a pause of running nodes.
 
 **Cause.** `screen_events` leaves every verdict that depends on the time to the state machine. That judges by the proposal's time, from which the filter has removed the jump.
 
-**Fix.** While a jump is ignored, the verdict by the clocks stands, as for realm events. The expiry of enrolment codes was not tested.
+**Fix.** While a jump is ignored, the verdict by the clocks stands, as for realm events. A second tester showed that an earlier valid event of the request still left the verdict to the state machine; an expiry now stands there too. The expiry of enrolment codes was not tested.
 
-**Test.** `persons/expired_administrator_enrols_after_pause`.
+**Tests.** `persons/expired_administrator_enrols_after_pause`, its `_stopped` form, and `persons/expired_administrator_follows_valid_event`.

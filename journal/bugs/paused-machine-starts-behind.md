@@ -8,6 +8,6 @@
 
 **Fix.** The reference was undone: a process trusts its first reading again. The bug that it had fixed refuses valid grants, which is the lesser harm.
 
-**Test.** `records/paused_machine_prolongs_hold`.
+**Tests.** `records/paused_machine_prolongs_hold` and `writes/accepted_jump_ends_new_key_stopped`.
 
 **Open.** A pause of running nodes ends a key in the same way, also in the releases. `writes/accepted_jump_ends_new_key` is expected to fail. Untried: refuse new keys with a retryable error while a jump is ignored, and still answer repetitions.

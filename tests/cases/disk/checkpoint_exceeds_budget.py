@@ -26,8 +26,8 @@ CLIENT_SOURCE = """
             async def write_until_refused():
                 with contextlib.suppress(realmlog.RealmlogError, TimeoutError):
                     for index in indexes:
-                        is_record = sys.argv[1] == "records"
-                        write = circle.put_record(str(index), "x") if is_record else circle.post_message("x")
+                        is_record, key = sys.argv[1] == "records", f"{sys.argv[2]}{index}"
+                        write = circle.put_record(key, "x") if is_record else circle.post_message("x")
                         await asyncio.wait_for(write, 10)
             await asyncio.gather(*(write_until_refused() for _ in range(128)))
 
@@ -39,8 +39,13 @@ def run_scenario():
     (node,) = create_organization("alpha", tables='[storage]\ndisk_budget = "16 MiB"\n')
     create_realm("project", "alpha")
     sizes = sample_disk_usage(node)
-    run_python_client(CLIENT_SOURCE, "messages" if IS_CONTROL else "records")
-    assert "writes are refused" in get_doctor_line(node, "disk"), f"the writes ended at {max(sizes):.1f} MiB"
+    # The node can free space just before the writers' timeouts end. Further writers then fill that too.
+    for key_prefix in ["", "a", "b", "c", "d"]:
+        run_python_client(CLIENT_SOURCE, "messages" if IS_CONTROL else "records", key_prefix)
+        if "writes are refused" in get_doctor_line(node, "disk"):
+            break
+    else:
+        raise AssertionError(f"the writes ended at {max(sizes):.1f} MiB")
     node.stop_server()
     time.sleep(1)
     # The samples can miss a checkpoint. One more event would make the next one write the state again.

@@ -22,7 +22,8 @@ def run_scenario():
         "person", "offboard", "leaver", "--wait", "-c", "alpha-admin", "--endpoint", proxy.url, check=False
     )
     print(result.stdout, result.stderr)
-    return (0 if IS_CONTROL else 6, True), (result.returncode, "stored by beta" in result.stdout)
+    lines = ["stored by beta" in result.stdout, "could not reach beta" in result.stdout]
+    return (0 if IS_CONTROL else 6, [True, not IS_CONTROL]), (result.returncode, lines)
 
 
 run_comparison_case(run_scenario)

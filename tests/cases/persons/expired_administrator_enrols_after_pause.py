@@ -2,7 +2,7 @@
 
 Promise: AUTH-4, and replication.md: "Grants and tokens are judged by the clocks". The grant lasts one hour. The machine
 is paused for two days while its node runs, and the clocks of the node and of all commands are right afterwards.
-Needs libfaketime. `--control` stops the node for the pause.
+Needs libfaketime. `--control` stops the node and reboots.
 """
 
 from harness import Organization, enable_faketime, run_cli, run_comparison_case, run_json

@@ -2,7 +2,7 @@
 
 Promise: transactions.md, "Idempotency keys". The machine was paused for two days while its node ran. A keyed
 transaction commits, the node restarts as `doctor` advises, and the call is repeated. Needs libfaketime. `--control`
-stops the node for the pause.
+stops the node and reboots.
 """
 
 import json

@@ -1,8 +1,11 @@
 """Simulates a virtual machine that is paused for two days: its clocks advance, and its uptime does not."""
 
 import os
+import runpy
 
 from harness import IS_CONTROL, set_clock_offset, simulate_reboot, wait_until
+
+STOPPED_VARIABLE = "CASE_STOPS_PAUSED_NODE"
 
 
 def advance_clocks(node):
@@ -22,8 +25,14 @@ def restart_after_pause(node):
 
 
 def pause_running_node(node):
-    """Pause the machine while `node` runs, so that station time ignores the jump. The control stops the node."""
-    if IS_CONTROL:
+    """Pause the machine while `node` runs, so that station time ignores the jump. The control stops and reboots it."""
+    if IS_CONTROL or os.environ.get(STOPPED_VARIABLE):
         return restart_after_pause(node)
     advance_clocks(node)
     wait_until(lambda: node.get_replica_status()["ignored_clock_jump_ms"] > 0, 30, "the jump")
+
+
+def run_stopped_case(path):
+    """Run the case whose file is `path` without `_stopped`, with its node stopped for the pause."""
+    os.environ[STOPPED_VARIABLE] = "1"
+    runpy.run_path(path.replace("_stopped.py", ".py"), run_name="__main__")

@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use realmlog_consensus::Priority;
 use realmlog_core::{ControlState, VerifiedControlEvent};
 use realmlog_protocol::{
-    ControlAction, ControlEvent, GrantId, GrantKind, PersonId, Rejection, Timestamp,
+    ControlAction, ControlEvent, ErrorCode, GrantId, GrantKind, PersonId, Rejection, Timestamp,
 };
 
 /// The grants and persons that the accepted events of one proposal change.
@@ -53,6 +53,7 @@ pub(super) fn screen_events<'a>(
         let action = &event.get_event().action;
         let verdict = control.check_event(event, time).transpose().filter(|verdict| {
             verdict.is_ok()
+                || min_time > 0 && matches!(verdict, Err(it) if it.code == ErrorCode::GrantExpired)
                 || action.get_new_grant().is_some_and(|grant| !grant.scope.is_within_limits())
                 || !(changed.affect_event(control, event)
                     || control.check_event(event, min_time).is_ok())

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use realmlog_client::files::{lock_file, save_bundle};
 use realmlog_client::{
     Client, ClientError, ControlCommit, Credential, EffectiveScope, GrantQuery, GrantRequest,
-    GrantView, collect_write_results, select_by_name,
+    GrantView, OrganizationView, RevocationDelivery, collect_write_results, select_by_name,
 };
 use realmlog_protocol::{
     CircleScope, ControlAction, ErrorCode, EvidenceBundle, GrantId, GrantKind, Permission,
@@ -412,6 +412,17 @@ pub struct RevocationReport {
     unreachable_count: usize,
 }
 
+async fn wait_for_delivery(
+    client: &Client,
+    commit: &ControlCommit,
+) -> Result<(RevocationDelivery, Vec<OrganizationView>)> {
+    tokio::try_join!(
+        client.wait_for_revocation(commit.revocation_count),
+        client.list_organizations()
+    )
+    .context("the revocation is in force, but its delivery is not confirmed")
+}
+
 impl RevocationReport {
     /// Extends a wait that has reached every station to the revocation in `commit`.
     pub async fn wait_for_later_revocation(
@@ -420,9 +431,10 @@ impl RevocationReport {
         commit: &ControlCommit,
     ) -> Result<()> {
         if self.unreachable_count == 0 {
-            let delivery = client.wait_for_revocation(commit.revocation_count).await;
-            let delivery = delivery
-                .context("the revocation is in force, but its delivery is not confirmed")?;
+            let (delivery, directory) = wait_for_delivery(client, commit).await?;
+            self.lines.extend(delivery.unreachable.iter().map(|id| {
+                format!("could not reach {} again", format_organization(&directory, *id))
+            }));
             (self.value["delivery"], self.unreachable_count) =
                 (json!(delivery), delivery.unreachable.len());
         }
@@ -468,12 +480,7 @@ pub async fn revoke_grants(
     }));
     let mut unreachable_count = 0;
     if wait {
-        let client = session.create_client()?;
-        let (delivery, directory) = tokio::try_join!(
-            client.wait_for_revocation(commit.revocation_count),
-            client.list_organizations()
-        )
-        .context("the revocation is in force, but its delivery is not confirmed")?;
+        let (delivery, directory) = wait_for_delivery(&session.create_client()?, &commit).await?;
         for (label, stations) in [
             ("stored by", &delivery.stored),
             ("could not reach", &delivery.unreachable),
