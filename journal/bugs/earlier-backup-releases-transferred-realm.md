@@ -8,6 +8,8 @@
 
 **Fix.** A mirror drops nothing of a realm whose last transfer is later than the announced time. That also holds for an archive.
 
+**A race in that fix** failed the case in CI, and in 2 of 16 runs on an idle machine. If the mirror reached 80% before the former station had released its governed copy, its policy was `ReleaseBefore`, which did not wait for the backup. The mirror dropped the commits, and the governed copy followed. That policy now waits too.
+
 **Cost.** Each release reads one commit header per transferred realm. A full former station gets its space back only after the new station's next backup or round.
 
 **What remains.** A node that replays the realm drops commits before it reaches the transfer.

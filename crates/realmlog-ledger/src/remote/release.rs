@@ -324,8 +324,11 @@ impl Content {
             };
             let policy = self.get_release_policy(&view.head.realm);
             // A station with an archive catches up, so its realms pause instead.
+            // A former station's governed copy stands in for nothing, since it is released too.
+            let is_mirror_prefix = self.kind == LedgerKind::Mirror
+                && matches!(policy, ReleasePolicy::ReleaseBefore(_));
             let awaits_archive = archived_time > 0
-                && policy == ReleasePolicy::ReleaseWhenShort
+                && (policy == ReleasePolicy::ReleaseWhenShort || is_mirror_prefix)
                 && !is_shortage_injected;
             let keeps_tail = self.kind == LedgerKind::Governed && policy == ReleasePolicy::Keep;
             let releases_values =
