@@ -11,7 +11,7 @@ from harness import (
     create_organization,
     create_realm,
     find_files_with,
-    find_leader,
+    make_leader,
     read_body_status,
     retry_cli,
     run_case,
@@ -28,11 +28,7 @@ def run_scenario():
     create_organization("alpha", tables=TABLE)
     nodes = create_organization("beta", 3, TABLE)
     nodes[1].restart_server(f'{TABLE}message_retention = "{RETENTION_SECONDS}s"\n')
-    while (leader := find_leader(nodes)) is not nodes[1]:
-        leader.kill_server()
-        find_leader(nodes)
-        leader.start_server()
-        leader.wait_until_ready()
+    make_leader(nodes, nodes[1])
     realm = create_realm("project", *(["beta", "alpha"] if IS_CONTROL else ["alpha", "beta"]))
     event_id = run_json("post", realm, MARKER, "-c", "beta")["event_id"]
     time.sleep(RETENTION_SECONDS)
