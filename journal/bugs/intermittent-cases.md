@@ -11,7 +11,7 @@ Some runs preloaded a library that delays each fsync by a random time, and one i
 | `archive/trial_restore_erases_live_archive`, `replication/rollback_to_single_voter_forks`, `overload/long_scopes_stall_foreign_station` | In those same 150 s, at a load of 270 to 425: a take-over succeeded, a node needed over 10 s to start, and a post took 3.4 s | Syncs took seconds, probably behind that `syncfs`. By reading, the real station then missed the 5 s in which it must renew the archive's lease | None besides the one above |
 | `overload/streams_of_many_circles_escape_budget` | A commit took 1.16 s of 1 s, in one of ten runs on eight shared cores at a load of 187. Other runs took 0.27 to 0.80 s | The commit waits while 4,000 streams are woken and written. A profile shows no hot spot | **Open.** Woken streams would have to take turns, which needs a benchmark of fan-out |
 | `overload/membership_flood_starves_content`, which CI skips | `overloaded`, "the replication queue is full", in three of four runs at a load of about 100 | The node got about 0.75 of its two cores, and the apply thread waited twice as long as it ran. Once a proposal is 2 s old, the leader refuses every sender's | **Open.** It needs its two cores |
-| `reads/name_in_transit_reads_as_absent` | The lookups succeeded, once, after 1.4 s of injected pauses | **Test.** It must cut the link within one round trip of 1 s, or the name arrives | **Open.** The link would have to stop by itself after the commit |
+| `reads/name_in_transit_reads_as_absent` | The lookups succeeded, once, after 1.4 s of injected pauses | **Test.** It must cut the link within one round trip of 1 s, or the name arrives | The link stops by itself before the first delivery after the commit. The case still fails on e6fd68b1 |
 | `disk/checkpoint_exceeds_budget` | In CI, `doctor` did not say that writes are refused | **Test.** By its log the node was full for 9.5 s, and had room again 0.4 s before the writers' timeouts of 10 s ended. `doctor` was right | Further writers fill that space. The limit on the peak covers all of them |
 | `transfer/transfer_expires_messages_of_siblings` | In CI, its set-up killed the leader 1,282 times, and node 1 never succeeded it | **Test.** Among equal logs the Raft ids decide, so one node can lose every election | It uses `make_leader`, which handles that |
 | `peers/growing_copy_fills_station` | It failed in only one of three runs without its fix | It checked only a later post | It also checks the size. 6391ee76 fails 3 of 3 runs with 57.8 MiB, and the fix passes 10 of 10 with 52 MiB |

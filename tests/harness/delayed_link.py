@@ -13,6 +13,8 @@ class DelayedLink:
     def __init__(self, delay_seconds):
         self.delay_seconds, self.is_up = delay_seconds, threading.Event()
         self.is_up.set()
+        # Called before each delivery. If it returns true, that direction of the connection delivers nothing more.
+        self.should_stop = lambda: False
 
     def add_node(self, node):
         """Move the peer listener of the stopped `node` behind this proxy."""
@@ -49,6 +51,8 @@ class DelayedLink:
             while True:
                 due_time, data = chunks.get()
                 time.sleep(max(0, due_time - time.monotonic()))
+                if self.should_stop():
+                    return None
                 if not data:
                     return destination.shutdown(socket.SHUT_RDWR)
                 destination.sendall(data)

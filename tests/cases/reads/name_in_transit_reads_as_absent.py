@@ -26,11 +26,14 @@ def run_scenario():
     (alpha,), (beta,) = (create_organization(name, prepare_node=link.add_node) for name in ("alpha", "beta"))
     realm = create_shared_realm("project")
     run_cli("circle", "create", "project/tasks", "-c", "alpha")
+    link.is_up.clear()
     run_cli("invite", get_person_reference("beta"), "project/tasks", "-c", "alpha")
     path = f"/realms/{realm}/head"
-    wait_until(lambda: beta.get_operator_json(path) == alpha.get_operator_json(path), 60, "the invitation", 0.01)
+    head = alpha.get_operator_json(path)
     if not IS_CONTROL:
-        link.is_up.clear()
+        link.should_stop = lambda: beta.get_operator_json(path) == head
+    link.is_up.set()
+    wait_until(lambda: beta.get_operator_json(path) == head, 60, "the invitation")
     result = run_cli("member", "list", "project/tasks", "-c", "beta", "--json", "--retry-timeout", "1s", check=False)
     code = json.loads(result.stderr)["error"]["code"] if result.returncode else "success"
     return ["success" if IS_CONTROL else "replica_behind"] * 3, [code, *list_lookup_codes(beta, "project/tasks")]

@@ -41,7 +41,7 @@ impl ChangedSubjects {
 /// event affects is left to the state machine, if its size is bounded.
 ///
 /// An event is refused only if it is invalid at `time` and at `min_time` or the later time of the head,
-/// between which the proposals in progress lie.
+/// between which the proposals in progress lie. If `min_time` is not 0, an expiry at `time` suffices.
 pub(super) fn screen_events<'a>(
     control: &ControlState,
     events: impl Iterator<Item = &'a VerifiedControlEvent>,
