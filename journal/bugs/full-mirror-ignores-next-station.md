@@ -1,6 +1,6 @@
 # A node without room never learns of a transfer whose former station is gone
 
-**Found by** a model that tested [missed transfers](paused-mirror-misses-recovery-and-transfer.md). **Open.**
+**Found by** a model that tested [missed transfers](paused-mirror-misses-recovery-and-transfer.md).
 
 A realm is transferred while a member's node, whose disk budget is used up, is stopped. The former station is then shut down, and the next station has committed a redaction.
 
@@ -12,5 +12,4 @@ A realm is transferred while a member's node, whose disk budget is used up, is s
 **Cause.** By reading: `send_head_to_machine` records a refused head only from a sibling, or from the stored, scanned or saved station. The next station's claim is dropped, so a single node does not count as paused.
 A follower gets its gateway's `Heads { Refused }`, but `follow_missed_commits` reads only from those same stations.
 
-**Likely fix.** Let a scan read one page from any member that claims a later head. The former station's certificate proves the page, as in a pull, and only a proven page should pause the realm, since a claim can be false.
-For a follower, scanning from the stations that its siblings have saved is enough.
+**Fix.** See [the rule for paused realms](paused-mirror-forgets-its-pause.md). The saved transfer is gone: the node reads from whoever offers the commits, and a gateway names the station to its siblings.

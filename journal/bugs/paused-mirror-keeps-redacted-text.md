@@ -27,8 +27,6 @@ The head of that scan is a valid basis for any length of pause. The gateway anno
 **Cost.** Each paused node downloads the realm's traffic without storing it, and again from its head after a restart.
 The scan [verifies each redaction](forged-redaction-erases-paused-mirror.md).
 
-**Open, and without a test.**
+**Open.** See [the rule for paused realms](paused-mirror-forgets-its-pause.md), and, without a test:
 
-- A client cannot look up an event in a missed commit, so the CLI cannot redact it there. After its first write in the pause, it names a circle other than the root by its id.
-- If the close is among the missed commits, the closed realm's later redactions reach the files only when the pause ends. So does a redaction that committed while its value was current, if a later page replaces that. Neither text is served.
 - Beyond 32,768 such bodies, the others read as `gone` and the scrub names them, until the realm has caught up.

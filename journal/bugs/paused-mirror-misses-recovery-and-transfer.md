@@ -23,7 +23,7 @@ The second floor falls to the head that the station reports, which `reads/paused
 
 **Cost.** One sync per served head. After a restart, the realm is unreadable at that node for about 12 s, and for as long as its station is down. An earlier release would read the second floor as an unreachable one.
 
-## Open
+## A distant transfer
 
-By reading: if a page of 1 MiB does not reach from the stored head to the transfer, the new scan passes it only while the former station's key is current.
-A redaction that only a paused mirror has read is lost in the station's recovery, after which that mirror alone reports the body as redacted.
+**Found by** reading: `deletion/paused_mirror_misses_distant_transfer`. If a page of 1 MiB did not reach the transfer, the scan passed it only while the former station's key was current.
+It now hashes later pages until a current key or a confirmed transfer proves them, keeps each page's last hash, and reads them again to carry them out. That doubles their download, and ends at 16,384 pages.

@@ -172,7 +172,7 @@ impl<'a> Comparison<'a> {
     fn build_continuation(&self, realm: RealmId, named: Predecessor) -> Result<Continuation> {
         let Self { api, original, successor, .. } = *self;
         let (original_source, source) =
-            (RealmSource::open(api, named.realm)?, RealmSource::open(api, realm)?);
+            (RealmSource::open_stored(api, named.realm)?, RealmSource::open_stored(api, realm)?);
         let named_head_status = original_source.check_named_head(named, &original.head)?;
         let last_changes = match named_head_status {
             NamedHeadStatus::Verified => {
@@ -355,10 +355,10 @@ impl Reader {
         let state = api.clone();
         let compare = move || {
             let read_body_hash = |realm: RealmId| {
-                RealmSource::open(&state, realm)?.read_body_hash(realm.get_root_circle())
+                RealmSource::open_stored(&state, realm)?.read_body_hash(realm.get_root_circle())
             };
             if read_body_hash(realm)? != read_body_hash(named.realm)?
-                || RealmSource::open(&state, realm)?.find_continued_realm()?.is_none()
+                || RealmSource::open_stored(&state, realm)?.find_continued_realm()?.is_none()
             {
                 return Ok(None);
             }

@@ -95,15 +95,15 @@ pub trait NodeView: DisplayNameSender + Send + Sync + 'static {
     /// Fails if the node accepts no more commits of `realm` from its station.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
 
-    /// Fails if this node has refused commits of `realm` for lack of disk space, or has served the head of
+    /// Fails if this node has refused commits of `realm` for lack of disk space, or has read
     /// one that it still lacks.
     fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection>;
-    /// Returns the newest head among those commits, unless they have removed `member`.
-    fn get_scanned_head(
+    /// Returns what those commits have changed for `member`, as far as this node has read them.
+    fn get_scanned_view(
         &self,
         realm: &RealmId,
         member: &realmlog_protocol::Identity,
-    ) -> Option<realmlog_ledger::RealmHead>;
+    ) -> Option<realmlog_ledger::ScannedView>;
     /// Returns whether the mirror policy excludes `station` by `denied_stations` or `allowed_stations`.
     fn is_station_denied(&self, station: &OrganizationId) -> bool;
     /// Returns whether the mirror policy refuses `realm`. During a replay that can end the refusal,

@@ -168,7 +168,7 @@ impl Reader {
         read: impl Fn(&RealmSource<'_>) -> Result<T>,
     ) -> Result<T> {
         self.check_mirroring(state, &realm).await?;
-        self.read_stored_realm(state, realm, min_commit, read).await
+        self.run_read(state, realm, min_commit, || read(&RealmSource::open(state, realm)?)).await
     }
 
     /// Like [`check_mirroring`], but only a reader with live grants learns the reason.
@@ -186,12 +186,23 @@ impl Reader {
         min_commit: Option<u64>,
         read: impl Fn(&RealmSource<'_>) -> Result<T>,
     ) -> Result<T> {
+        let read_once = || read(&RealmSource::open_stored(state, realm)?);
+        self.run_read(state, realm, min_commit, read_once).await
+    }
+
+    /// Like [`Self::read_realm`], for a `read_once` that opens the realm itself.
+    pub async fn run_read<T: ReadResult>(
+        &self,
+        state: &ApiState,
+        realm: RealmId,
+        min_commit: Option<u64>,
+        read_once: impl Fn() -> Result<T>,
+    ) -> Result<T> {
         let query = EventQuery { min_commit, ..EventQuery::default() };
-        let read_once = || read(&RealmSource::open(state, realm)?);
         let read = || {
             repeat_after_loads(|| {
                 repeat_while_fetching(|| {
-                    detect_state_load(read_once).map_or_else(|load| Ok(Err(load)), |it| it.map(Ok))
+                    detect_state_load(&read_once).map_or_else(|load| Ok(Err(load)), |it| it.map(Ok))
                 })
             })
         };
@@ -294,8 +305,16 @@ pub(crate) struct RealmSource<'a> {
 }
 
 impl<'a> RealmSource<'a> {
-    /// The only way to a realm's state. Call `Station::record_served` before answering from it.
+    /// The way to a realm's state, unless the realm continues without this node. Call
+    /// `Station::record_served` before answering from it.
     pub fn open(api: &'a ApiState, realm: RealmId) -> Result<Self> {
+        check_mirroring(&*api.node, &realm)?;
+        Self::open_stored(api, realm)
+    }
+
+    /// Like [`Self::open`], also for a copy that is known to be outdated. The answer must neither have
+    /// a body of that copy nor present its head as the realm's.
+    pub fn open_stored(api: &'a ApiState, realm: RealmId) -> Result<Self> {
         let ledger = api.station.select_readable_ledger(&realm)?;
         let ledger = ledger.ok_or_else(|| ApiError::from_unknown_realm(&realm))?;
         Ok(Self { api, ledger, realm })

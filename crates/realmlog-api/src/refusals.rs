@@ -43,7 +43,7 @@ impl Reader {
         }
         self.authorize(state).await?;
         state.node.wait_for_catch_up(Some(realm)).await?;
-        let source = RealmSource::open(state, realm)?;
+        let source = RealmSource::open_stored(state, realm)?;
         let verdict =
             source.read_partial_state(|state| Ok(state.check_realm_access(&self.bundle)))?;
         state.station.record_served(&[realm]).await?;

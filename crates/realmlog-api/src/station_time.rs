@@ -36,7 +36,7 @@ impl Reader {
             let settings = state.get_settings().filter(|settings| !settings.closed);
             Ok(settings.map(|settings| settings.station))
         };
-        match RealmSource::open(state, realm)
+        match RealmSource::open_stored(state, realm)
             .and_then(|source| source.read_partial_state(read_station))
         {
             Ok(Some(station)) if state.node.check_realm(&realm).is_ok() => Ok(station),

@@ -20,9 +20,6 @@ pub enum HeadsKind {
     Comparison,
     /// Like `Changed`, and the sender's followers should serve the commits. It needs `realmlog/4`.
     Offloaded,
-    /// Realms whose commits a gateway has no room for, and so does not copy to the receiving sibling.
-    /// It needs `realmlog/4`.
-    Refused,
 }
 
 /// An unsigned claim about the last commit of a realm that the receiver may see.

@@ -38,6 +38,9 @@ pub trait StationLink: Send + Sync + 'static {
     /// commit `commit_hash`. The record outlives the node's copy of the realm.
     fn has_transfer_record(&self, commit_hash: &Hash) -> bool;
 
+    /// Notes durably that commit `number` of `realm` exists, for which the mirror has no room.
+    fn record_missed_commit(&self, _realm: RealmId, _number: u64) {}
+
     /// Returns the key epoch in the replicated state of this node, which may have installed a later key.
     fn get_committed_key_epoch(&self) -> Option<KeyEpoch>;
 
@@ -472,14 +475,18 @@ impl Federation {
         Err(Rejection::new(ErrorCode::ReplicaBehind, format!("realm {realm} {condition}")))
     }
 
-    /// Returns the newest head that this node has seen of a realm whose commits it has no room for,
-    /// unless those have removed `member`.
-    pub fn get_scanned_head(
+    /// Returns what the commits of `realm` that this node has no room for have changed for `member`.
+    pub fn get_scanned_view(
         &self,
         realm: &RealmId,
         member: &realmlog_protocol::Identity,
-    ) -> Option<realmlog_ledger::RealmHead> {
-        self.0.get_scanned_head(realm, member)
+    ) -> Option<realmlog_ledger::ScannedView> {
+        self.0.get_scanned_view(realm, member)
+    }
+
+    /// Returns the last commit of `realm` that this node has read and has no room for.
+    pub fn find_scanned_head(&self, realm: &RealmId) -> Option<realmlog_ledger::RealmHead> {
+        self.0.find_scanned_head(realm)
     }
 
     /// Returns the station to which commits that this node has no room for have transferred `realm`.

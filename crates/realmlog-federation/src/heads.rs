@@ -20,9 +20,6 @@ impl Context {
             self.report_commits_ahead(station, &heads);
             self.compare_governed_heads(link, &heads);
         }
-        if let (HeadsKind::Refused, Link::Sibling(_)) = (kind, link) {
-            heads.iter().for_each(|head| self.record_gateway_refusal(head.realm, head.number));
-        }
         let is_bulk = self.plan_listed_pulls(link, kind, &heads);
         heads.retain(|head| match self.ledgers.mirror.get_head(&head.realm) {
             Some(own) if own.number >= head.number => head
@@ -34,7 +31,7 @@ impl Context {
                     HeadsKind::Relayed | HeadsKind::Comparison => true,
                     // The station has a new gateway. Its relays pull, and forward what they apply.
                     HeadsKind::Complete => is_station && self.intake.is_relayed(&head.realm),
-                    HeadsKind::Changed | HeadsKind::Offloaded | HeadsKind::Refused => false,
+                    HeadsKind::Changed | HeadsKind::Offloaded => false,
                 };
                 if is_pushed {
                     self.await_pushed_head(link, *head, kind == HeadsKind::Relayed);

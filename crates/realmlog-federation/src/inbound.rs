@@ -293,6 +293,8 @@ impl Context {
                     context.receive_resume(*resume).await
                 })
             }
+            Message::RefusedHead(refused) if is_copy => self.record_gateway_refusal(refused),
+            Message::RefusedHead(_) => {}
             Message::CertificatesAhead(chains) => {
                 self.spawn_peer_task(link, payload.len(), async move {
                     context.receive_certificates_ahead(link, chains).await

@@ -49,15 +49,19 @@ impl InitialHeads {
         self.started_at.get().map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    /// Records a head that is being pulled, if it belongs to the first listing of `source`.
-    pub fn record_head(&self, realm: RealmId, source: Link, number: u64) {
-        let is_initial = match self.listings.lock().get(&source) {
+    /// Returns whether the heads that `source` sends now belong to its first listing.
+    pub fn is_initial_listing(&self, source: Link) -> bool {
+        match self.listings.lock().get(&source) {
             Some(Listing::AwaitedSince(time)) => {
                 is_sibling(source) || time.elapsed() < LISTING_TIMEOUT
             }
             _ => false,
-        };
-        if is_initial {
+        }
+    }
+
+    /// Records a head that is being pulled, if it belongs to the first listing of `source`.
+    pub fn record_head(&self, realm: RealmId, source: Link, number: u64) {
+        if self.is_initial_listing(source) {
             let mut numbers = self.numbers.lock();
             let heads = numbers.entry(realm).or_default();
             heads.retain(|(other, _)| *other != source);

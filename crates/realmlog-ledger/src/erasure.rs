@@ -2,6 +2,8 @@
 
 mod missed_redactions;
 
+pub use missed_redactions::ScannedView;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Weak};

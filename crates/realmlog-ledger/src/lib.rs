@@ -74,6 +74,7 @@ pub use copies::{CopiedRun, CopyDecoder, CopyFrame};
 pub use entry_reads::{
     EntryAccess, EntryPage, EntryRequest, MissingBody, MissingBodyPage, StoredEntry,
 };
+pub use erasure::ScannedView;
 pub use error::{LedgerError, Result};
 pub use evidence_closure::{EvidenceBatch, EvidenceClosure, EvidenceReader};
 pub use failure::{DamageHandler, FailureHandler, LedgerFailure};

@@ -36,6 +36,10 @@ impl StationLink for StationAdapter {
         self.0.has_transfer_record(commit_hash)
     }
 
+    fn record_missed_commit(&self, realm: RealmId, number: u64) {
+        self.0.record_missed_commit(realm, number);
+    }
+
     fn get_committed_key_epoch(&self) -> Option<KeyEpoch> {
         self.0.get_committed_key_epoch()
     }
@@ -129,6 +133,10 @@ impl PeerServices for FederationAdapter {
 
     fn count_receivers(&self, realm: &RealmId) -> Option<(OrganizationId, usize)> {
         self.0.count_receivers(realm)
+    }
+
+    fn find_scanned_head(&self, realm: &RealmId) -> Option<realmlog_ledger::RealmHead> {
+        self.0.find_scanned_head(realm)
     }
 
     fn find_scanned_station(&self, realm: &RealmId) -> Option<OrganizationId> {
@@ -330,12 +338,12 @@ impl NodeView for Node {
         })
     }
 
-    fn get_scanned_head(
+    fn get_scanned_view(
         &self,
         realm: &RealmId,
         member: &realmlog_protocol::Identity,
-    ) -> Option<realmlog_ledger::RealmHead> {
-        self.federation.get_scanned_head(realm, member)
+    ) -> Option<realmlog_ledger::ScannedView> {
+        self.federation.get_scanned_view(realm, member)
     }
 
     fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection> {

@@ -37,6 +37,11 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Returns the station of `realm`, and the number of other organizations that receive it.
     fn count_receivers(&self, realm: &RealmId) -> Option<(OrganizationId, usize)>;
 
+    /// Returns the last commit of `realm` that the mirror has read and has no room for.
+    fn find_scanned_head(&self, _realm: &RealmId) -> Option<realmlog_ledger::RealmHead> {
+        None
+    }
+
     /// Returns the station to which commits that the mirror has no room for have transferred `realm`.
     fn find_scanned_station(&self, _realm: &RealmId) -> Option<OrganizationId> {
         None

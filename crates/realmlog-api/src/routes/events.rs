@@ -5,8 +5,9 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use realmlog_client::{
-    AllRealmsRequest, BodyStatus, EventDetail, EventPage, EventQuery, Head, ReadQuery,
+    AllRealmsRequest, BodyStatus, EventDetail, EventPage, EventQuery, ReadQuery,
 };
+use realmlog_ledger::ScannedView;
 use realmlog_protocol::{EventId, RealmId};
 use utoipa_axum::routes;
 
@@ -16,6 +17,7 @@ use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
 use crate::event_pages::PageRequest;
 use crate::extract::{JsonBody, Path, Query, State};
+use crate::paused_realms::build_scanned_head;
 use crate::reader::{Reader, RealmSource};
 use crate::subscriptions::{open_all_realms, open_subscription};
 use crate::views::build_head;
@@ -59,7 +61,8 @@ async fn get_event(
     Path((realm, event_id)): Path<(RealmId, EventId)>,
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<EventDetail>> {
-    let read = |source: &RealmSource<'_>, scanned_head: Option<Head>| {
+    let read = |source: &RealmSource<'_>, scanned: Option<&ScannedView>| {
+        let scanned_head = scanned.map(build_scanned_head);
         let initial_number = source.ledger.get_head(&realm).map(|head| head.number);
         let mut entry = source.read_event_as(&reader.bundle, event_id)?;
         let head = source.read_partial_state(|state| {

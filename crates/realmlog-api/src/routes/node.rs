@@ -67,7 +67,9 @@ async fn get_time(
 async fn get_status(state: State, LiveReader(reader): LiveReader) -> Json<Value> {
     let is_visible = |realm: RealmId| {
         let check = |state: &RealmState| Ok(access::check_realm(state, &reader.bundle)?);
-        RealmSource::open(&state, realm).and_then(|source| source.read_partial_state(check)).is_ok()
+        RealmSource::open_stored(&state, realm)
+            .and_then(|source| source.read_partial_state(check))
+            .is_ok()
     };
     let mut status = state.node.fetch_status().await;
     remove_hidden_realms(&mut status, &is_visible);

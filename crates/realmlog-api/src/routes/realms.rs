@@ -10,6 +10,7 @@ use realmlog_client::{
     MemberView, ReadQuery, RealmAcceptance, RealmList, RealmQuery, RealmView, is_id_prefix,
 };
 use realmlog_core::{RealmState, VerifiedBundle};
+use realmlog_ledger::ScannedView;
 use realmlog_protocol::{
     CircleId, ErrorCode, GrantKind, Identity, Membership, RealmId, reject, require,
 };
@@ -22,6 +23,7 @@ use crate::annotations::AnnotationKey;
 use crate::body_wait::BodyWait;
 use crate::error::{ApiError, Result};
 use crate::extract::{JsonBody, Path, Query, State};
+use crate::paused_realms::build_scanned_head;
 use crate::read_memory::VIEW_BYTES;
 use crate::reader::{LiveReader, Reader, RealmSource};
 use crate::views::build_head;
@@ -187,12 +189,19 @@ async fn try_build_realm_list(
     };
     let measure = |realms: &Vec<RealmId>| realms.len() * VIEW_BYTES;
     let (realms, _reservation) = state.read_pool.memory.reserve_result(list_realms, measure).await;
+    let mut scanned_heads = Vec::new();
     // Returns false if the realm does not pass the gate.
     let mut add_view = |realm| -> Result<bool> {
-        if query.reference.is_none() && RealmSource::open(state, realm).is_err() {
+        let scanned = state.find_scanned_view(&realm, &person);
+        if query.reference.is_none()
+            && (scanned.is_err() || RealmSource::open_stored(state, realm).is_err())
+        {
             return Ok(false);
         }
-        let build_view = || build_listed_view(state, realm, query, &reader.bundle);
+        if let Ok(Some(scanned)) = &scanned {
+            scanned_heads.push((realm, scanned.head.number));
+        }
+        let build_view = || build_listed_view(state, realm, query, &reader.bundle, &scanned);
         // A takeover or release can delete the selected copy meanwhile.
         let view = build_view().or_else(|error| match error.0.code {
             ErrorCode::UnknownRealm => build_view().map_err(|it| it.adjust_for_known_realm(&realm)),
@@ -231,6 +240,9 @@ async fn try_build_realm_list(
         false => state.ledgers.mirror.list_heads().iter().map(|head| head.realm).collect(),
     };
     state.station.record_served(&served_realms).await?;
+    for (realm, number) in scanned_heads {
+        state.station.record_scanned_head(realm, number).await?;
+    }
     // A realm's name may have arrived after the first barrier began.
     reader.authorize(state).await?;
     if let Some(reference) = &query.reference {
@@ -276,6 +288,7 @@ fn build_listed_view(
     realm: RealmId,
     RealmQuery { reference, pending }: &RealmQuery,
     bundle: &VerifiedBundle,
+    scanned: &Result<Option<ScannedView>>,
 ) -> Result<Option<RealmView>> {
     let has_id = reference.as_ref().is_none_or(|text| is_id_prefix(text, realm));
     if let Some(name) = reference.as_ref().filter(|_| !has_id)
@@ -283,7 +296,11 @@ fn build_listed_view(
     {
         return Ok(None);
     }
-    let view = build_realm_view(&RealmSource::open(api, realm)?, bundle)?;
+    let scanned = scanned.as_ref().map_err(|error| error.0.clone())?.as_ref();
+    if scanned.is_some_and(|it| it.is_removed) {
+        return Ok(None);
+    }
+    let view = build_realm_view(&RealmSource::open_stored(api, realm)?, bundle, scanned)?;
     let is_selected =
         pending.map_or(has_id || !view.is_pending, |pending| view.is_pending == pending);
     Ok(is_selected.then_some(view))
@@ -308,8 +325,10 @@ async fn accept_realm(
     JsonBody(acceptance): JsonBody<RealmAcceptance>,
 ) -> Result<Json<RealmView>> {
     let (bundle, realm) = (&reader.bundle, acceptance.realm);
-    let read = |source: &RealmSource<'_>| build_realm_view(source, bundle);
-    let view = reader.read_stored_realm(&state, realm, None, read).await?;
+    let read = |source: &RealmSource<'_>, scanned: Option<&ScannedView>| {
+        build_realm_view(source, bundle, scanned)
+    };
+    let view = reader.read_realm_view(&state, realm, None, read).await?;
     require!(
         bundle.grant.kind == GrantKind::Person,
         Forbidden,
@@ -337,8 +356,10 @@ async fn get_realm(
     Path(realm): Path<RealmId>,
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<RealmView>> {
-    let read = |source: &RealmSource<'_>| build_realm_view(source, &reader.bundle);
-    let view = reader.read_stored_realm(&state, realm, query.min_commit, read).await?;
+    let read = |source: &RealmSource<'_>, scanned: Option<&ScannedView>| {
+        build_realm_view(source, &reader.bundle, scanned)
+    };
+    let view = reader.read_realm_view(&state, realm, query.min_commit, read).await?;
     Ok(state.encode_response(&realm, view))
 }
 
@@ -356,12 +377,26 @@ async fn get_continuation(
     Ok(Json(continuation.ok_or_else(reject_realm)?))
 }
 
-fn build_realm_view(source: &RealmSource<'_>, bundle: &VerifiedBundle) -> Result<RealmView> {
+fn build_realm_view(
+    source: &RealmSource<'_>,
+    bundle: &VerifiedBundle,
+    scanned: Option<&ScannedView>,
+) -> Result<RealmView> {
     let id = source.realm;
-    let (role, head, settings) = source.read_partial_state(|state| {
+    let (mut role, mut head, mut settings) = source.read_partial_state(|state| {
         let settings = *state.get_settings().ok_or_else(|| ApiError::from_unknown_realm(&id))?;
         Ok((access::check_realm(state, bundle)?, build_head(state)?, settings))
     })?;
+    if let Some(scanned) = scanned {
+        (role, head) = (scanned.role.unwrap_or(role), build_scanned_head(scanned));
+        settings.station = head.station;
+        settings.closed |= scanned.is_closed;
+        settings.rules_version = scanned.rules_version.unwrap_or(settings.rules_version);
+        if let Some((count, start)) = scanned.transfers {
+            (settings.tenure, settings.tenure_start) =
+                (settings.tenure.saturating_add(count), start);
+        }
+    }
     let name =
         source.get_descriptor(id.get_root_circle())?.ok().map(|descriptor| descriptor.name.clone());
     let node = &source.api.node;
@@ -395,8 +430,8 @@ async fn get_head(
         access::check_realm(state, &reader.bundle)?;
         build_head(state)
     };
-    let read = |source: &RealmSource<'_>, scanned_head: Option<Head>| {
-        source.read_partial_state(read_head).map(|head| scanned_head.unwrap_or(head))
+    let read = |source: &RealmSource<'_>, scanned: Option<&ScannedView>| {
+        source.read_partial_state(read_head).map(|head| scanned.map_or(head, build_scanned_head))
     };
     let head = reader.read_for_signing(&state, realm, query.min_commit, read).await?;
     Ok(state.encode_response(&realm, head))
@@ -421,15 +456,22 @@ async fn list_circles(
     Path(realm): Path<RealmId>,
     Query(query): Query<CircleQuery>,
 ) -> Result<Json<CircleList>> {
-    let read = |source: &RealmSource<'_>| build_circle_list(source, &reader.bundle);
+    // No redaction covers a name, so a lack of room need not keep a client from finding its circle.
+    let read = |source: &RealmSource<'_>, scanned: Option<&ScannedView>| {
+        require!(
+            scanned.is_none_or(|it| !it.has_changed_circles),
+            ReplicaBehind,
+            "this node has no room for the commits that change the caller's circles"
+        );
+        let (mut list, lacks_descriptor) = build_circle_list(source, &reader.bundle)?;
+        list.head = scanned.map_or(list.head, build_scanned_head);
+        Ok((list, lacks_descriptor))
+    };
     // An organization fetches a circle's name and secret only after its first member has joined.
     let wait = BodyWait::start();
     loop {
-        // No redaction covers a name, so a lack of disk space need not keep a client from finding its circle.
-        let (list, lacks_descriptor) = match state.node.check_disk_share(&realm) {
-            Ok(()) => reader.read_realm(&state, realm, query.min_commit, read).await?,
-            Err(_) => reader.read_stored_realm(&state, realm, query.min_commit, read).await?,
-        };
+        let (list, lacks_descriptor) =
+            reader.read_for_signing(&state, realm, query.min_commit, read).await?;
         if lacks_descriptor
             && query.complete == Some(true)
             && state.node.check_realm(&realm).is_ok()

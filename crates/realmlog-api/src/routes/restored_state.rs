@@ -41,7 +41,7 @@ async fn get_restored_state(
             restored.display_names.push(RestoredDisplayName { realm: view.id, text });
         }
         if view.is_pending
-            && RealmSource::open(&state, view.id)?.may_have_lost_acceptance(identity)?
+            && RealmSource::open_stored(&state, view.id)?.may_have_lost_acceptance(identity)?
         {
             restored.pending_realms.push(view);
         }

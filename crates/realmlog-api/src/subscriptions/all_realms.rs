@@ -376,7 +376,7 @@ impl AllRealmsStream {
     /// Fails if `realm` may be pending only because a recovery has lost its acceptance.
     fn check_acceptance(&self, realm: RealmId) -> Result<()> {
         let person = self.reader.bundle.get_identity();
-        let result = RealmSource::open(&self.api, realm)
+        let result = RealmSource::open_stored(&self.api, realm)
             .and_then(|source| source.may_have_lost_acceptance(person));
         // After a failed read, the next tick judges the realm again.
         require!(
@@ -400,7 +400,7 @@ impl AllRealmsStream {
             })
         });
         require!(is_member == Some(true), NotRealmMember, "the reader is not in realm {realm}");
-        let source = RealmSource::open(&self.api, realm)?;
+        let source = RealmSource::open_stored(&self.api, realm)?;
         source.read_partial_state(|state| {
             Ok(access::select_readable_circles(state, bundle, None)?)
         })?;

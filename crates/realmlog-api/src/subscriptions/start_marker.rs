@@ -38,7 +38,7 @@ impl ApiState {
         let Some(commit_count) = self.station.count_recovered_commits(realm, key_epoch)? else {
             return Ok(None);
         };
-        let was_member = RealmSource::open(self, realm)?.read_partial_state(|state| {
+        let was_member = RealmSource::open_stored(self, realm)?.read_partial_state(|state| {
             let membership = state.get_membership(&realm.get_root_circle(), person);
             Ok(membership.is_some_and(|it| it.get_join_number() < commit_count))
         })?;

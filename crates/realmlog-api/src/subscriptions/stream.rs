@@ -26,7 +26,7 @@ use crate::body_wait::BodyWait;
 use crate::closed_redactions::{RedactionPosition, is_redaction_cursor};
 use crate::error::{ApiError, Result};
 use crate::read_pool::FETCH_POLL_INTERVAL;
-use crate::reader::{Reader, RealmSource, check_mirroring};
+use crate::reader::{Reader, RealmSource};
 use crate::scan::{find_cursor_before, find_start};
 use crate::views::Labels;
 
@@ -371,12 +371,11 @@ impl Subscriber {
     /// Judges membership at the head, which is at or after every commit that the stream will read.
     fn check_access<'a>(&mut self, api: &'a ApiState) -> Result<RealmSource<'a>> {
         self.reader.check_liveness(self.release.authority.as_ref().map_err(Clone::clone)?)?;
-        check_mirroring(&*self.api.node, &self.realm)?;
+        let (source, realm) = (RealmSource::open(api, self.realm)?, self.realm);
         // A paused stream can outlast a recovery. Its client resumes, which checks its cursor.
         if self.api.station.get_generation(&self.realm) != self.generation {
             return Err(ApiError::from_lost_realm(&self.realm));
         }
-        let (source, realm) = (RealmSource::open(api, self.realm)?, self.realm);
         if source.ledger.get_commit_count(&realm) < self.release.end_commit {
             return Err(ApiError::from_lost_realm(&realm));
         }

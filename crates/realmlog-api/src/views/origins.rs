@@ -85,7 +85,7 @@ impl RealmSource<'_> {
         };
         let Some(path) = self.read_descriptor_path(circle)? else { return Ok(()) };
         let (copier, first_join_number) = self.find_copier(circle)?;
-        let source = RealmSource::open(self.api, realm)?;
+        let source = RealmSource::open_stored(self.api, realm)?;
         if depth > MAX_COPY_DEPTH || !source.ledger.has_member(&realm, &person) {
             return Ok(());
         }

@@ -222,7 +222,7 @@ impl ApiState {
 
     /// Returns `None` unless this is the realm's station, which has issued every cursor.
     pub(crate) fn get_own_head_number(&self, realm: RealmId) -> Option<u64> {
-        let ledger = RealmSource::open(self, realm).ok()?.ledger;
+        let ledger = RealmSource::open_stored(self, realm).ok()?.ledger;
         let head = ledger.get_head(&realm)?;
         (ledger.get_kind() == LedgerKind::Governed && head.station == self.organization)
             .then_some(head.number)

@@ -121,10 +121,12 @@ impl RealmState {
     }
 
     /// Checks the rules that this state can decide for `entry`, which is in a commit some way after its
-    /// head. A record write is judged as the first one to its record since the head.
+    /// head. A record write is judged as the first one to its record since the head. With
+    /// `has_later_role`, a commit after the head has given the signer the role that it needs.
     pub fn check_later_entry(
         &self,
         entry: &VerifiedEntry,
+        has_later_role: bool,
         history: &impl History,
     ) -> Result<(), CheckError> {
         let (event, facts, checkpoint) = (entry.get_event(), &entry.facts, entry.get_checkpoint());
@@ -134,12 +136,20 @@ impl RealmState {
         checkpoint.check_against_frontier(frontier, &facts.bundle, admission_time)?;
         let cursor = Cursor { commit_number: self.log.get_next_number(), entry_index: 0 };
         let timestamp = self.log.get_head_timestamp();
-        self.check_authorization(Candidate { event, facts, cursor, timestamp })?;
+        match has_later_role {
+            true => {
+                self.check_scope(&facts.bundle, &event.circle, event.action.get_permission())?
+            }
+            false => self.check_authorization(Candidate { event, facts, cursor, timestamp })?,
+        }
         if let Action::RecordPut { key, expected, .. }
         | Action::RecordDelete { key, expected, .. } = event.action
         {
             self.check_policies(event.circle, key, &facts.bundle.get_actor())?;
             check_version(self.get_record(event.circle, key), &key, expected)?;
+        }
+        // A repeated redaction erases nothing more.
+        if !matches!(event.action, Action::MessageRedact(_)) {
             let basis_number = event.basis.commit_number;
             require!(
                 basis_number >= cursor.commit_number.saturating_sub(1)

@@ -278,7 +278,7 @@ impl Context {
     }
 
     /// Returns a page that is not empty, once its evidence is resolved.
-    async fn download_redactions(
+    pub(super) async fn download_redactions(
         self: &Arc<Self>,
         session: &Session,
         realm: RealmId,

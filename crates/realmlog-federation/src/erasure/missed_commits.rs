@@ -1,69 +1,81 @@
 //! Follows the realms whose commits the mirror refuses for lack of disk space or memory, without storing them.
 //!
-//! The node reads the certified commits from the station, erases what their valid redactions cover, and
-//! keeps the last head, which its clients need as a basis.
-//! It serves no body of such a realm meanwhile.
+//! A node that lacks room for a realm and knows of a later commit does not serve its stored state. It reads
+//! the certified commits from whoever has them, erases what their valid redactions cover, and keeps the last
+//! head, which its clients need as a basis. That head is a durable floor, so the pause outlasts a restart.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use realmlog_core::{SignaturePolicy, VerifiedStation, Verifier};
-use realmlog_ledger::{RealmHead, TransferCommit};
+use realmlog_ledger::{RealmHead, ScannedView, TransferCommit};
 use realmlog_protocol::{
-    Action, CertifiedRun, Commit, CommitCertificate, Entry, Hash, Identity, OrganizationId,
-    RealmId, decode, encode,
+    Action, CertifiedRun, Commit, CommitCertificate, Entry, Hash, Identity, OrganizationId, RealmId,
 };
-use realmlog_transport::Link;
+use realmlog_transport::{Link, NodeId};
 use tokio::time::Instant;
 
 use super::missed_entries::MissedChanges;
 use crate::RealmCondition;
 use crate::context::{Context, build_variant_error};
 use crate::error::{FederationError, Result};
-use crate::wire::{PageRequest, Request, Response, decode_page};
+use crate::wire::{PageRequest, RefusedHead, Request, Response, decode_page};
 use crate::workers::run_by_size;
 
 /// A mirror that is dropping history refuses commits for a moment, which is an ordinary lag.
 const MAX_BUDGET_PAUSE: Duration = Duration::from_secs(10);
 const PAGE_BYTES: u32 = 1 << 20;
+/// The most pages under a retired key that one later certificate can prove.
+const MAX_UNPROVEN_PAGE_COUNT: usize = 16_384;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
-/// The commit number and the next station of the last transfer that a scan has passed.
-const TRANSFER_METADATA_NAME: &str = "scanned transfer";
 
 #[derive(Default)]
 pub(crate) struct MissedCommits {
     realms: Mutex<HashMap<RealmId, PausedRealm>>,
-    /// The stations from which a task is reading.
-    scanning_stations: Mutex<HashSet<OrganizationId>>,
+    /// The organizations and siblings from which a task is reading.
+    scanning_sources: Mutex<HashSet<Link>>,
 }
 
 struct PausedRealm {
     /// The hash of the mirror's head. The other fields start anew when it changes.
     stored_hash: Hash,
-    paused_at: Instant,
-    /// The last commit that the station or a sibling has offered.
+    /// From when the lag is no ordinary one.
+    effective_at: Instant,
+    /// The last commit that is known to exist. The realm is paused only if it follows the mirror's head.
     claimed_number: u64,
+    /// The last commit that each source has offered. The station of `scanned_head` may be a former one.
+    claims: HashMap<Link, u64>,
+    /// The number of `scanned_head` in the previous round of maintenance.
+    previous_number: Option<u64>,
     /// The last commit whose redactions have been carried out.
     scanned_head: RealmHead,
     changes: Arc<MissedChanges>,
-    /// The key that has certified `scanned_head`, unless that is `tenure_start`.
-    certifier: Option<Arc<VerifiedStation>>,
+    /// The proof of `scanned_head`.
+    certifier: Certifier,
     /// The mirror's head or the last scanned transfer, and the changes through it.
     tenure_start: (RealmHead, Arc<MissedChanges>),
     refusal: Option<Refusal>,
     /// The last scanned commit with a redaction whose value a skipped record write may have replaced.
     rescan_end: u64,
     rescan: Option<Rescan>,
+    /// The last commit hashes of the pages that only a later certificate proves, and that proof.
+    proven_pages: Option<(BTreeMap<u64, Hash>, Certifier)>,
+    /// How many of the redactions after a missed close have been read.
+    closed_redaction_count: u64,
 }
+
+/// The key that has certified a head, or `None` for a head up to a transfer, which outlasts every key.
+type Certifier = Option<Arc<VerifiedStation>>;
 
 /// How far the missed commits have been read a second time, with their record writes.
 #[derive(Clone)]
 struct Rescan {
     head: RealmHead,
     changes: Arc<MissedChanges>,
-    certifier: Arc<VerifiedStation>,
+    certifier: Certifier,
 }
 
 /// Why the commit after the mirror's head is missing, where only an attempt to get it shows that.
@@ -78,8 +90,10 @@ impl PausedRealm {
     fn new(head: RealmHead) -> Self {
         Self {
             stored_hash: head.commit_hash,
-            paused_at: Instant::now(),
+            effective_at: Instant::now() + MAX_BUDGET_PAUSE,
             claimed_number: head.number,
+            claims: HashMap::default(),
+            previous_number: None,
             scanned_head: head,
             changes: Arc::default(),
             refusal: None,
@@ -87,52 +101,127 @@ impl PausedRealm {
             tenure_start: (head, Arc::default()),
             rescan_end: head.number,
             rescan: None,
+            proven_pages: None,
+            closed_redaction_count: 0,
         }
+    }
+
+    fn record_claim(&mut self, source: Link, number: u64) {
+        let claim = self.claims.entry(source).or_default();
+        *claim = number.max(*claim);
+    }
+
+    /// Returns the last commit to request from `source`.
+    fn get_last_number(&self, source: Link) -> u64 {
+        let number = self.claims.get(&source).copied().unwrap_or(0);
+        match source == Link::Organization(self.scanned_head.station) {
+            true => number.max(self.claimed_number),
+            false => number,
+        }
+    }
+
+    /// Lists the sources to read from in this round. Others than the station count only if the previous
+    /// round has read nothing.
+    fn select_sources(&mut self, has_rescan: bool) -> Vec<Link> {
+        let number = self.scanned_head.number;
+        let mut sources = HashSet::from_iter([Link::Organization(self.scanned_head.station)]);
+        if self.previous_number.replace(number).is_none_or(|previous| previous == number) {
+            sources.extend(self.claims.keys());
+        }
+        sources.retain(|source| has_rescan || self.get_last_number(*source) > number);
+        sources.extend(
+            self.changes.is_closed().then_some(Link::Organization(self.scanned_head.station)),
+        );
+        Vec::from_iter(sources)
     }
 
     /// Scans the tenure again after a change of its station's key, since a recovery may have lost commits.
     fn discard_retired_scan(&mut self, context: &Context) {
         if self.certifier.take_if(|key| context.key_epochs.is_retired(key)).is_some() {
             (self.scanned_head, self.changes) = self.tenure_start.clone();
+            self.closed_redaction_count = 0;
         }
     }
 }
 
 impl Context {
-    /// Notes that commit `number` of `realm` exists, if a lack of space is why it was refused.
-    pub fn record_refused_head(&self, realm: RealmId, number: u64) {
-        let head = self.ledgers.mirror.get_head(&realm);
-        if let Some(head) = head.filter(|head| self.lacks_space(head)) {
-            self.record_paused_realm(head, number, None);
-        }
+    /// Notes that `source` offers commit `number` of `realm`, if the mirror has no room for it.
+    pub fn record_refused_claim(&self, realm: RealmId, source: Link, number: u64) {
+        let mirror = &self.ledgers.mirror;
+        let head = mirror.get_head(&realm);
+        let Some(head) = head.filter(|it| it.number < number && self.lacks_space(it)) else {
+            return;
+        };
+        let claimant = self.get_link_organization(source);
+        let known_number = if self.is_authoritative_source(&realm, source)
+            || self.find_scanned_station(&realm) == Some(claimant)
+        {
+            number
+        } else if mirror.has_current_organization(&realm, &claimant)
+            && mirror.is_closed(&realm) != Some(true)
+        {
+            // A false claim gains nothing, since a member can also cause a commit.
+            head.number + 1
+        } else {
+            // The claimant may have joined in a missed commit, which only its page can prove.
+            head.number
+        };
+        let is_initial = self.initial_heads.is_initial_listing(source);
+        self.update_paused_realm(head, |paused| {
+            paused.claimed_number = paused.claimed_number.max(known_number);
+            paused.record_claim(source, number);
+            // A node with room would not answer before it had those commits either.
+            if is_initial && known_number > head.number {
+                paused.effective_at = Instant::now();
+            }
+        });
     }
 
-    /// Notes that the state of `realm` has no memory for the commit after its head. Only a claim of the
-    /// station or a sibling shows that such a commit exists.
+    /// Notes that the state of `realm` has no memory for the commit after its head.
     pub fn record_memory_refusal(&self, realm: RealmId) {
         if let Some(head) = self.ledgers.mirror.get_head(&realm) {
-            let claims = self.catch_up.list_claims(&realm).into_iter();
-            let claims = claims.filter(|(source, _)| self.is_authoritative_source(&realm, *source));
-            let number = claims.map(|(_, number)| number).max().unwrap_or(head.number);
-            self.record_paused_realm(head, number, Some(Refusal::Memory));
+            self.update_paused_realm(head, |paused| paused.refusal = Some(Refusal::Memory));
+            for (source, number) in self.catch_up.list_claims(&realm) {
+                self.record_refused_claim(realm, source, number);
+            }
         }
     }
 
-    /// Notes that the gateway has no room for commit `number` of `realm`, and so does not copy it.
-    pub fn record_gateway_refusal(&self, realm: RealmId, number: u64) {
+    /// Notes that the gateway has no room for a commit, and so does not copy it.
+    pub fn record_gateway_refusal(&self, refused: RefusedHead) {
+        let RefusedHead { realm, number, station, is_effective } = refused;
         if let Some(head) = self.ledgers.mirror.get_head(&realm).filter(|it| it.number < number) {
-            self.record_paused_realm(head, number, Some(Refusal::Gateway));
+            self.update_paused_realm(head, |paused| {
+                paused.claimed_number = paused.claimed_number.max(number);
+                paused.record_claim(Link::Organization(station), number);
+                paused.refusal = paused.refusal.max(Some(Refusal::Gateway));
+                if is_effective {
+                    paused.effective_at = Instant::now();
+                }
+            });
         }
     }
 
-    fn record_paused_realm(&self, head: RealmHead, number: u64, refusal: Option<Refusal>) {
+    /// Runs `update` on the entry for the mirror's `head`. Only the claims outlast a change of that head.
+    fn update_paused_realm<T>(
+        &self,
+        head: RealmHead,
+        update: impl FnOnce(&mut PausedRealm) -> T,
+    ) -> T {
         let mut realms = self.erasures.missed_commits.realms.lock();
         let paused = realms.entry(head.realm).or_insert_with(|| PausedRealm::new(head));
         if paused.stored_hash != head.commit_hash {
-            *paused = PausedRealm::new(head);
+            let previous = std::mem::replace(paused, PausedRealm::new(head));
+            paused.claimed_number = previous.claimed_number.max(head.number);
+            paused.claims = previous.claims;
         }
-        paused.claimed_number = paused.claimed_number.max(number);
-        paused.refusal = paused.refusal.max(refusal);
+        update(paused)
+    }
+
+    /// Returns whether the mirror's copy of `realm` is of no use: it is denied, or the own station governs it.
+    fn is_unused_copy(&self, head: &RealmHead) -> bool {
+        (self.is_refused_by_policy(&head.realm) && !self.is_paused_for_quota(head))
+            || self.ledgers.governed.is_governed_by(&head.realm, &self.organization)
     }
 
     fn lacks_space(&self, head: &RealmHead) -> bool {
@@ -153,16 +242,19 @@ impl Context {
     /// Returns the condition of a realm that has missed a commit for lack of disk space or memory.
     pub fn get_space_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
         let realms = &self.erasures.missed_commits.realms;
-        let describe = |it: &PausedRealm| (it.claimed_number, it.paused_at, it.refusal);
-        let (number, paused_at, refusal) = realms.lock().get(realm).map(describe)?;
+        let describe = |it: &PausedRealm| (it.claimed_number, it.effective_at, it.refusal);
+        let (number, effective_at, refusal) = realms.lock().get(realm).map(describe)?;
         let applied_commit_count = self.get_next_number(realm);
-        let cause = if applied_commit_count > number || self.is_refused_by_policy(realm) {
+        let cause = if applied_commit_count > number
+            || self.is_refused_by_policy(realm)
+            || self.ledgers.governed.is_governed_by(realm, &self.organization)
+        {
             return None;
         } else if self.is_share_exhausted(realm) && self.keeps_uncopied_commits(realm) {
             "its station has used its share of this node's disk_budget, with commits that stay until it archives them or takes a backup"
         } else if self.is_share_exhausted(realm) {
             "its station has used its share of this node's disk_budget"
-        } else if paused_at.elapsed() < MAX_BUDGET_PAUSE {
+        } else if Instant::now() < effective_at {
             return None;
         } else if refusal == Some(Refusal::Memory) {
             "this node's memory has no room for the realm's state"
@@ -187,95 +279,84 @@ impl Context {
         realms
     }
 
-    /// Returns the newest certified head of a realm that has missed commits, unless those have removed `member`.
-    pub fn get_scanned_head(&self, realm: &RealmId, member: &Identity) -> Option<RealmHead> {
+    /// Returns what the missed commits of `realm` have changed for `member`, as far as they are read.
+    pub fn get_scanned_view(&self, realm: &RealmId, member: &Identity) -> Option<ScannedView> {
+        let stored_hash = self.ledgers.mirror.get_head(realm)?.commit_hash;
         let mut realms = self.erasures.missed_commits.realms.lock();
-        let paused = realms.get_mut(realm)?;
+        let paused = realms.get_mut(realm).filter(|it| it.stored_hash == stored_hash)?;
         paused.discard_retired_scan(self);
-        Some(paused.scanned_head)
-            .filter(|_| !paused.changes.is_removed(realm.get_root_circle(), member))
+        Some(paused.changes.build_view(paused.scanned_head, member))
+    }
+
+    /// Returns the last commit that has been read of `realm`, if it follows the mirror's head.
+    pub fn find_scanned_head(&self, realm: &RealmId) -> Option<RealmHead> {
+        let scanned_head = self.erasures.missed_commits.realms.lock().get(realm)?.scanned_head;
+        (self.ledgers.mirror.get_head(realm)?.number < scanned_head.number).then_some(scanned_head)
     }
 
     /// Returns the station to which the missed commits have transferred `realm`, if they have.
     pub fn find_scanned_station(&self, realm: &RealmId) -> Option<OrganizationId> {
-        let realms = &self.erasures.missed_commits.realms;
-        let scanned_head = realms.lock().get(realm)?.scanned_head;
-        let head = self.ledgers.mirror.get_head(realm)?;
-        (head.number < scanned_head.number && head.station != scanned_head.station)
-            .then_some(scanned_head.station)
-    }
-
-    /// Returns the next station of the last scanned transfer, also from before a restart, if that
-    /// transfer follows both the mirror's head and commit `number`.
-    pub fn find_saved_station(&self, realm: &RealmId, number: u64) -> Option<OrganizationId> {
-        let value = self.ledgers.mirror.get_realm_metadata(realm, TRANSFER_METADATA_NAME)?;
-        let (transfer_number, station): (u64, _) = decode(&value).ok()?;
-        let stored_number = self.ledgers.mirror.get_head(realm)?.number;
-        (transfer_number > number.max(stored_number)).then_some(station)
-    }
-
-    /// Saves the transfer that ends at `head`, unless a later one is saved. Blocks.
-    fn save_scanned_transfer(&self, head: &RealmHead) -> Result<()> {
-        if self.find_saved_station(&head.realm, head.number).is_none() {
-            let value = encode(&(head.number, head.station)).into();
-            let mut batch = self.ledgers.mirror.begin_batch();
-            batch.set_realm_metadata(&head.realm, TRANSFER_METADATA_NAME, Some(value))?;
-            batch.finish()?;
-            self.sync_request.notify_one();
-        }
-        Ok(())
+        let station = self.find_scanned_head(realm)?.station;
+        (self.get_mirrored_station(realm) != Some(station)).then_some(station)
     }
 
     /// Forgets the realms that advance again, and starts to read the commits that the others have missed.
     pub fn follow_missed_commits(self: &Arc<Self>) {
-        let MissedCommits { realms, scanning_stations } = &self.erasures.missed_commits;
-        realms.lock().values_mut().for_each(|paused| paused.discard_retired_scan(self));
-        let describe = |it: &PausedRealm| (it.stored_hash, it.scanned_head, it.claimed_number);
-        let paused_realms = Vec::from_iter(realms.lock().values().map(describe));
+        let MissedCommits { realms, scanning_sources } = &self.erasures.missed_commits;
+        let paused_realms = Vec::from_iter(realms.lock().keys().copied());
         let mut unscanned_realms = HashMap::<_, Vec<_>>::default();
-        for (stored_hash, scanned_head, claimed_number) in paused_realms {
-            let realm = scanned_head.realm;
-            let head = self.ledgers.mirror.get_head(&realm);
-            let Some(head) = head.filter(|it| it.number < claimed_number && self.lacks_space(it))
-            else {
-                realms.lock().remove(&realm);
-                continue;
-            };
-            if head.commit_hash != stored_hash {
-                self.record_refused_head(realm, claimed_number);
-            } else if self.get_space_condition(&realm).is_some() || self.is_paused_for_quota(&head)
-            {
-                if scanned_head.number < claimed_number || self.find_rescan_range(&realm).is_some()
-                {
-                    unscanned_realms.entry(scanned_head.station).or_default().push(realm);
-                    // The former station may be down, or may have deleted its copy.
-                    let next_station = self.find_saved_station(&realm, scanned_head.number);
-                    if let Some(station) = next_station.filter(|it| *it != scanned_head.station) {
-                        unscanned_realms.entry(station).or_default().push(realm);
-                    }
-                }
-                // The siblings learn of commits only from their gateway.
-                if self.is_gateway() && scanned_head.number > head.number {
-                    self.announce_refused_head(&scanned_head);
-                }
+        for realm in paused_realms {
+            match self.ledgers.mirror.get_head(&realm).filter(|head| self.lacks_space(head)) {
+                Some(head) => (self.follow_paused_realm(head).into_iter())
+                    .for_each(|source| unscanned_realms.entry(source).or_default().push(realm)),
+                None => drop(realms.lock().remove(&realm)),
             }
         }
-        unscanned_realms.retain(|station, _| scanning_stations.lock().insert(*station));
-        for (station, realms) in unscanned_realms {
+        realms.lock().retain(|_, paused| !paused.claims.is_empty());
+        unscanned_realms.retain(|source, _| scanning_sources.lock().insert(*source));
+        for (source, realms) in unscanned_realms {
             let context = self.clone();
             self.spawn_task(async move {
-                context.scan_station(station, realms).await;
-                context.erasures.missed_commits.scanning_stations.lock().remove(&station);
+                context.scan_source(source, realms).await;
+                context.erasures.missed_commits.scanning_sources.lock().remove(&source);
             });
         }
     }
 
+    /// Tells the siblings of the pause at the mirror's `head`, and returns the sources to read from.
+    fn follow_paused_realm(&self, head: RealmHead) -> Vec<Link> {
+        let (realm, is_unused) = (head.realm, self.is_unused_copy(&head));
+        let is_effective =
+            self.get_space_condition(&realm).is_some() || self.is_paused_for_quota(&head);
+        let has_rescan = self.find_rescan_range(&realm).is_some();
+        let (sources, scanned_head, number) = self.update_paused_realm(head, |paused| {
+            paused.discard_retired_scan(self);
+            paused.claims.retain(|_, number| *number > head.number);
+            let is_due = !is_unused && (is_effective || Instant::now() >= paused.effective_at);
+            let sources = if is_due { paused.select_sources(has_rescan) } else { Vec::new() };
+            (sources, paused.scanned_head, paused.claimed_number)
+        });
+        // The siblings learn of commits only from their gateway. Each keeps its own delay, which
+        // therefore outlasts a change of leader.
+        if self.is_gateway() && !is_unused && number > head.number {
+            let refused =
+                RefusedHead { realm, number, station: scanned_head.station, is_effective };
+            let has_scanned = scanned_head.number > head.number;
+            self.announce_refused_head(refused, has_scanned.then_some(&scanned_head));
+        }
+        sources
+    }
+
     /// Reads one page of each of `realms` in turn, for a limited time, so that the next call can include the
     /// realms that have missed a commit meanwhile.
-    async fn scan_station(self: &Arc<Self>, station: OrganizationId, realms: Vec<RealmId>) {
-        let Some(link) = self.connect_to_first(&self.list_bulk_links(station)).await else {
-            return;
+    async fn scan_source(self: &Arc<Self>, source: Link, realms: Vec<RealmId>) {
+        let links = match source {
+            Link::Sibling(index) => {
+                vec![Link::Bulk(NodeId { index, ..self.transport.local_node() })]
+            }
+            _ => self.list_bulk_links(self.get_link_organization(source)),
         };
+        let Some(link) = self.connect_to_first(&links).await else { return };
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         // The first scan of a busy realm never ends, so the second one has turns of its own.
         let mut scans = Vec::from_iter(realms.iter().flat_map(|it| [(*it, false), (*it, true)]));
@@ -283,7 +364,7 @@ impl Context {
             for (realm, is_rescan) in std::mem::take(&mut scans) {
                 let result = match is_rescan {
                     true => self.rescan_next_page(link, realm).await,
-                    false => self.scan_next_page(link, realm).await,
+                    false => self.scan_next_page(source, link, realm).await,
                 };
                 match result {
                     Ok(true) => scans.push((realm, is_rescan)),
@@ -295,11 +376,17 @@ impl Context {
     }
 
     /// Returns `false` if `realm` has no unread commit.
-    async fn scan_next_page(self: &Arc<Self>, link: Link, realm: RealmId) -> Result<bool> {
+    async fn scan_next_page(
+        self: &Arc<Self>,
+        source: Link,
+        link: Link,
+        realm: RealmId,
+    ) -> Result<bool> {
         let realms = &self.erasures.missed_commits.realms;
-        let position = realms.lock().get(&realm).map(|it| (it.scanned_head, it.claimed_number));
+        let position =
+            realms.lock().get(&realm).map(|it| (it.scanned_head, it.get_last_number(source)));
         let Some((start, last_number)) = position.filter(|(head, last)| head.number < *last) else {
-            return Ok(false);
+            return self.scan_closed_redactions(source, link, realm).await;
         };
         let (commits, end, certifier) =
             self.fetch_certified_commits(link, start, last_number).await?;
@@ -314,13 +401,50 @@ impl Context {
         Ok(true)
     }
 
+    /// Reads one page of the redactions that follow a missed close, if `source` is the realm's station.
+    /// Returns whether the next page should follow at once.
+    async fn scan_closed_redactions(
+        self: &Arc<Self>,
+        source: Link,
+        link: Link,
+        realm: RealmId,
+    ) -> Result<bool> {
+        let realms = &self.erasures.missed_commits.realms;
+        let describe =
+            |it: &PausedRealm| (it.scanned_head, it.changes.clone(), it.closed_redaction_count);
+        let Some((head, mut changes, index)) = realms.lock().get(&realm).map(describe) else {
+            return Ok(false);
+        };
+        if !changes.is_closed() || source != Link::Organization(head.station) {
+            return Ok(false);
+        }
+        let session = self.get_call_session(link, REQUEST_TIMEOUT).await?;
+        let mut entries = match self.download_redactions(&session, realm, index).await {
+            Err(FederationError::NotFound) => return Ok(false),
+            entries => entries?,
+        };
+        let (context, end_index) = (self.clone(), index + entries.len() as u64);
+        entries.retain(|entry| matches!(entry.event.action, Action::MessageRedact(_)));
+        let erase = move || context.erase_bodies(&realm, entries, &mut changes);
+        run_by_size(true, erase).await.ok_or(FederationError::ShuttingDown)??;
+        if let Some(paused) = realms
+            .lock()
+            .get_mut(&realm)
+            .filter(|it| it.scanned_head.commit_hash == head.commit_hash)
+        {
+            paused.closed_redaction_count = end_index;
+        }
+        // The station can make the list endless.
+        Ok(end_index < head.event_count)
+    }
+
     /// Returns the head and the changes from which the second scan of `realm` continues, and its last
     /// commit, unless it has reached that.
     fn find_rescan_range(&self, realm: &RealmId) -> Option<(RealmHead, Arc<MissedChanges>, u64)> {
         let stored_head = self.ledgers.mirror.get_head(realm)?;
         let realms = self.erasures.missed_commits.realms.lock();
         let paused = realms.get(realm).filter(|it| it.stored_hash == stored_head.commit_hash)?;
-        let rescan = paused.rescan.clone().filter(|it| !self.key_epochs.is_retired(&it.certifier));
+        let rescan = paused.rescan.clone().filter(|it| self.is_current_proof(&it.certifier));
         let (start, changes) =
             rescan.map_or((stored_head, Arc::default()), |it| (it.head, it.changes));
         let last_number = paused.rescan_end.min(paused.scanned_head.number);
@@ -364,13 +488,61 @@ impl Context {
         Ok(entries)
     }
 
-    /// Returns commits that follow `head` within its tenure, the head after them, and its certifier.
+    fn is_current_proof(&self, certifier: &Certifier) -> bool {
+        certifier.as_ref().is_none_or(|key| !self.key_epochs.is_retired(key))
+    }
+
+    /// Returns commits that follow `start` within its tenure, the head after them, and its certifier.
+    /// If a retired key has certified that head, later pages are read until one proves it.
     async fn fetch_certified_commits(
+        self: &Arc<Self>,
+        link: Link,
+        start: RealmHead,
+        last_number: u64,
+    ) -> Result<(Vec<Commit>, RealmHead, Certifier)> {
+        let (realm, realms) = (start.realm, &self.erasures.missed_commits.realms);
+        let proof = realms.lock().get(&realm).and_then(|paused| {
+            let (hashes, certifier) = paused.proven_pages.as_ref()?;
+            let (number, hash) = hashes.range(start.number + 1..).next()?;
+            Some((*number, *hash, certifier.clone()))
+        });
+        let proof = proof.filter(|(.., certifier)| self.is_current_proof(certifier));
+        let page_end = proof.as_ref().map_or(last_number, |(number, ..)| *number);
+        let (commits, end, mut certificate) = self.fetch_commits(link, start, page_end).await?;
+        if let Some((.., certifier)) = proof.filter(|(_, hash, _)| *hash == end.commit_hash) {
+            return Ok((commits, end, certifier));
+        }
+        let (mut head, mut hashes) = (end, BTreeMap::new());
+        loop {
+            if let Some(certifier) =
+                self.find_certifier(link, start.station, &head, &certificate).await?
+            {
+                if !hashes.is_empty()
+                    && let Some(paused) = realms.lock().get_mut(&realm)
+                {
+                    paused.proven_pages = Some((hashes, certifier.clone()));
+                }
+                return Ok((commits, end, certifier));
+            }
+            hashes.insert(head.number, head.commit_hash);
+            if head.station != start.station
+                || head.number >= last_number
+                || hashes.len() > MAX_UNPROVEN_PAGE_COUNT
+            {
+                return Err(FederationError::RetiredKey);
+            }
+            (_, head, certificate) = self.fetch_commits(link, head, last_number).await?;
+        }
+    }
+
+    /// Returns at least one commit that follows `head` within its tenure, the head after them, and its
+    /// unverified certificate.
+    async fn fetch_commits(
         self: &Arc<Self>,
         link: Link,
         mut head: RealmHead,
         last_number: u64,
-    ) -> Result<(Vec<Commit>, RealmHead, Arc<VerifiedStation>)> {
+    ) -> Result<(Vec<Commit>, RealmHead, CommitCertificate)> {
         let (realm, station) = (head.realm, head.station);
         let page = PageRequest {
             realm,
@@ -397,39 +569,38 @@ impl Context {
                 head = advance_head(head, &commit);
                 commits.push(commit);
             }
-            Ok::<_, FederationError>((commits, head, certificate))
+            if commits.is_empty() {
+                return Err(FederationError::InvalidResponse("the page has no commit".to_owned()));
+            }
+            Ok((commits, head, certificate))
         };
-        let (commits, head, certificate) =
-            run_by_size(true, hash_page).await.ok_or(FederationError::ShuttingDown)??;
-        let certifier = self.find_certifier(link, station, &head, &certificate).await?;
-        let Some(certifier) = certifier.filter(|_| !commits.is_empty()) else {
-            return Err(FederationError::InvalidResponse(format!(
-                "the page has no certificate of station {station} for commit {}",
-                head.number
-            )));
-        };
-        Ok((commits, head, certifier))
+        run_by_size(true, hash_page).await.ok_or(FederationError::ShuttingDown)?
     }
 
-    /// Returns the key of `station` whose `certificate` covers `head`, if that key is current or `head` is
-    /// a confirmed transfer.
+    /// Fails unless `certificate` of `station` covers `head`. Returns `None` if its key is retired, unless
+    /// `head` is a confirmed transfer.
     async fn find_certifier(
         self: &Arc<Self>,
         link: Link,
         station: OrganizationId,
         head: &RealmHead,
         certificate: &CommitCertificate,
-    ) -> Result<Option<Arc<VerifiedStation>>> {
+    ) -> Result<Option<Certifier>> {
         self.resolve_certificates(link, head.realm, &[certificate.station_certificate], &[])
             .await?;
         let verifier = Verifier::new(&self.evidence_cache, SignaturePolicy::Verify);
         let key = verifier.verify_certificate(head.commit_hash, certificate);
-        let Some(key) = key.ok().filter(|key| key.organization == station) else { return Ok(None) };
+        let Some(key) = key.ok().filter(|key| key.organization == station) else {
+            return Err(FederationError::InvalidResponse(format!(
+                "the page has no certificate of station {station} for commit {}",
+                head.number
+            )));
+        };
         let RealmHead { realm, number, commit_hash: hash, .. } = *head;
         let transfer = TransferCommit { realm, number, hash, former_station: station };
         let is_trusted = !self.key_epochs.is_retired(&key)
             || (head.station != station && self.confirm_transfer(&transfer, link).await);
-        Ok(is_trusted.then_some(key))
+        Ok(is_trusted.then(|| (head.station == station).then_some(key)))
     }
 
     /// Erases what the valid redactions of `entries` cover, and moves the scanned head from `start` to
@@ -439,7 +610,7 @@ impl Context {
         start: RealmHead,
         entries: Vec<Entry>,
         end: RealmHead,
-        certifier: Arc<VerifiedStation>,
+        certifier: Certifier,
     ) -> Result<()> {
         let (realm, realms) = (start.realm, &self.erasures.missed_commits.realms);
         let is_at_start =
@@ -450,21 +621,22 @@ impl Context {
             return Ok(());
         };
         let has_kept_value = self.erase_bodies(&realm, entries, &mut changes)?;
-        // A full disk must not stop the scan.
-        if end.station != start.station
-            && let Err(error) = self.save_scanned_transfer(&end)
-        {
-            tracing::debug!(%realm, %error, "cannot save a scanned transfer");
+        if end.station != start.station {
+            Arc::make_mut(&mut changes).record_transfer(end.number);
         }
         if let Some(paused) = realms.lock().get_mut(&realm).filter(|it| is_at_start(it)) {
+            paused.claimed_number = paused.claimed_number.max(end.number);
             if has_kept_value && paused.refusal.is_some() {
                 paused.rescan_end = end.number;
             }
             if end.station != start.station {
                 paused.tenure_start = (end, changes.clone());
             }
-            paused.certifier = (end.station == start.station).then_some(certifier);
+            paused.certifier = certifier;
             (paused.changes, paused.scanned_head) = (changes, end);
+        }
+        if let Some(station) = self.station.get() {
+            station.record_missed_commit(realm, end.number);
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use realmlog_transport::{Channel, Link, Priority, ProtocolVersion, create_frame_
 use crate::context::Context;
 use crate::evidence::SharedObject;
 use crate::intake::Input;
-use crate::wire::{AnnouncedHead, ByteMessage, HeadsKind, Message, MessageBuffer};
+use crate::wire::{AnnouncedHead, ByteMessage, HeadsKind, Message, MessageBuffer, RefusedHead};
 
 /// An empty frame from a follower that has readers.
 const READER_CHANNEL: Channel = Channel::new(34, Priority::High);
@@ -80,15 +80,17 @@ impl Context {
         runs.for_each(|run| self.siblings.pending.lock().heads.push((&run.head).into()));
     }
 
-    /// Tells the siblings of a `head` that this node has no room for.
-    pub fn announce_refused_head(&self, head: &RealmHead) {
+    /// Tells the siblings of a commit that this node has no room for. Those of an earlier protocol get
+    /// only `scanned_head`.
+    pub fn announce_refused_head(&self, refused: RefusedHead, scanned_head: Option<&RealmHead>) {
         for link in self.list_sibling_links() {
             let Some(session) = self.transport.get_session(link) else { continue };
-            let kind = match session.protocol_version() >= ProtocolVersion::V4 {
-                true => HeadsKind::Refused,
-                false => HeadsKind::Changed,
-            };
-            self.send_message(link, &Message::Heads { kind, heads: vec![head.into()] });
+            if session.protocol_version() >= ProtocolVersion::V4 {
+                self.send_message(link, &Message::RefusedHead(refused));
+            } else if let Some(head) = scanned_head {
+                let heads = vec![head.into()];
+                self.send_message(link, &Message::Heads { kind: HeadsKind::Changed, heads });
+            }
         }
     }
 

@@ -98,6 +98,19 @@ pub enum Message {
     CopiedRuns(Vec<u8>),
     /// Revocation entries ahead of their first use. It needs `ProtocolVersion::V4`.
     Revocations(RevocationSegment),
+    /// From a gateway to a sibling. It needs `ProtocolVersion::V4`.
+    RefusedHead(RefusedHead),
+}
+
+/// A commit that a gateway has no room for, and so does not copy to its siblings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RefusedHead {
+    pub realm: RealmId,
+    pub number: u64,
+    /// The station of the last commit that the gateway has read.
+    pub station: OrganizationId,
+    /// Whether the gateway has stopped serving the realm.
+    pub is_effective: bool,
 }
 
 /// Commits, and the bodies to which the receiver is entitled.

@@ -1,12 +1,29 @@
 //! Carries out redactions in a mirror that has no room to store all of them.
 
-use realmlog_protocol::{Action, CircleId, Entry, MessageReference, RealmId, RecordKey};
+use realmlog_protocol::{Action, CircleId, Entry, MessageReference, RealmId, RecordKey, Role};
 use realmlog_store::{BodyLocation, Result, filter_local};
 
 use crate::content::Content;
 use crate::ledger::Ledger;
+use crate::realm::RealmHead;
 use crate::realm_reader::{LocatedEntry, RealmReader};
 use crate::redactions::is_replaceable_value;
+
+/// What the commits that a mirror has read without storing them change for one member of its stored state.
+#[derive(Clone, Copy, Debug)]
+pub struct ScannedView {
+    /// The last of those commits.
+    pub head: RealmHead,
+    pub is_removed: bool,
+    /// The member's role in the root circle, if it has changed.
+    pub role: Option<Role>,
+    /// Whether the member's stored circles are outdated.
+    pub has_changed_circles: bool,
+    pub is_closed: bool,
+    pub rules_version: Option<u32>,
+    /// The number of transfers, and the first commit after the last one.
+    pub transfers: Option<(u32, u64)>,
+}
 
 impl Ledger {
     /// Returns those of `entries` that redact a post, edit or record write in the local files of `realm`.

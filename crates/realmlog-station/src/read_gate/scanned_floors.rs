@@ -1,7 +1,8 @@
-//! The floors of heads that a node has served without storing their commits, for lack of room.
+//! The floors of heads that a node has read without storing their commits, for lack of room.
 //!
 //! The node cannot return those commits to a recovering station, which may therefore lose them. Such a
-//! floor falls to the head that the station reports.
+//! floor falls to the head that the station reports, once this node has read that head and found no
+//! transfer in it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use crate::node::Node;
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Station {
-    /// Fails if this node has served a head of `realm` after commit `number`, which it had not stored.
+    /// Fails if this node has read a commit of `realm` after commit `number`, and not stored it.
     pub fn check_scanned_floor(&self, realm: &RealmId, number: u64) -> Result<(), Rejection> {
         let gate = &self.node.read_gate;
         let floor = gate.state.read().floors.get_scanned_count(realm);
@@ -26,9 +27,16 @@ impl Station {
         gate.scanned_floor_unreached.notify_one();
         Err(reject!(
             ReplicaBehind,
-            "this node has served commit {} of realm {realm} without room to store it, and must read it from the station again",
+            "this node has read commit {} of realm {realm} without room to store it, and must read it from the station again",
             floor - 1
         ))
+    }
+
+    /// Keeps every state of `realm` before commit `number` from being served. Does not wait for the sync.
+    pub fn record_missed_commit(&self, realm: RealmId, number: u64) {
+        let gate = &self.node.read_gate;
+        gate.state.write().floors.raise_scanned_floor(realm, number + 1);
+        gate.sync_requested.notify_one();
     }
 
     /// Like [`Self::record_served`], for the head at commit `number`, which this node has not stored.
@@ -52,13 +60,16 @@ pub(super) async fn follow_scanned_floors(node: Arc<Node>) {
 async fn lower_scanned_floor(node: &Arc<Node>, realm: RealmId) -> Option<()> {
     let gate = &node.read_gate;
     let floor = gate.state.read().floors.get_scanned_count(&realm);
-    let scanned_station = node.peers.get()?.find_scanned_station(&realm);
-    let station = scanned_station.unwrap_or(node.ledgers.get_head(&realm)?.station);
-    let heads = node.fetch_station_heads(station).await.ok()?;
+    let scanned_head = node.peers.get()?.find_scanned_head(&realm);
+    let head = scanned_head.or_else(|| node.ledgers.get_head(&realm))?;
+    let heads = node.fetch_station_heads(head.station).await.ok()?;
     let (_, commit_count) = heads.commit_counts.iter().find(|(id, _)| *id == realm)?;
     let floors = &mut gate.state.write().floors;
-    // A head that was served during the call can be newer than the report.
-    if *commit_count < floor && floors.get_scanned_count(&realm) == floor {
+    // An unread commit can be a transfer, and a head that was read during the call can be newer.
+    if *commit_count < floor
+        && *commit_count <= head.number + 1
+        && floors.get_scanned_count(&realm) == floor
+    {
         floors.replace_scanned_floor(realm, *commit_count);
         gate.sync_requested.notify_one();
     }

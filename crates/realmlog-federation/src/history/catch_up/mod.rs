@@ -255,12 +255,7 @@ impl Context {
         if !self.is_accepting_commits(&realm, source.into()) || self.is_replaying_excluded(&realm) {
             self.pull_confirmed_transfer(realm, source, head.number);
             self.start_excluded_replay(realm, source, head.number);
-            if self.is_authoritative_source(&realm, source)
-                || self.find_scanned_station(&realm).map(Link::Organization) == Some(source)
-                || self.find_saved_station(&realm, 0).map(Link::Organization) == Some(source)
-            {
-                self.record_refused_head(realm, head.number);
-            }
+            self.record_refused_claim(realm, source, head.number);
             // A restored station learns only later that it has transferred the realm.
             let governed_head = self.ledgers.governed.get_head(&realm);
             if governed_head
@@ -270,10 +265,8 @@ impl Context {
             }
             return false;
         }
-        if own_head.is_some_and(|own| self.has_refused_commit(&own))
-            && self.is_authoritative_source(&realm, source)
-        {
-            self.record_refused_head(realm, head.number);
+        if own_head.is_some_and(|own| self.has_refused_commit(&own)) {
+            self.record_refused_claim(realm, source, head.number);
         }
         let state = &mut *self.catch_up.0.lock();
         if !state.realms.get(&realm).is_some_and(|tracked| tracked.machine.has_source(source)) {
