@@ -11,3 +11,5 @@
 **Test.** `offboarding/wait_omits_temporary_key`.
 
 **Cost.** One more round trip to the partners.
+
+**Follow-up,** from a model's review. An error in the second wait ended the command without its report of the memberships, and "could not reach beta again" followed "stored by beta". The command now prints the report before it fails, and names the revocation that is missing. The test is `offboarding/failed_wait_discards_report`.

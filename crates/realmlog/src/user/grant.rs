@@ -410,6 +410,7 @@ pub struct RevocationReport {
     pub value: serde_json::Value,
     pub lines: Vec<String>,
     unreachable_count: usize,
+    delivery_error: Option<anyhow::Error>,
 }
 
 async fn wait_for_delivery(
@@ -424,21 +425,29 @@ async fn wait_for_delivery(
 }
 
 impl RevocationReport {
-    /// Extends a wait that has reached every station to the revocation in `commit`.
-    pub async fn wait_for_later_revocation(
-        &mut self,
-        client: &Client,
-        commit: &ControlCommit,
-    ) -> Result<()> {
-        if self.unreachable_count == 0 {
-            let (delivery, directory) = wait_for_delivery(client, commit).await?;
-            self.lines.extend(delivery.unreachable.iter().map(|id| {
-                format!("could not reach {} again", format_organization(&directory, *id))
-            }));
-            (self.value["delivery"], self.unreachable_count) =
-                (json!(delivery), delivery.unreachable.len());
+    /// Extends a wait that has reached every station to the revocation of an offboarding's temporary
+    /// key in `commit`. If that wait fails, [`Self::print_report`] returns the error.
+    pub async fn wait_for_later_revocation(&mut self, client: &Client, commit: &ControlCommit) {
+        if self.unreachable_count > 0 {
+            return;
         }
-        Ok(())
+        let subject = "the revocation of the offboarding's temporary key";
+        match wait_for_delivery(client, commit).await {
+            Ok((delivery, directory)) => {
+                self.lines.extend(delivery.unreachable.iter().map(|id| {
+                    format!(
+                        "could not reach {} with {subject}",
+                        format_organization(&directory, *id)
+                    )
+                }));
+                (self.value["delivery"], self.unreachable_count) =
+                    (json!(delivery), delivery.unreachable.len());
+            }
+            Err(error) => {
+                self.lines.push(format!("could not confirm the delivery of {subject}"));
+                (self.value["delivery"], self.delivery_error) = (json!(null), Some(error));
+            }
+        }
     }
 
     /// Prints the report, and then fails if a station has not stored the revocation.
@@ -450,7 +459,7 @@ impl RevocationReport {
             "the revocation is in force, but {} stations have not stored it yet",
             self.unreachable_count
         );
-        Ok(())
+        self.delivery_error.map_or(Ok(()), Err)
     }
 }
 
@@ -497,7 +506,7 @@ pub async fn revoke_grants(
         }
         (value["delivery"], unreachable_count) = (json!(delivery), delivery.unreachable.len());
     }
-    Ok(RevocationReport { value, lines, unreachable_count })
+    Ok(RevocationReport { value, lines, unreachable_count, delivery_error: None })
 }
 
 pub fn format_grants(grants: &[GrantView]) -> String {

@@ -74,7 +74,7 @@ pub async fn offboard_person(
                 format!("the keys are revoked; {}", format_repetition_hint(grant.person))
             })?;
             if wait {
-                report.wait_for_later_revocation(client, &commit).await?;
+                report.wait_for_later_revocation(client, &commit).await;
             }
             is_complete = !plan.keep_memberships && departure.is_complete();
             let Departure { outcomes, list, former_holds } = departure;
