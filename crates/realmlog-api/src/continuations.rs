@@ -3,7 +3,7 @@
 //! A successor's genesis and `circle.create` events repeat the bodies of the originals, salt
 //! included. Equal body digests therefore pair the circles, also at a node that holds neither body.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::Included;
 use std::sync::Arc;
 
@@ -87,6 +87,10 @@ impl Snapshot {
         Ok(self.circles.get(&id).ok_or_else(|| reject!(Internal, "circle {id} does not exist"))?)
     }
 
+    fn is_readable(&self, id: &CircleId) -> bool {
+        self.circles.get(id).is_some_and(|circle| circle.records.is_some())
+    }
+
     fn list_reservations(
         &self,
         circle: CircleId,
@@ -101,6 +105,36 @@ impl Snapshot {
             self.protections.get(&(circle, key)),
             self.reservations.get(&(circle, key)),
         )
+    }
+}
+
+/// What a predecessor has committed after the named commit.
+#[derive(Default)]
+struct Changes {
+    /// Each circle's last change.
+    last_commits: HashMap<CircleId, u64>,
+    /// Connects the circles that one transaction has changed, in both directions.
+    links: BTreeSet<(CircleId, CircleId)>,
+}
+
+impl Changes {
+    /// Returns the [`ContinuedCircle::transaction_group`] of each circle of `original` that has one.
+    fn group_circles(&self, original: &Snapshot) -> HashMap<CircleId, CircleId> {
+        let (mut groups, mut visited) = (HashMap::default(), BTreeSet::new());
+        for &first in &original.visible_circles {
+            let (mut group, mut index) =
+                (Vec::from_iter(visited.insert(first).then_some(first)), 0);
+            while let Some(&circle) = group.get(index) {
+                let links = self.links.range((circle, CircleId::ZERO)..);
+                let linked = links.take_while(|link| link.0 == circle).map(|link| link.1);
+                group.extend(linked.filter(|other| visited.insert(*other)));
+                index += 1;
+            }
+            if group.iter().all(|id| original.is_readable(id)) {
+                groups.extend(group.into_iter().map(|id| (id, first)));
+            }
+        }
+        groups
     }
 }
 
@@ -129,19 +163,16 @@ impl RealmSource<'_> {
         })
     }
 
-    /// Returns each circle's last change in the commits after `number` through `head`, or `None` beyond
+    /// Returns the changes in the commits after `number` through `head`, or `None` beyond
     /// [`MAX_SEARCHED_ENTRIES`].
-    fn find_last_changes(
-        &self,
-        number: u64,
-        head: &Head,
-    ) -> Result<Option<HashMap<CircleId, u64>>> {
-        let (mut circles, mut entry_count) = (HashMap::default(), 0);
+    fn find_last_changes(&self, number: u64, head: &Head) -> Result<Option<Changes>> {
+        let (mut changes, mut entry_count) = (Changes::default(), 0);
+        let mut previous_operation = None;
         for number in number + 1..=head.commit_number {
             let commit = self.ledger.read_commit_without_bodies(&self.realm, number)?;
             let commit = commit.ok_or_else(|| ApiError::from_lost_realm(&self.realm))?;
             for event in commit.entries.iter().map(|entry| &entry.event) {
-                circles.extend(match event.action {
+                let change = match event.action {
                     Action::MessagePost
                     | Action::MessageEdit(_)
                     | Action::MessageRedact(_)
@@ -151,14 +182,22 @@ impl RealmSource<'_> {
                     | Action::RealmTransfer(_) => None,
                     Action::CircleCreate => Some((CircleId(event.compute_id().0), number)),
                     _ => Some((event.circle, number)),
-                });
+                };
+                changes.last_commits.extend(change);
+                if let Some(((circle, _), link)) = change.zip(event.transaction.as_ref())
+                    && let Some((id, other)) = previous_operation.replace((link.id, circle))
+                    && id == link.id
+                    && other != circle
+                {
+                    changes.links.extend([(circle, other), (other, circle)]);
+                }
             }
             entry_count += commit.entries.len();
             if entry_count > MAX_SEARCHED_ENTRIES {
                 return Ok(None);
             }
         }
-        Ok(Some(circles))
+        Ok(Some(changes))
     }
 }
 
@@ -174,12 +213,17 @@ impl<'a> Comparison<'a> {
         let (original_source, source) =
             (RealmSource::open_stored(api, named.realm)?, RealmSource::open_stored(api, realm)?);
         let named_head_status = original_source.check_named_head(named, &original.head)?;
-        let last_changes = match named_head_status {
+        let changes = match named_head_status {
             NamedHeadStatus::Verified => {
                 original_source.find_last_changes(named.commit_number, &original.head)?
             }
             _ => None,
         };
+        let last_changes = changes.as_ref().map(|changes| &changes.last_commits);
+        let groups = changes.as_ref().map(|changes| changes.group_circles(original));
+        // In the commits that were not searched, a transaction can have changed any circles.
+        let common_group = (original.circles.keys().all(|id| original.is_readable(id)))
+            .then(|| named.realm.get_root_circle());
         let mut candidates = HashMap::<_, BTreeMap<_, _>>::default();
         let mut creators = HashMap::default();
         for (id, circle) in &successor.circles {
@@ -217,10 +261,15 @@ impl<'a> Comparison<'a> {
             }
             let mut circle = ContinuedCircle {
                 original: id,
-                is_changed: last_changes.as_ref().is_none_or(|changes| changes.contains_key(&id)),
-                unchanged_since: last_changes.as_ref().map_or(original.head.commit_number, |it| {
+                is_changed: last_changes.is_none_or(|changes| changes.contains_key(&id)),
+                unchanged_since: last_changes.map_or(original.head.commit_number, |it| {
                     it.get(&id).copied().unwrap_or(named.commit_number)
                 }),
+                transaction_group: match (&groups, named_head_status) {
+                    (Some(groups), _) => groups.get(&id).copied(),
+                    (None, NamedHeadStatus::Verified) => common_group,
+                    (None, _) => Some(id),
+                },
                 stage: copy.and_then(|(copy, _)| stages.get(copy)).copied().unwrap_or_default(),
                 copy: copy.map(|(copy, _)| *copy),
                 copier: copy.map(|(_, creator)| creator.clone()),

@@ -1,10 +1,10 @@
 """A successor has all of a transaction or none, also if two members copy its circles with `--allow-differences`.
 
 Promise: TXN-1. Trigger: the old station returns between the two copies, and commits a transaction in both circles. In the
-control it commits before the first copy.
+control it commits before the first copy. A circle that is left out must be reported, and the remedy must copy it.
 """
 
-from harness import IS_CONTROL, run_cli, run_comparison_case, run_json
+from harness import IS_CONTROL, run_cli, run_comparison_case, run_json, wait_for_head
 from harness.scenarios.lost_station import Project, commit_operations, read_values
 
 
@@ -22,14 +22,24 @@ def run_scenario():
     if IS_CONTROL:
         put_values("after")
     project.stop_station()
-    project.continue_realm("--allow-differences")
+    successor = project.continue_realm("--allow-differences")
     if not IS_CONTROL:
         project.alpha.start_servers()
         put_values("after")
         project.wait_for_members()
-    run_cli("realm", "continue", "project", "--allow-differences", "-c", "gamma")
+    report = run_json("realm", "continue", "project", "--allow-differences", "-c", "gamma")
+    if report["obstacles"]:
+        assert report["obstacles"] == {bids: "divided_transaction"} and not IS_CONTROL, report
+        assert len(run_json("circle", "list", successor, "-c", "gamma")["circles"]) == 1
+        for realm in project.realm, successor:
+            run_cli("realm", "close", realm, "-c", "beta")
+        project.wait_for_members()
+        wait_for_head(successor, project.beta.nodes[0], *project.gamma.nodes)
+        successor = run_json("realm", "continue", project.realm, "-c", "beta")["realm"]
+        wait_for_head(successor, project.beta.nodes[0], *project.gamma.nodes)
+        run_cli("realm", "continue", successor, "-c", "gamma")
     root_values, bid_values = (read_values(circle, "gamma") for circle in ("project", "project/bids"))
-    return root_values, bid_values
+    return [{"key": "after"}] * 2, [root_values, bid_values]
 
 
 run_comparison_case(run_scenario)

@@ -108,6 +108,10 @@ pub struct ContinuedCircle {
     pub is_changed: bool,
     /// No commit after this one, through `predecessor_head`, has changed its members or records.
     pub unchanged_since: u64,
+    /// The first of the circles that transactions after the named commit have changed together with
+    /// this one, which counts too. One call must copy all of them. Null if the caller may not read one.
+    #[schema(value_type = Option<String>)]
+    pub transaction_group: Option<CircleId>,
     /// What the copier does next.
     pub stage: CopyStage,
     /// The successor's circle, once it exists.

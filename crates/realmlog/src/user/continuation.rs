@@ -201,6 +201,9 @@ fn describe_obstacle(obstacle: CopyObstacle) -> &'static str {
         CopyObstacle::Changed => {
             "it may have changed since the named commit; --allow-differences copies its present state"
         }
+        CopyObstacle::DividedTransaction => {
+            "its copy would have only a part of a transaction after the named commit; have an owner close both realms, and continue the old one again by its id"
+        }
         CopyObstacle::InvalidName => "its name is lost, or is invalid for a new circle",
     }
 }

@@ -71,6 +71,9 @@ pub enum CopyObstacle {
     NotParentAdmin,
     /// See [`CopyOptions::allow_differences`].
     Changed,
+    /// A transaction after the named commit has also changed a circle that this call cannot copy, or
+    /// that is already copied.
+    DividedTransaction,
     /// The node lacks the circle's name, or a new circle cannot have it.
     InvalidName,
 }
@@ -204,6 +207,7 @@ impl Copier<'_> {
         let private_copies =
             BTreeMap::from_iter(unmarked_circles.filter_map(|it| Some((it.original, it.copy?))));
         self.check_private(&private_copies).await?;
+        self.check_transactions(&self.continuation, &private_copies)?;
         self.copy_max_holds(&private_copies, &views).await?;
         // An outdated reservation would refuse a put, and a deleted record can leave a key to reserve.
         self.copy_reservations(self.continuation.clone(), &private_copies).await?;
@@ -219,6 +223,7 @@ impl Copier<'_> {
         if has_later_change(&current, self.start_commit, is_selected) {
             return Ok(false);
         }
+        self.check_transactions(&current, &private_copies)?;
         self.check_private(&private_copies).await?;
         let marks = private_copies.values();
         let marks = marks.map(|it| create_mark(*it, self.person, Role::Owner, RECORDS_END_NONCE));
@@ -326,6 +331,9 @@ impl Copier<'_> {
         if circle.is_changed && !self.options.allow_differences {
             return Err(CopyObstacle::Changed);
         }
+        if divides_transaction(&self.continuation, circle, |it| it.stage == CopyStage::Records) {
+            return Err(CopyObstacle::DividedTransaction);
+        }
         let name = original.name.clone().filter(|name| CircleDescriptor::check_name(name).is_ok());
         let (Some(name), Some(secret), Some(salt)) = (name, original.secret, circle.salt) else {
             return Err(CopyObstacle::InvalidName);
@@ -371,6 +379,28 @@ impl Copier<'_> {
             circle.original,
             continuation.predecessor.commit_number,
             self.successor
+        )))
+    }
+
+    /// Fails if `copies` would get only a part of a transaction after the named commit.
+    fn check_transactions(
+        &self,
+        continuation: &Continuation,
+        copies: &BTreeMap<CircleId, CircleId>,
+    ) -> Result<()> {
+        let is_selected = |circle: &ContinuedCircle| copies.contains_key(&circle.original);
+        let mut circles = continuation.circles.iter().filter(|circle| is_selected(circle));
+        let Some(circle) = circles.find(|it| divides_transaction(continuation, it, is_selected))
+        else {
+            return Ok(());
+        };
+        Err(ClientError::Refused(reject!(
+            VersionConflict,
+            "a transaction after commit {} may have changed circle {} together with one that this command does not copy; close the old realm and realm {}, and continue realm {} again",
+            continuation.predecessor.commit_number,
+            circle.original,
+            self.successor,
+            continuation.predecessor.realm
         )))
     }
 
@@ -483,6 +513,17 @@ impl Copier<'_> {
         }
         Ok(())
     }
+}
+
+/// Returns whether a transaction after the named commit links `circle` to one that is not selected.
+fn divides_transaction(
+    continuation: &Continuation,
+    circle: &ContinuedCircle,
+    is_selected: impl Fn(&ContinuedCircle) -> bool,
+) -> bool {
+    let group = circle.transaction_group;
+    group.is_none()
+        || continuation.circles.iter().any(|it| it.transaction_group == group && !is_selected(it))
 }
 
 /// Returns whether a selected circle may have changed after commit `number` of the predecessor.
