@@ -12,4 +12,4 @@
 
 **Cost.** After a lost request, the form repeats such a creation until it commits or the user stops waiting.
 
-**Not covered.** A browser can send a POST again after a connection reset, without telling the page. If a proxy also delays the first copy, the page takes the refusal for that of its only copy.
+**Later.** A browser can send a POST again without telling the page. [Fences](browser-repeats-console-write.md) cover that, and end the repetition.

@@ -14,10 +14,10 @@
 | A fence in the leader's memory | A proposal can pass it before the refusal is applied |
 | A control record per key | Each keyed transaction would search the store's index |
 | One value per realm, with the last 64 keys | I built that first. Each refusal appended up to 1.6 KB to the log, and one partner could keep ending the others' tokens |
-| A fence after a conflict with an exact version too | Each repeated run of a function would cost a round trip, and no call with that version can commit |
+| A fence after a conflict with an exact version too | Each repeated run of a function would cost a round trip, and no call with that version can commit. That was [wrong](stale-repetition-sets-no-fence.md) |
 
 **Tests.** `writes/other_client_refused_before_commit`, `writes/key_fence_outlasts_station_changes`, and `transactions.toml` in `sdk/behaviour`.
 
 **Cost** (not measured). A state read per keyed transaction. Such a refusal appends about 100 bytes to the ledger's log, which [the disk share counts](key-fences-escape-limits.md). The next call under that key on an idle realm takes one more round trip, as does a keyed transaction whose basis precedes a transfer or recovery.
 
-**Not covered.** Clients of 6391ee76 set no such nonce. A failure that does not reach the realm's rules sets no fence: an unreachable or overloaded station, an ended grant, a function's exception. Neither does a conflict with an exact default version that is older than the first call's.
+**Not covered.** Clients of 6391ee76 set no such nonce. A failure that does not reach the realm's rules sets no fence: an unreachable or overloaded station, an ended grant, a function's exception.

@@ -348,15 +348,15 @@ describe("console", { skip: !executablePath }, () => {
     await page.fill("#record-key", "note");
     await page.fill("#record-value", "mine");
     await pressButton(page, "Create in wanda/tasks");
-    // The third request shows that the page has judged the refusal of the second.
-    const getResult = () => page.textContent("#result");
-    await waitUntil(async () => requests.length > 2 || (await getResult()).includes("Not saved"));
+    await waitForText(page, "#result", "Not saved: this record exists");
     await runAs("bob@beta", "record", "delete", "wanda/tasks", "note");
-    const headers = { ...requests[0].headers(), origin: devUrl };
-    const delayedCopy = await page.request.fetch(requests[0], { headers });
-    assert.equal((await delayedCopy.json()).status, "committed");
-    await waitForText(page, "#result", /^Saved\.$|Not saved/);
-    assert.equal(await getResult(), "Saved.");
+    for (const request of requests) {
+      const headers = { ...request.headers(), origin: devUrl };
+      const delayedCopy = await page.request.fetch(request, { headers });
+      assert.equal((await delayedCopy.json()).status, "expired");
+    }
+    await pressButton(page, "Create in wanda/tasks");
+    await waitForText(page, "#result", /^Saved\.$/);
     await page.close();
   });
 
@@ -385,15 +385,15 @@ describe("console", { skip: !executablePath }, () => {
     await page.check("#show-records");
     await page.fill("#record-key", "note");
     await page.fill("#record-value", "mine");
+    let pageEventCount = 0;
+    page.on("request", (request) => (pageEventCount += request.url().endsWith("/v1/events")));
     await pressButton(page, "Create in yara/tasks");
-    const getResult = () => page.textContent("#result");
-    await waitUntil(async () => eventCount > 2 || (await getResult()).includes("Not saved"));
+    await waitForText(page, "#result", "Not saved: this record exists");
+    assert.ok(pageEventCount >= eventCount, `${eventCount} copies of ${pageEventCount} requests`);
     await runAs("bob@beta", "record", "delete", "yara/tasks", "note");
     const sendDelayedCopy = () =>
       page.request.post(`${endpoints[0]}/v1/events`, { data: lostEvent });
-    await waitUntil(async () => (await (await sendDelayedCopy()).json()).status === "committed");
-    await waitForText(page, "#result", /^Saved\.$|Not saved/);
-    assert.equal(await getResult(), "Saved.");
+    await waitUntil(async () => (await (await sendDelayedCopy()).json()).status === "expired");
     await page.close();
   });
 

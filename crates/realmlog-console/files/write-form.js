@@ -3,7 +3,7 @@
 import { createElement, createText, getElement, updateChildren } from "./dom.js";
 import { getDraft, updateDraft } from "./drafts.js";
 import { getSelection } from "./selection.js";
-import { waitForVerdict } from "./writes.js";
+import { signWithFenceToken, waitForVerdict } from "./writes.js";
 
 const MAX_QUOTED_CHARACTERS = 40;
 
@@ -70,9 +70,12 @@ export class WriteForm {
     const { successText, signRequest, handleReceipt, describeRefusal = ({ message }) => message } = this.#options;
     let verdict;
     try {
-      const request = earlierRequest ?? (await signRequest(fields, destination));
-      updateDraft(this.#form.id, { pendingWrite: { fields, destination, request } });
-      verdict = await this.#waitForVerdict(fields, request, earlierRequest !== undefined);
+      let request = earlierRequest ?? (await signRequest(fields, destination));
+      while (request) {
+        updateDraft(this.#form.id, { pendingWrite: { fields, destination, request } });
+        verdict = await this.#waitForVerdict(fields, request, request === earlierRequest);
+        request = await signWithFenceToken(request, verdict);
+      }
     } catch (error) {
       verdict = { status: "refused", error };
     }

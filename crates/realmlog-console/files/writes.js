@@ -6,6 +6,9 @@ import { generateKey, getSigner, signObject } from "./session.js";
 
 const RETRY_INTERVAL_MS = 1000;
 const ENTRIES_PER_COMMIT = 4096;
+const TOO_MANY_REQUESTS = 429;
+/** A browser can repeat a POST without telling the page. This nonce makes the refusal of a put hold for the other copy. */
+const FENCE_NONCE_PREFIX = Buffer.from("fenc").toString("hex");
 
 function generateHex(byteCount) {
   return Buffer.from(crypto.getRandomValues(new Uint8Array(byteCount))).toString("hex");
@@ -19,7 +22,7 @@ async function signRequest(realm, circle, action, content) {
     circle,
     evidence_id: getSigner().evidenceId,
     basis: { commit_number, state_digest },
-    nonce: generateHex(8),
+    nonce: action.type === "record.put" ? FENCE_NONCE_PREFIX + generateHex(4) : generateHex(8),
     not_after: null,
     action,
     body: computeBodyDigest({ salt, content }),
@@ -27,11 +30,23 @@ async function signRequest(realm, circle, action, content) {
   return { event: event.toString("base64"), body: { salt, content: { base64: content.toString("base64") } } };
 }
 
+function decodeEvent(request) {
+  return decode(defineSigned(EVENT), Buffer.from(request.event, "base64")).content;
+}
+
+/** Returns `request` with the fence token that `verdict` dictates, or null if it has none. */
+export async function signWithFenceToken(request, { status, error }) {
+  const token = status === "expired" && /fence token ([0-9a-f]{8})$/.exec(error.message)?.[1];
+  if (!token) return null;
+  const event = await signObject(EVENT, { ...decodeEvent(request), evidence_id: getSigner().evidenceId, nonce: FENCE_NONCE_PREFIX + token });
+  return { ...request, event: event.toString("base64") };
+}
+
 /** Returns whether the refusal of `request` with `error` also holds for a copy that is still in transit. */
 function isRefusalPermanent(request, error) {
   // The error of a whole request is no verdict on its event.
   if (error.status !== undefined) return false;
-  const { action } = decode(defineSigned(EVENT), Buffer.from(request.event, "base64")).content;
+  const { action } = decodeEvent(request);
   return error.code === "version_conflict" ? typeof action.expected === "number" : PERMANENT_CODES.has(error.code);
 }
 
@@ -41,7 +56,7 @@ function isRefusalPermanent(request, error) {
  */
 export async function waitForVerdict(request, mayCommit, signal, reportCause) {
   for (; !signal.aborted; mayCommit = true) {
-    const convertFailure = (error) => ({ status: error.status < 500 ? "refused" : "unknown", error });
+    const convertFailure = (error) => ({ status: error.status < 500 && error.status !== TOO_MANY_REQUESTS ? "refused" : "unknown", error });
     const { status, error, receipt } = await postJson("/v1/events", request).catch(convertFailure);
     if (status === "committed" || status === "expired" || (status === "refused" && (!mayCommit || isRefusalPermanent(request, error)))) {
       return { status, error, receipt };

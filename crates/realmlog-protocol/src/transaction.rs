@@ -87,7 +87,8 @@ impl TransactionLink {
     }
 }
 
-/// Starts the nonce of a keyed transaction's operation 0 if its signer follows [`find_fence_token`].
+/// Starts the nonce of a keyed transaction's operation 0, or of a `record.put` outside a transaction, if
+/// its signer follows [`find_fence_token`].
 const FENCE_NONCE_PREFIX: [u8; 4] = *b"fenc";
 const FENCE_MESSAGE: &str = "the transaction may precede a refusal under its idempotency key; sign it again with fence token ";
 
@@ -112,6 +113,17 @@ impl Event {
     /// Returns the token that [`encode_fence_token`] has put in the nonce.
     pub fn get_fence_token(&self) -> Option<u32> {
         self.nonce.strip_prefix(&FENCE_NONCE_PREFIX)?.try_into().ok().map(u32::from_be_bytes)
+    }
+
+    /// Returns the key whose fence a refusal of this event sets. An actor's puts outside a transaction
+    /// share the zero key.
+    #[inline]
+    pub fn get_fence_key(&self) -> Option<Hash> {
+        match (&self.transaction, &self.action) {
+            (Some(link), _) => link.idempotency.map(|idempotency| idempotency.key),
+            (None, Action::RecordPut { .. }) => self.get_fence_token().map(|_| Hash::ZERO),
+            (None, _) => None,
+        }
     }
 }
 

@@ -33,7 +33,7 @@ pub(super) struct GroupMember {
     pub is_role_change: bool,
     /// Whether the action is `member.leave`.
     pub is_departure: bool,
-    pub has_idempotency_key: bool,
+    pub has_fence_key: bool,
 }
 
 impl GroupedEntries {
@@ -61,8 +61,7 @@ impl GroupedEntries {
             let is_role_change =
                 matches!(event.action, Action::MemberSetRole { .. } | Action::MemberRemove { .. });
             let is_departure = matches!(event.action, Action::MemberLeave);
-            let has_idempotency_key =
-                event.transaction.as_ref().is_some_and(|link| link.idempotency.is_some());
+            let has_fence_key = event.get_fence_key().is_some();
             GroupMember {
                 group_index,
                 entry_index,
@@ -70,7 +69,7 @@ impl GroupedEntries {
                 is_redaction,
                 is_role_change,
                 is_departure,
-                has_idempotency_key,
+                has_fence_key,
             }
         };
         let members: Vec<_> = entries.iter().map(assign_group).collect();

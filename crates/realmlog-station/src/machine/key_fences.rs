@@ -3,6 +3,8 @@
 //! A refusal leaves the key free, so a delayed transaction of another client could still commit. The
 //! station therefore records a fence, and from then on takes only what was signed after it. A later
 //! basis proves that. An idle realm has none, so a nonce that the station has dictated proves it too.
+//!
+//! A single put can ask for the same, if something may repeat its request without its client's knowledge.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,7 +42,7 @@ fn truncate_hash(hash: &Hash) -> u32 {
     u32::from_be_bytes(std::array::from_fn(|index| hash.0[index]))
 }
 
-/// A keyed transaction that has passed its key's fence.
+/// A keyed transaction or single put that has passed its key's fence.
 pub(super) struct KeyedTransaction {
     realm: RealmId,
     organization: OrganizationId,
@@ -48,20 +50,19 @@ pub(super) struct KeyedTransaction {
     head_number: u64,
     /// The index in the proposal of operation 0.
     first_index: usize,
-    /// Whether each operation expects an exact version.
-    has_exact_versions: Vec<bool>,
+    operation_count: usize,
 }
 
 impl KeyedTransaction {
-    /// Returns whether `verdicts` refuse it for a reason that may not hold for a delayed call.
+    /// Returns whether `verdicts` refuse it for a reason that may not hold for a delayed call. That
+    /// includes a conflict with an exact version, because the other call can have read a later one.
     fn needs_fence(&self, verdicts: &[Result<EntryPosition, Rejection>]) -> bool {
-        let verdicts = &verdicts[self.first_index..][..self.has_exact_versions.len()];
+        let verdicts = &verdicts[self.first_index..][..self.operation_count];
         let list_codes = || verdicts.iter().map_while(|it| Some(it.as_ref().err()?.code));
-        let find_cause = |index| Some((list_codes().nth(index)?, self.has_exact_versions[index]));
-        find_failed_operation(list_codes()).and_then(find_cause).is_some_and(|(code, is_exact)| {
+        let cause = find_failed_operation(list_codes()).and_then(|index| list_codes().nth(index));
+        cause.is_some_and(|code| {
             // The other permanent refusals depend on the event's basis or credential.
-            !(code == ErrorCode::VersionConflict && is_exact
-                || code.is_expiry()
+            !(code.is_expiry()
                 || matches!(
                     code,
                     ErrorCode::DuplicateTransaction
@@ -81,26 +82,25 @@ impl Machine {
         applied: &mut Applied,
     ) -> Result<Vec<KeyedTransaction>, LedgerError> {
         let (mut transactions, version) = (Vec::new(), StationState::RELEASE_0_4_VERSION);
-        if !entries.members.iter().any(|member| member.has_idempotency_key)
+        if !entries.members.iter().any(|member| member.has_fence_key)
             || !self.shared.state.read().has_machine_version(&self.ledger, version)?
         {
             return Ok(transactions);
         }
         let recovery_time = read_last_recovery(&self.ledger)?.map(|(_, time)| time);
         for (first_index, member) in entries.members.iter().enumerate() {
-            if !member.has_idempotency_key {
+            if !member.has_fence_key {
                 continue;
             }
             let (&realm, entry) = entries.get_entry(member);
             let event = entry.get_event();
-            let Some(link) = &event.transaction else { continue };
-            let Some((idempotency, basis)) =
-                link.idempotency.zip(self.judge_basis(entry, recovery_time)?)
+            let Some((key, basis)) =
+                event.get_fence_key().zip(self.judge_basis(entry, recovery_time)?)
             else {
                 continue;
             };
             let actor = entry.get_bundle().get_actor();
-            let metadata_name = format_metadata_name(&actor, &idempotency.key);
+            let metadata_name = format_metadata_name(&actor, &key);
             let Fence { refusal_count, min_basis } = self.read_fence(&realm, &metadata_name);
             let verdict = &mut applied.entry_verdicts[first_index];
             if let Some(token) = event.get_fence_token().filter(|_| verdict.is_ok())
@@ -113,12 +113,11 @@ impl Machine {
                     continue;
                 }
             }
-            let members = entries.members[first_index..].iter().take(link.count.into());
-            let has_exact_versions = members
-                .map(|member| entries.get_entry(member).1.get_event())
-                .take_while(|event| event.transaction.as_ref().is_some_and(|it| it.id == link.id))
-                .map(|event| event.action.get_expected_version().is_some())
-                .collect();
+            let operation_count = event.transaction.as_ref().map_or(1, |link| {
+                let members = entries.members[first_index..].iter().take(link.count.into());
+                let links = members.map(|it| &entries.get_entry(it).1.get_event().transaction);
+                links.take_while(|other| other.as_ref().is_some_and(|it| it.id == link.id)).count()
+            });
             let head_number = basis.head_number;
             transactions.push(KeyedTransaction {
                 realm,
@@ -126,7 +125,7 @@ impl Machine {
                 metadata_name,
                 head_number,
                 first_index,
-                has_exact_versions,
+                operation_count,
             });
         }
         Ok(transactions)
@@ -153,7 +152,7 @@ impl Machine {
             let KeyedTransaction { realm, organization, metadata_name, head_number, .. } =
                 transaction;
             let verdicts = &mut applied.entry_verdicts[transaction.first_index..];
-            let verdicts = &mut verdicts[..transaction.has_exact_versions.len()];
+            let verdicts = &mut verdicts[..transaction.operation_count];
             if committed_names.contains(&(realm, metadata_name.clone())) {
                 verdicts.fill(Err(reject!(
                     Overloaded,

@@ -142,7 +142,7 @@ pub(super) fn build_fence_limit(
     let mut organizations = Vec::new();
     for (entry, _) in entries {
         let organization = entry.get_bundle().get_organization();
-        if entry.get_event().transaction.as_ref().is_some_and(|link| link.idempotency.is_some())
+        if entry.get_event().get_fence_key().is_some()
             && !organizations.contains(&organization)
             && (is_disk_full || !has_disk_share(node, entry))
         {
