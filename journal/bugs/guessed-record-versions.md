@@ -21,3 +21,12 @@ The files are not synced, so a power loss can drop the latest reads, along with 
 
 **Tests.** The cases, `user::workers`, `user::mcp::late_result_does_not_overwrite_another_with_the_same_credential` and `sdk/behaviour/cases/claims.toml`.
 The tests that asserted the guess were replaced. Three case scripts now state a version in their set-up.
+
+**Checked by another model,** against `docs/cli.md` of 6391ee76. Each half of the case equals a documented program that must succeed.
+
+| Half | The same commands, files and requests come from | Which is documented as |
+|---|---|---|
+| One name | One worker that reads twice and writes twice. The case itself runs all four commands in turn, from one process | "Expect that name's latest read, claim or write" |
+| Another home | A script that reads, ends, has its version files deleted, and later overwrites | "You can delete it while no script or MCP server runs", and `--expect any` as the default |
+
+Counting reads against writes would refuse a worker's `get, put, put`, and still pass `get, get, put, put`. Recording reads at the node would make each read a replicated write, and refuse the second program. Those documents also exclude both uses: "A name is one sequential worker", and "a worker's commands must share that directory". Nothing was built.

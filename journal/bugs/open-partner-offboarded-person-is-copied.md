@@ -8,3 +8,5 @@
 
 **Left to try.** A peer request that tells a realm's member which of that realm's persons are offboarded. It discloses a new fact to partners, needs a rule for silent and older organizations, and still misses an offboarding just after the answer. It was not built.
 Until then gamma repeats `person offboard` with the person's id, as after any invitation of an offboarded person.
+
+A second model looked for a fix without that request, by reading. Gamma's node knows of the offboarding and sees the new membership, but a `member.leave` needs a key of the person, which only their administrator or the root key can issue. Gamma's other members may lack the role for a `member.remove`.
