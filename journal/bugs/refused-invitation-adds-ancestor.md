@@ -10,6 +10,8 @@
 
 The SDKs send an invitation as one request, and by reading the sequencer keeps a request in one proposal. A realm has at most 4,096 circles, which fit in one part of a request.
 
-**What remains.** If the realm's rules refuse one addition, as after the inviter's concurrent demotion, the others commit. The guest is then in circles that were listed or empty.
+**The realm's rules** (`partial_invitation`). They still judged each addition alone, so after the inviter's concurrent demotion the others committed. The station now applies an invitation as it does a transaction, and takes back its writes at a refusal. The SDKs mark the additions that name no checked commit with the nonce prefix `invt`, so that the batches of released clients keep their separate verdicts. Members see only valid commits. A check by the leader would race with undecided proposals, and a client that removes the guest again may have lost the role for that.
 
-**Tests.** `privacy/refused_invitation_adds_ancestor` and `privacy/refused_invitation_adds_later_branch`.
+**Cost.** One comparison per event. Two concurrent invitations of one member by one key can be adjacent in a proposal, and then share a refusal.
+
+**Tests.** `privacy/refused_invitation_adds_ancestor`, `privacy/refused_invitation_adds_later_branch`, `privacy/demoted_inviter_adds_ancestor` and `checked_commits.toml` in `sdk/behaviour`.

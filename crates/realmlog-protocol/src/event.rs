@@ -83,7 +83,24 @@ pub fn encode_checked_commit(number: u64) -> [u8; 8] {
         .to_be_bytes()
 }
 
+/// Starts the nonce of an invitation's `member.add` that names no checked commit.
+const INVITATION_PREFIX: [u8; 4] = *b"invt";
+
+/// Returns the nonce of a `member.add` that the station commits only with the adjacent additions of
+/// its invitation. No member checks that.
+pub fn encode_invitation_nonce(random_bits: u32) -> [u8; 8] {
+    (u64::from(u32::from_be_bytes(INVITATION_PREFIX)) << 32 | u64::from(random_bits)).to_be_bytes()
+}
+
 impl Event {
+    /// Returns the member that this event adds, if its nonce makes it part of an invitation.
+    #[inline]
+    pub fn get_invited_member(&self) -> Option<crate::Identity> {
+        let Action::MemberAdd { member, .. } = self.action else { return None };
+        (self.nonce.starts_with(&INVITATION_PREFIX) || self.get_checked_commit().is_some())
+            .then_some(member)
+    }
+
     /// Returns the low 32 bits of the number that [`encode_checked_commit`] has put in the nonce.
     #[inline]
     pub fn get_checked_commit(&self) -> Option<u32> {

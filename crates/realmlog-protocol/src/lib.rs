@@ -44,7 +44,9 @@ pub use control::{
 };
 pub use encoding::{Domain, FORMAT_VERSION, decode, encode, encode_with_capacity};
 pub use error::{ErrorCode, Rejection};
-pub use event::{Basis, Event, SignedEvent, Submission, encode_checked_commit};
+pub use event::{
+    Basis, Event, SignedEvent, Submission, encode_checked_commit, encode_invitation_nonce,
+};
 pub use evidence::{EvidenceBundle, EvidenceObject, GrantEvidence, RevocationEntry};
 pub use generation::Generation;
 pub use grant::{Grant, GrantKind, GrantTerms, hash_name};

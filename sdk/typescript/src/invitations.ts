@@ -94,7 +94,7 @@ export async function inviteMember(
     else if (error && error.code !== "already_member")
       throw new RealmlogError(error.code, error.message);
     const checkedCommit = isListed ? undefined : await findEmptyCommit(session, view);
-    const draft = { circle: view.id, action, content: null, checkedCommit };
+    const draft = { circle: view.id, action, content: null, checkedCommit, isInvitation: true };
     if (!isListed && checkedCommit === undefined) exposedPaths.unshift(formatPath(views, view));
     // In a repeated batch, the refusal for an existing member would have another code.
     if (error?.code === "already_member") batches.unshift([draft]);

@@ -53,6 +53,8 @@ export interface Draft {
   checkedCommit?: number;
   /** For a keyed transaction, the token that the station has dictated. */
   fenceToken?: string;
+  /** The station commits this `member.add` only with the adjacent ones of its invitation. */
+  isInvitation?: boolean;
 }
 
 /** Returns the token that an expiry dictates for the replacement of a keyed transaction. */
@@ -61,9 +63,10 @@ export function findFenceToken(outcome: Outcome): string | undefined {
   return /fence token ([0-9a-f]{8})$/.exec(outcome.error.message)?.[1];
 }
 
-function createNonce({ checkedCommit, fenceToken }: Draft): string {
+function createNonce({ checkedCommit, fenceToken, isInvitation }: Draft): string {
   if (fenceToken !== undefined) return Buffer.from("fenc").toString("hex") + fenceToken;
-  if (checkedCommit === undefined) return generateHex(8);
+  if (checkedCommit === undefined)
+    return isInvitation ? Buffer.from("invt").toString("hex") + generateHex(4) : generateHex(8);
   const nonce = Buffer.alloc(8, "chck");
   nonce.writeUInt32BE(checkedCommit % 2 ** 32, 4);
   return nonce.toString("hex");

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use realmlog_protocol::{Action, CircleId, ErrorCode, Identity, RealmId, Role};
+use realmlog_protocol::{
+    Action, CircleId, ErrorCode, Identity, RealmId, Role, encode_invitation_nonce,
+};
 
 use crate::{CircleView, Client, ClientError, Draft, EventQuery, Result};
 
@@ -75,7 +77,7 @@ impl Client {
                 let draft = Draft::new(circle, Action::MemberAdd { member, role }, "");
                 match checked_commits.get(&circle) {
                     Some(number) => draft.with_checked_commit(*number),
-                    None => draft,
+                    None => draft.with_nonce(encode_invitation_nonce(rand::random())),
                 }
             };
             let mut results =

@@ -23,7 +23,8 @@ pub struct BuildJob<'a, H> {
     pub entries: &'a mut Vec<VerifiedEntry>,
     pub history: &'a H,
     /// Whether to refuse a put that would take over the running hold of a task's claim. It is valid
-    /// if the actor is the holder, so no member checks this.
+    /// if the actor is the holder, so no member checks this. The same holds for the refusal of a whole
+    /// invitation after that of one addition, which this enables too.
     pub protects_claims: bool,
 }
 
@@ -187,6 +188,17 @@ impl<H: History> BuildJob<'_, H> {
                         &mut verdicts,
                     )
                     .map_err(CheckError::Pending),
+                None if *protects_claims && entry.get_event().get_invited_member().is_some() => {
+                    state
+                        .apply_invitation(
+                            remaining_entries,
+                            &mut open,
+                            write_log,
+                            *history,
+                            &mut verdicts,
+                        )
+                        .map_err(CheckError::Pending)
+                }
                 None => state
                     .apply_entry(entry, &mut open, write_log, *history)
                     .map(|()| verdicts.push(Ok(entry_index))),

@@ -9,6 +9,7 @@ mod deltas;
 mod disclosure;
 mod history;
 mod idempotency;
+mod invitations;
 mod leaf_update;
 mod memory_history;
 mod open_commit;

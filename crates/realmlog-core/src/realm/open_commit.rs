@@ -36,7 +36,7 @@ pub(super) struct OpenCommit<'a> {
 }
 
 impl OpenCommit<'_> {
-    /// Takes back the last applied `entries`, which are content.
+    /// Takes back the last applied `entries`, which are content or additions of a member.
     pub fn remove_entries(&mut self, entries: &[VerifiedEntry]) {
         self.cursor.entry_index -= entries.len() as u32;
         if let Some(ids) = &mut self.new_ids.0 {

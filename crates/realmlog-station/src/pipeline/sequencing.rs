@@ -149,7 +149,8 @@ pub(super) fn assemble_sequence(
                 matches!(rejection.code, ErrorCode::Overloaded | ErrorCode::StorageUnavailable);
             let is_checked = entry.get_event().get_checked_commit().is_some();
             // An invitation's additions share the verdict, so that it adds all or nothing.
-            let invitation = invitation.filter(|_| is_checked || is_postponed);
+            let invitation = invitation
+                .filter(|_| entry.get_event().get_invited_member().is_some() || is_postponed);
             let is_addition = |((other, _), (_, slot)): &(&EntryWithBody, &(EventKey, Slot))| {
                 invitation.is_some()
                     && Invitation::from_event(other.get_event(), slot) == invitation

@@ -89,7 +89,7 @@ async def invite_member(
         elif error and error["code"] != "already_member":
             raise RealmlogError(error["code"], error["message"])
         checked_commit = None if is_listed else await find_empty_commit(session, view)
-        draft = Draft(circle_id, action, None, checked_commit=checked_commit)
+        draft = Draft(circle_id, action, None, checked_commit=checked_commit, is_invitation=True)
         if not is_listed and checked_commit is None:
             exposed_paths.insert(0, format_path(views, view))
         if error and error["code"] == "already_member":

@@ -62,12 +62,15 @@ class Draft:
     checked_commit: int | None = None
     # For a keyed transaction, the token that the station has dictated.
     fence_token: str | None = None
+    # The station commits this `member.add` only with the adjacent ones of its invitation.
+    is_invitation: bool = False
 
     def create_nonce(self) -> str:
         if self.fence_token is not None:
             return b"fenc".hex() + self.fence_token
         if self.checked_commit is None:
-            return secrets.token_hex(8)
+            prefix = b"invt" if self.is_invitation else b""
+            return prefix.hex() + secrets.token_hex(8 - len(prefix))
         return f"{b'chck'.hex()}{self.checked_commit % 2**32:08x}"
 
     def count_bytes(self) -> int:
