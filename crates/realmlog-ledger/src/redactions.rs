@@ -2,6 +2,7 @@
 //!
 //! A body is redacted once the log has a redaction that names its circle, author and post, unless
 //! it is the current value of a record that any writer may replace. That depends neither on batching nor on which commits are local.
+//! A redaction also covers any content of its own body, which no other one can name.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -14,7 +15,7 @@ use realmlog_protocol::{
 };
 use realmlog_store::{Result, StoreError};
 
-use crate::commit_facts::{CommitFacts, EntryFacts, EntryKind};
+use crate::commit_facts::{CommitFacts, EntryBody, EntryFacts, EntryKind};
 use crate::commit_record::MAX_CHUNK_ENTRIES;
 use crate::content::Content;
 use crate::keys::{Key, hash_identity};
@@ -181,6 +182,10 @@ pub(crate) fn is_record_put(entry: &LocatedEntry) -> bool {
     matches!(entry.stored.entry.event.action, Action::RecordPut { .. })
 }
 
+fn has_body_content(event: &Event) -> bool {
+    event.body.is_some_and(|body| body.length > 0)
+}
+
 fn is_record_write(action: &Action) -> bool {
     matches!(action, Action::RecordPut { .. } | Action::RecordDelete { .. })
 }
@@ -207,6 +212,7 @@ impl RealmReader<'_> {
         }
         let is_redacted_in_log = match &event.action {
             Action::MessageEdit(reference) => self.is_message_redacted(event.circle, reference)?,
+            Action::MessageRedact(_) => return Ok(has_body_content(event)),
             action if is_redaction_target(action) => {
                 let id = event.compute_id();
                 self.is_post_covered(id)?
@@ -352,6 +358,12 @@ impl Content {
                     let location =
                         self.locate_chunk(realm, commit, commit_location, entry_index)?;
                     self.redact_message(realm, target.0, &target.1, location)?;
+                    if !matches!(entry.body, EntryBody::Absent)
+                        && let redaction = read_entry(realm, entry)?
+                        && has_body_content(&redaction.stored.entry.event)
+                    {
+                        self.erase_body(realm, &redaction)?;
+                    }
                 }
                 EntryKind::Edit(target) => {
                     let mut reader = RealmReader::new(self, &realm.summary.view);

@@ -64,6 +64,10 @@ impl RealmSource<'_> {
 
     pub(super) fn decode_body(&self, entry: &StoredEntry) -> Result<DecodedBody> {
         let event = &entry.entry.event;
+        // The ledger erases it, and the status `redacted` is for the redaction's target.
+        if matches!(event.action, Action::MessageRedact(_)) && event.body.is_some() {
+            return Ok(DecodedBody::from_status(BodyStatus::Malformed));
+        }
         let content = match self.get_body(Some(entry)) {
             Ok(body) => &body.content,
             Err(status) => return Ok(DecodedBody::from_status(status)),

@@ -224,7 +224,7 @@ fn route_events(
 }
 
 /// Refuses a body that is no circle's descriptor and that no redaction could cover. The realm's rules accept it.
-/// A redaction may have one, which no read serves: the released load generator sends it.
+/// A redaction covers its own body, which the released load generator sends.
 fn check_body_erasable(event: &Event) -> Result<(), Rejection> {
     use Action::{CircleCreate, MessageEdit, MessageRedact, RealmCreate};
     require!(
