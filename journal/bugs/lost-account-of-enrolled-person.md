@@ -10,6 +10,9 @@
 
 **Test.** `recovery/lost_account_of_enrolled_person_not_revoked`.
 
-**Cost.** One more request per creation, and one listing of persons per request for a lost id. Ids that were issued earlier, or before a `replace-key`, identify nobody.
+**Cost.** One more request per creation, and one listing of persons per request for a lost id.
 
-**Open.** `recovery/lost_account_of_former_key_not_revoked` is expected to fail. `keys.json` could keep the former keys to recognize their ids; that was not built. An id of 6391ee76 is random, so nothing that survives the recovery connects it with a person.
+**After `replace-key`.** The new key could not compute the tag (`recovery/lost_account_of_former_key_not_revoked`). `keys.json` now keeps the revoked keys, and the search tries each of them, for the tag and for the identity nonce of a person whom that key had created. This also covers an enrolled person whose account `replace-key` has discarded.
+A thief of a former key who also has the SCIM token can compute ids, so the search omits the persons of the present key, such as the service person. An unkeyed tag would have needed no former keys, but would let the token alone deactivate persons who have no address.
+
+**Limit.** An id of 6391ee76 is random, and a PATCH or DELETE carries nothing else. If the recovery has lost the account, nothing that survives connects the id with a person. The request answers 404. A PUT has the address, and revokes the person.

@@ -1,10 +1,20 @@
-# Open: a SCIM rename does not reach a linked person
+# A SCIM rename did not reach a linked person
 
-**Test.** `persons/scim_rename_misses_linked_person`, expected to fail.
+**Found by** a model acting as tester. After the provider's rename, `invite` did not find the new address.
 
-**Cause.** A person's names are those of their live person grants. Only the root and the person's enroller can issue one, and the access server has neither key for a linked person. It stores the new `userName`, and logs the `link` command.
+**Cause.** A person's names are those of their live person grants. Only the root and the person's enroller can issue one, and the access server has neither key for a linked person. It stored the new `userName`, and logged the `link` command.
 
-These designs were checked against the code and the grant rules, and none was built:
+**Fix.** The access server renames the hosting grant, whose key it has. A rename is an annotation in a log per grant, and `GET /v1/grants` returns the last one as the grant's `name`, so released clients resolve it too.
+It needs an administrator's token and a signature of the grant's own key. A thief of `keys.json` can therefore rename only grants that `replace-key` revokes, and the names end with them.
+The server learns the log's length, then reads the account, and writes at that index, so a delayed request cannot restore an older name. Any later update of the user repairs an interrupted one.
+
+**Tests.** `persons/scim_rename_misses_linked_person` and `persons/linked_person_follows_renames`.
+
+**Cost.** One route, one more annotation read per listed person grant, and one more listing per update of an enrolled person's user. A node of an earlier release shows the old name. If the request reaches one, the server logs the `link` command as before.
+
+A first version read the log's length with a `GET` route. That shifted the random numbers of `arbitrary_events_and_requests_end_no_node`, whose seed then gave no valid subscription in 50 requests. The answer to the write has the length now, which also saves a request.
+
+These designs were checked against the code and the grant rules, and rejected:
 
 | Design | Obstacle |
 |---|---|
@@ -12,4 +22,4 @@ These designs were checked against the code and the grant rules, and none was bu
 | Resolve a name through an agent's grant that the hosting key issues | Every person could then claim any address |
 | Keep the root key or the enroller's at the access server | A thief of `keys.json` could act as persons without an account |
 | Answer the rename with an error | The provider repeats it forever, and the name still does not resolve |
-| Let an administrator store a signed alias as an annotation | It should work, since names never leave the organization. It needs a route, the alias in `GET /v1/grants`, name resolution and offboarding by name in three SDKs, and rules for a recovery and for `replace-key`, which must discard a thief's aliases |
+| Let an administrator store a signed alias of the person | It should work, since names never leave the organization. It needs a route, the alias in `GET /v1/grants`, name resolution and offboarding by name in three SDKs, and rules for a recovery and for `replace-key`, which must discard a thief's aliases |

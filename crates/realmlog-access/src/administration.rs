@@ -107,6 +107,7 @@ async fn enrol_server(
         service_bundle,
         state_realm,
         copied_until: None,
+        former_keys: Vec::new(),
     })
 }
 

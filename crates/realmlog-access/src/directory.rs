@@ -2,14 +2,17 @@
 
 use std::path::Path;
 
-use realmlog_client::{Client, Connection, Credential, GrantRequest, is_valid_person_name};
+use realmlog_client::files::read_json_file;
+use realmlog_client::{
+    Client, Connection, Credential, GrantRename, GrantRequest, is_valid_person_name,
+};
 use realmlog_protocol::{
-    ErrorCode, EvidenceBundle, ExpectedVersion, Grant, GrantKind, PersonId, PublicKey, Scope,
-    Timestamp,
+    ErrorCode, EvidenceBundle, ExpectedVersion, Grant, GrantId, GrantKind, PersonId, PublicKey,
+    Scope, SigningKey, Timestamp,
 };
 use realmlog_tools::offboarding::is_temporary_grant;
 
-use crate::accounts::{Account, AccountKey, AccountState};
+use crate::accounts::{ACCOUNT_PREFIX, Account, AccountKey, AccountState};
 use crate::error::{AccessError, Result};
 use crate::keys::{KeysFile, Secret, decode_bundle, encode_bundle};
 use crate::roster_cache::RosterCache;
@@ -22,6 +25,8 @@ pub struct Directory {
     /// The administrator whose key is the enrolling key.
     pub enroller: Client,
     pub secret: Secret,
+    /// See [`KeysFile::former_keys`].
+    pub former_secrets: Vec<Secret>,
     pub store: Store,
     pub roster_cache: RosterCache,
 }
@@ -84,9 +89,12 @@ impl Account {
 
 impl Directory {
     pub fn load(connection: &Connection, keys_path: &Path) -> realmlog_client::Result<Self> {
-        let (enroller, service, realm) = KeysFile::load(keys_path)?;
+        let file: KeysFile = read_json_file(keys_path)?;
+        let ((enroller, service), realm) = (file.decode_credentials()?, file.state_realm);
+        let former_keys = file.former_keys.iter().map(|key| SigningKey::from_seed(key.0));
         Ok(Self {
             secret: Secret::new(enroller.key()),
+            former_secrets: former_keys.map(|key| Secret::new(&key)).collect(),
             enroller: Client::new(connection.clone(), enroller),
             store: Store { client: Client::new(connection.clone(), service), realm },
             roster_cache: RosterCache::default(),
@@ -114,7 +122,7 @@ impl Directory {
     pub fn build_account(&self, id: String, name: &str) -> Account {
         let credential = self.enroller.credential();
         let mut terms = GrantRequest::person(name, credential.key().public_key()).terms;
-        terms.identity_nonce = self.secret.derive_nonce("identity nonce", &id);
+        terms.identity_nonce = self.secret.derive_identity_nonce(&id);
         let grant = Grant::new(credential.organization_id(), Some(credential.grant()), terms);
         Account {
             id,
@@ -230,6 +238,50 @@ impl Directory {
         let bundle = issue_grant(&self.enroller, account.request_grant(key.public_key())).await?;
         self.save_hosting_bundle(account.person, &bundle).await?;
         Ok(bundle)
+    }
+
+    /// Gives the hosting grants of a linked person the name of their stored account, if `is_renamed` or
+    /// if one has another. Returns false if they have no such grant, or the nodes cannot rename one.
+    pub async fn rename_hosting_grants(&self, account: &Account, is_renamed: bool) -> Result<bool> {
+        let key = self.secret.derive_hosting_key(account.person);
+        let mut views = self.enroller.list_person_grants(Some(account.person)).await?;
+        views.retain(|it| {
+            it.grant.subject_key == key.public_key() && !is_temporary_grant(&it.grant)
+        });
+        // A rename also writes an unchanged name, because the new version fails every delayed write.
+        for view in views.iter().filter(|it| is_renamed || it.name.as_ref() != Some(&account.name))
+        {
+            match self.rename_hosting_grant(&account.id, view.id, &key).await {
+                // A node of an earlier release lacks the route.
+                Err(error) if error.code() == ErrorCode::NotFound => return Ok(false),
+                // The grant has ended since the listing.
+                Err(error) if error.code() == ErrorCode::UnknownGrant => {}
+                result => result?.then_some(()).ok_or_else(report_contention)?,
+            }
+        }
+        Ok(!views.is_empty())
+    }
+
+    /// Returns false if concurrent changes keep failing the write.
+    async fn rename_hosting_grant(
+        &self,
+        account_id: &str,
+        grant: GrantId,
+        key: &SigningKey,
+    ) -> realmlog_client::Result<bool> {
+        let mut version = 0;
+        for _ in 0..MAX_WRITE_ATTEMPTS {
+            // A rename after the read of the account raises the version, which fails the write.
+            let entry = self.store.read_entry::<Account>(format!("{ACCOUNT_PREFIX}{account_id}"));
+            let Some(Account { name, .. }) = entry.await?.value else { return Ok(true) };
+            let rename = GrantRename::new(grant, &name, version, key);
+            let outcome = self.enroller.rename_grant(&rename).await?;
+            if outcome.is_applied {
+                return Ok(true);
+            }
+            version = outcome.rename_count;
+        }
+        Ok(false)
     }
 
     pub async fn save_hosting_bundle(

@@ -22,7 +22,7 @@ use crate::administration::{
 use crate::config::Config;
 use crate::directory::Directory;
 use crate::discarded_persons::{record_discarded_addresses, restore_discarded_addresses};
-use crate::keys::{KEYS_FILE_NAME, KeysFile};
+use crate::keys::{FormerKey, KEYS_FILE_NAME, KeysFile};
 use crate::state_history::{StateHistory, read_state_history};
 
 const NEXT_KEYS_FILE_NAME: &str = "keys.next.json";
@@ -58,7 +58,8 @@ pub async fn replace_keys(
     revoke_single_grant(connection, root_key, old.enroller.credential().grant_id()).await?;
     complete_keys_file(connection, root_key, &next_path).await.context(UNFINISHED_MESSAGE)?;
     let (new, mut new_file) =
-        (&Directory::load(connection, &next_path)?, read_json_file(&next_path)?);
+        (&Directory::load(connection, &next_path)?, read_json_file::<KeysFile>(&next_path)?);
+    new_file.former_keys = [&old_file.former_keys[..], &[FormerKey(old_file.secret_key)]].concat();
     let views = list_replaced_grants(old, new).await.context(UNFINISHED_MESSAGE)?;
     if views.is_empty() {
         refuse_replaced_key(new, &new_file, root_key, &next_path).await?;

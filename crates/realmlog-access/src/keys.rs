@@ -1,11 +1,8 @@
 //! The enrolling key, the keys that derive from it, and the tokens that they authenticate.
 
-use std::path::Path;
-
 use aws_lc_rs::{constant_time, digest, hmac};
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
-use realmlog_client::files::read_json_file;
 use realmlog_client::{ClientError, Credential, get_current_time};
 use realmlog_protocol::{EvidenceBundle, PersonId, RealmId, SigningKey, Timestamp, decode, encode};
 use serde::de::DeserializeOwned;
@@ -27,16 +24,22 @@ pub struct KeysFile {
     /// `replace-key` has written the commits of `state_realm` before this time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copied_until: Option<Timestamp>,
+    /// The revoked enrolling keys. They only identify the persons of the SCIM ids that they derived.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_keys: Vec<FormerKey>,
 }
 
+/// The seed of an enrolling key that `replace-key` has revoked.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FormerKey(#[serde(with = "hex")] pub [u8; 32]);
+
 impl KeysFile {
-    /// Returns the enrolling credential, the service person's credential and the state realm.
-    pub fn load(path: &Path) -> realmlog_client::Result<(Credential, Credential, RealmId)> {
-        let file: Self = read_json_file(path)?;
-        let key = SigningKey::from_seed(file.secret_key);
+    /// Returns the enrolling credential and the service person's credential.
+    pub fn decode_credentials(&self) -> realmlog_client::Result<(Credential, Credential)> {
+        let key = SigningKey::from_seed(self.secret_key);
         let service_key = Secret::new(&key).derive_service_key();
-        let service = Credential::new(service_key, decode_bundle(&file.service_bundle)?)?;
-        Ok((Credential::new(key, decode_bundle(&file.bundle)?)?, service, file.state_realm))
+        let service = Credential::new(service_key, decode_bundle(&self.service_bundle)?)?;
+        Ok((Credential::new(key, decode_bundle(&self.bundle)?)?, service))
     }
 }
 
@@ -88,6 +91,18 @@ impl Secret {
     pub fn derive_nonce(&self, purpose: &str, input: &str) -> [u8; 16] {
         let bytes = self.derive_bytes(purpose, input);
         std::array::from_fn(|index| bytes[index])
+    }
+
+    /// Returns the nonce of the person whom the enrolling key creates for the account `account_id`.
+    pub fn derive_identity_nonce(&self, account_id: &str) -> [u8; 16] {
+        self.derive_nonce("identity nonce", account_id)
+    }
+
+    /// Returns the id of an account whose `person` another key has enrolled: `base_id` and a tag,
+    /// which identifies the person after a recovery has lost the account.
+    pub fn derive_linked_id(&self, base_id: &str, person: PersonId) -> String {
+        let tag = self.derive_nonce("linked id", &format!("{base_id}/{person}"));
+        format!("{base_id}{}", hex::encode(tag))
     }
 
     pub fn derive_service_key(&self) -> SigningKey {

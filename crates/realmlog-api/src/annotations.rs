@@ -3,7 +3,7 @@
 
 use borsh::BorshSerialize;
 use realmlog_protocol::{
-    Domain, Hash, Identity, KeyEpoch, OrganizationId, PersonId, PublicKey, RealmId, reject,
+    Domain, GrantId, Hash, Identity, KeyEpoch, OrganizationId, PersonId, PublicKey, RealmId, reject,
 };
 use realmlog_station::Annotation;
 use serde::Serialize;
@@ -54,6 +54,8 @@ pub(crate) enum AnnotationKey {
     AddressPerson(Hash),
     /// `AddressPerson` covers the persons whom earlier versions enrolled.
     EarlierAddressesRecorded,
+    /// The name that the rename with this index has given a person's grant.
+    GrantRename(GrantId, u32),
 }
 
 impl AnnotationKey {
@@ -68,6 +70,7 @@ impl AnnotationKey {
     fn get_previous_key(mut self) -> Option<Self> {
         let (Self::LabelChange(_, index)
         | Self::RosterChange(index)
+        | Self::GrantRename(_, index)
         | Self::OrganizationNameChange(_, index)
         | Self::MemberNameChange(_, _, index)) = &mut self
         else {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use realmlog_client::PersonStatus;
-use realmlog_protocol::{ExpectedVersion, PersonId, Timestamp};
+use realmlog_protocol::{ExpectedVersion, Grant, Timestamp};
 use serde_json::Value;
 
 use super::user::replace_user;
@@ -90,7 +90,7 @@ impl<'a> UserChange<'a> {
                 snapshot.status = directory.enroller.get_person_status(account.person).await?;
             }
             if !account.has_created_person {
-                account.id = self.derive_linked_id(&account.id, account.person);
+                account.id = directory.secret.derive_linked_id(&account.id, account.person);
                 let entry = directory.store.read_account(&account.id).await?;
                 if entry.value.is_some() {
                     continue;
@@ -104,23 +104,26 @@ impl<'a> UserChange<'a> {
         Err(report_contention())
     }
 
-    /// Returns the id of an account whose `person` another key has enrolled: `base_id` and a tag,
-    /// which identifies the person after a recovery has lost the account.
-    fn derive_linked_id(&self, base_id: &str, person: PersonId) -> String {
-        let tag = self.directory.secret.derive_nonce("linked id", &format!("{base_id}/{person}"));
-        format!("{base_id}{}", hex::encode(tag))
-    }
-
-    /// Gives the lost `account` the person from whom its id derives, unless they have another account.
+    /// Gives the lost `account` the person whom its id identifies under the present or a former key,
+    /// unless they have another account.
     async fn adopt_linked_person(&self, account: &mut Account) -> Result<()> {
         let (directory, id) = (self.directory, &account.id);
-        let Some(base_id) = id.get(..BASE_ID_LENGTH).filter(|_| id.len() == 2 * BASE_ID_LENGTH)
-        else {
+        let base_id = id.get(..BASE_ID_LENGTH).filter(|_| id.len() == 2 * BASE_ID_LENGTH);
+        let former_secrets = &directory.former_secrets;
+        if base_id.is_none() && former_secrets.is_empty() {
             return Ok(());
+        }
+        let former_nonces =
+            Vec::from_iter(former_secrets.iter().map(|it| it.derive_identity_nonce(id)));
+        let is_match = |grant: &&Grant| match base_id {
+            Some(base_id) => (former_secrets.iter().chain([&directory.secret]))
+                .any(|secret| secret.derive_linked_id(base_id, grant.person) == *id),
+            None => former_nonces.contains(&grant.identity_nonce),
         };
         let views = directory.enroller.list_person_grants(None).await?;
-        let mut grants = views.iter().map(|view| &view.grant);
-        if let Some(grant) = grants.find(|it| self.derive_linked_id(base_id, it.person) == *id)
+        // A thief of a former key must not be able to name the service person.
+        let grants = views.iter().map(|view| &view.grant);
+        if let Some(grant) = grants.filter(|it| directory.is_foreign_grant(it)).find(is_match)
             && directory.store.find_account(AccountKey::Person(grant.person)).await?.is_none()
         {
             account.adopt_person(grant);
@@ -142,7 +145,7 @@ impl<'a> UserChange<'a> {
             let entry = directory.store.read_account(&account.id).await?;
             let mut stored = entry.value;
             for person in addresses.iter().filter_map(|address| address.person) {
-                let linked_id = self.derive_linked_id(&account.id, person);
+                let linked_id = directory.secret.derive_linked_id(&account.id, person);
                 stored = stored.or(directory.store.read_account(&linked_id).await?.value);
             }
             match stored {
@@ -333,7 +336,7 @@ impl<'a> UserChange<'a> {
             current.is_active().then_some(()).ok_or_else(report_overtaken_request)?;
         }
         if !directory.is_enroller_of(account) {
-            if is_renamed {
+            if !directory.rename_hosting_grants(account, is_renamed).await? && is_renamed {
                 tracing::warn!(
                     "to give person {person} the name {name:?}, run `realmlog access-server link {name}`"
                 );

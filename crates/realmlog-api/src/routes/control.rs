@@ -349,7 +349,10 @@ fn filter_by_name(
 ) -> Result<Vec<SelectedGrant>> {
     let mut matches = Vec::new();
     for selected in grants {
-        if state.find_subject_name(&selected.1)?.is_some_and(|it| it.eq_ignore_ascii_case(name)) {
+        if state
+            .find_grant_name(selected.0, &selected.1)?
+            .is_some_and(|it| it.eq_ignore_ascii_case(name))
+        {
             matches.push(selected);
         }
     }

@@ -6,6 +6,7 @@ mod control;
 mod enrolment;
 mod events;
 mod explain;
+mod grant_renames;
 mod holds;
 mod labels;
 mod node;
@@ -62,6 +63,7 @@ pub(crate) fn build_router(state: Arc<ApiState>, extra_routes: Router) -> Router
         .merge(enrolment::list_routes())
         .merge(events::list_routes())
         .merge(explain::list_routes())
+        .merge(grant_renames::list_routes())
         .merge(holds::list_routes())
         .merge(labels::list_routes())
         .merge(restored_state::list_routes())

@@ -82,7 +82,7 @@ impl ApiState {
     ) -> Result<GrantView> {
         Ok(GrantView {
             id,
-            name: self.find_subject_name(&grant)?,
+            name: self.find_grant_name(id, &grant)?,
             grant,
             expires_at,
             effective_scope: Some(effective_scope),
@@ -103,7 +103,18 @@ impl ApiState {
         Ok(GrantView { is_revoked: self.station.is_known_revoked(link)?, ..view })
     }
 
-    pub(crate) fn find_subject_name(&self, grant: &Grant) -> Result<Option<String>> {
+    /// Returns the last name to which the grant `id` was renamed, or else the one that it was issued with.
+    pub(crate) fn find_grant_name(&self, id: GrantId, grant: &Grant) -> Result<Option<String>> {
+        if grant.kind == GrantKind::Person
+            && let (_, Some(name)) =
+                self.read_last_annotation(|index| AnnotationKey::GrantRename(id, index))?
+        {
+            return Ok(Some(name));
+        }
+        self.find_subject_name(grant)
+    }
+
+    fn find_subject_name(&self, grant: &Grant) -> Result<Option<String>> {
         // Another organization can copy a `name_hash` of ours into its own grant.
         if grant.organization != self.organization {
             return Ok(None);

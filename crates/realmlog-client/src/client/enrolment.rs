@@ -5,8 +5,8 @@ use realmlog_protocol::PublicKey;
 use crate::transport::Request;
 use crate::{
     AddressStatus, Client, Connection, EncodedRosterChange, EnrolmentApproval, EnrolmentOffer,
-    EnrolmentView, MAX_BATCH_EVENTS, MAX_ROSTER_BATCH_ITEMS, Redemption, Result, RosterChange,
-    RosterPage, RosterQuery,
+    EnrolmentView, GrantRename, GrantRenameOutcome, MAX_BATCH_EVENTS, MAX_ROSTER_BATCH_ITEMS,
+    Redemption, Result, RosterChange, RosterPage, RosterQuery,
 };
 
 impl Client {
@@ -50,6 +50,11 @@ impl Client {
             statuses.extend(self.fetch_json::<Vec<AddressStatus>>(request).await?);
         }
         Ok(statuses)
+    }
+
+    /// As an administrator, applies `rename` if its `version` is current.
+    pub async fn rename_grant(&self, rename: &GrantRename) -> Result<GrantRenameOutcome> {
+        self.fetch_json(Request::post_change("/v1/grant-renames", rename)).await
     }
 
     async fn post_in_chunks(

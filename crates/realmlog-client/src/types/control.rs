@@ -10,6 +10,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::RejectionSchema;
 use super::encoding::{base64_borsh, optional_bundle};
+use super::enrolment::GRANT_RENAME_TAG;
 
 /// Public facts about a node.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -92,6 +93,45 @@ impl PersonLabel {
     pub fn is_signed_by(&self, key: &VerifyingKey) -> bool {
         key.verify(&Domain::PersonLabel.hash(&(self.person, &self.text)), &self.signature)
     }
+}
+
+/// A new name for one grant of a person. It never leaves the organization.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GrantRename {
+    #[schema(value_type = String)]
+    pub grant: GrantId,
+    pub name: String,
+    /// The expected number of the grant's earlier renames.
+    pub version: u32,
+    /// By the grant's subject key, over the other fields.
+    #[schema(value_type = String)]
+    pub signature: Signature,
+}
+
+impl GrantRename {
+    /// Signs the rename with the subject `key` of `grant`.
+    pub fn new(grant: GrantId, name: &str, version: u32, key: &SigningKey) -> Self {
+        let signature = key.sign(&Self::compute_hash(grant, name, version));
+        Self { grant, name: name.to_owned(), version, signature }
+    }
+
+    /// Returns whether the signature holds under `key`.
+    pub fn is_signed_by(&self, key: &VerifyingKey) -> bool {
+        key.verify(&Self::compute_hash(self.grant, &self.name, self.version), &self.signature)
+    }
+
+    fn compute_hash(grant: GrantId, name: &str, version: u32) -> Hash {
+        Domain::Enrolment.hash(&(GRANT_RENAME_TAG, grant, name, version))
+    }
+}
+
+/// The answer to a [`GrantRename`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct GrantRenameOutcome {
+    pub is_applied: bool,
+    /// The `version` for the grant's next rename.
+    pub rename_count: u32,
 }
 
 /// The preimage of a grant's `name_hash`. It never leaves the organization.

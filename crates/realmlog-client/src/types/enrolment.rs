@@ -20,6 +20,7 @@ const REDEMPTION_TAG: u8 = 1;
 pub(super) const ROSTER_CHANGE_TAG: u8 = 2;
 const CODE_ENCRYPTION_TAG: u8 = 3;
 const CODE_SUBJECT_TAG: u8 = 4;
+pub(super) const GRANT_RENAME_TAG: u8 = 5;
 
 /// Returns the id that `RevokePerson` names to revoke the code `code_id`. It is the id of no person.
 pub fn derive_code_subject(code_id: &PublicKey) -> PersonId {

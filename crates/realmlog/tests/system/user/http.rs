@@ -74,6 +74,7 @@ async fn create_examples(project: &Project) -> (Vec<(&'static str, String)>, Val
         "/v1/audit/proofs": { "realm": realm, "event_id": committed.event_id, "include_body": true },
         "/v1/console/tokens": { "secret": realm },
         "/v1/console/latest-token": { "secret": realm },
+        "/v1/grant-renames": realmlog_client::GrantRename::new(credential.grant_id(), "alice", 0, credential.key()),
         "/v1/roster": [],
         "/v1/roster/address-statuses": ["zoe@example.org"],
         "/v1/enrolments": offers,
@@ -121,7 +122,10 @@ async fn every_operation_matches_the_openapi_document() {
             true => format!("/v1/realms/{successor}/continuation?min_commit=0"),
             false => path,
         };
-        let client = if ["enrolments", "roster", "last-grant"].iter().any(|it| path.contains(it)) {
+        let client = if ["enrolments", "roster", "last-grant", "grant-renames"]
+            .iter()
+            .any(|it| path.contains(it))
+        {
             &administrator
         } else if path.ends_with("former-realm-holds") {
             &offboarding
