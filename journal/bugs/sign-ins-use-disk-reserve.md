@@ -11,3 +11,13 @@
 **Test.** `persons/keyless_sign_ins_are_unlimited`.
 
 **Cost.** This bounds the rate to about 43 KiB per hour, account and instance, and does not make it zero.
+
+## Open: each sign-out is a commit
+
+`persons/keyless_sign_outs_use_disk_reserve`. A cookie that works at every instance stops working only through a write that all of them see. These designs were checked against the code, and none was built:
+
+| Design | Obstacle |
+|---|---|
+| Store nothing for a session without a key | A copy of the cookie still gets a key or issues an agent once the station has room, which is [this bug](session-outlives-its-revocation.md) again |
+| One marker ends the account's keyless sessions for the rest of the hour | It also ends that hour's later sign-ins, and those of the person's other browsers |
+| A sign-in writes a record, without which its cookie is invalid | A full station then has no sessions, so nothing needs ending. But every sign-in costs a commit, and `/access/revocations` no longer works after a sign-in at a full station |
