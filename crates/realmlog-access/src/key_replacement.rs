@@ -1,7 +1,7 @@
 //! `replace-key`. It prepares the new key in `keys.next.json`, and replaces `keys.json` last.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -26,6 +26,8 @@ use crate::keys::{FormerKey, KEYS_FILE_NAME, KeysFile};
 use crate::state_history::{StateHistory, read_state_history};
 
 const NEXT_KEYS_FILE_NAME: &str = "keys.next.json";
+/// Precedes the `copied_until` of a replaced `keys.json`, whose accounts an earlier backup holds.
+const REPLACED_KEYS_PREFIX: &str = "keys.replaced-";
 const UNFINISHED_MESSAGE: &str =
     "the enrolling key is revoked, but not every grant that it issued; repeat the command";
 const UNCOPIED_MESSAGE: &str = "all grants of the old key are revoked, but the accounts are not copied yet; repeat the command";
@@ -61,10 +63,21 @@ pub async fn replace_keys(
         (&Directory::load(connection, &next_path)?, read_json_file::<KeysFile>(&next_path)?);
     new_file.former_keys = [&old_file.former_keys[..], &[FormerKey(old_file.secret_key)]].concat();
     let views = list_replaced_grants(old, new).await.context(UNFINISHED_MESSAGE)?;
+    let history = read_state_history(old, root_key, trusted_until).await;
+    if history.as_ref().is_err_and(is_state_unreadable)
+        && let Some(earlier_path) = find_earlier_keys_file(&config.directory, &old_file)?
+    {
+        rotate_hosting_keys(new, root_key, &views).await.context(UNFINISHED_MESSAGE)?;
+        bail!(reject!(
+            InvalidRequest,
+            "the state realm of the present key cannot be read, and no account is copied. If the station was restored from a backup that precedes this key, the previous key's grants may be live: move {} to {KEYS_FILE_NAME}, and repeat the command that replaced that key. Otherwise move {REPLACED_KEYS_PREFIX}*.json to another directory and repeat this command, which then discards all accounts",
+            earlier_path.display()
+        ))
+    }
     if views.is_empty() {
         refuse_replaced_key(new, &new_file, root_key, &next_path).await?;
     }
-    let (history, read_error) = match read_state_history(old, root_key, trusted_until).await {
+    let (history, read_error) = match history {
         // A thief who has made the state unreadable must not be able to keep the grants live.
         Err(error) if is_state_unreadable(&error) => (StateHistory::default(), Some(error)),
         // The state may become readable again, as when the archive returns.
@@ -85,6 +98,8 @@ pub async fn replace_keys(
             .await?;
         restore_discarded_addresses(new).await?;
         let unfinished_offboardings = import_offboardings(new, root_key, &history).await?;
+        let name = format!("{REPLACED_KEYS_PREFIX}{}.json", old_file.copied_until.unwrap_or(0));
+        write_json_file(&config.directory.join(name), &old_file)?;
         record_copy_time(new, &mut new_file, &path).await?;
         let revoked_grant_count = views.len() + 1;
         anyhow::Ok(Replacement { kept_person_count, revoked_grant_count, unfinished_offboardings })
@@ -136,6 +151,21 @@ async fn find_trusted_time(
         )
     );
     Ok(created_at)
+}
+
+/// Returns the path of the newest replaced file in `directory` that precedes `current_file`.
+fn find_earlier_keys_file(directory: &Path, current_file: &KeysFile) -> Result<Option<PathBuf>> {
+    let parse_time = |path: &Path| {
+        let name = path.file_name()?.to_str()?.strip_prefix(REPLACED_KEYS_PREFIX)?;
+        name.strip_suffix(".json")?.parse::<Timestamp>().ok()
+    };
+    let mut paths_by_time = BTreeMap::new();
+    for entry in std::fs::read_dir(directory)? {
+        let path = entry?.path();
+        paths_by_time.extend(parse_time(&path).map(|time| (time, path)));
+    }
+    let mut earlier_paths = paths_by_time.range(..current_file.copied_until.unwrap_or(0));
+    Ok(earlier_paths.next_back().map(|(_, path)| path.clone()))
 }
 
 /// Removes what remains of the replacement that has written `current_file`.
