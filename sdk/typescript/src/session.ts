@@ -4,6 +4,7 @@ import { OrganizationClock } from "./clock.js";
 import type { Connection, Query, Request } from "./connection.js";
 import {
   InvalidResponseError,
+  isRetryable,
   nameOperation,
   RealmlogError,
   UnknownOutcomeError,
@@ -193,8 +194,11 @@ export class RealmSession {
 
   /** Lets later calls succeed if `error` may mean that this session's position is lost. */
   async observeFailure(error: unknown): Promise<void> {
-    if (error instanceof RealmlogError && LOST_POSITION_CODES.includes(error.code)) {
-      await this.refreshGeneration();
+    if (!(error instanceof RealmlogError && LOST_POSITION_CODES.includes(error.code))) return;
+    if (!(await this.refreshGeneration())) return;
+    // A buffered event can bring back a token of an earlier generation.
+    if (isReplaced(this.generation, this.minCommit ?? 0, Number(this.#basis.commit_number))) {
+      this.minCommit = this.#basisToken;
     }
   }
 
@@ -315,8 +319,8 @@ export class RealmSession {
   }
 
   /** Reads the node's head without `min_commit`. */
-  async refreshHead(): Promise<void> {
-    const request = { ...this.createRequest("/head", {}), query: {} };
+  async refreshHead(certificateId?: string): Promise<void> {
+    const request = { ...this.createRequest("/head", {}), query: {}, certificateId };
     this.observeHead(await this.signer.fetchJson<Head>(this.connection, request));
   }
 
@@ -324,7 +328,13 @@ export class RealmSession {
   async observeCertificate(certificateId: string): Promise<void> {
     if (certificateId === this.#certificateId) return;
     const { isFirstKey } = await this.connection.getStation(certificateId);
-    if (isFirstKey || (await this.refreshGeneration())) this.#certificateId = certificateId;
+    try {
+      if (!isFirstKey) await this.refreshHead(certificateId);
+      this.#certificateId = certificateId;
+    } catch (error) {
+      // A signer that may not read the realm has no use for its tokens.
+      if (isRetryable(error)) throw error;
+    }
   }
 
   observeHead(head: Head): void {

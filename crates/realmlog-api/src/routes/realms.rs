@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
+use axum::http::HeaderMap;
 use futures::future::join_all;
 use realmlog_client::{
-    AcceptanceQuery, BodyStatus, CircleList, CircleView, Continuation, Head, MemberList,
-    MemberView, ReadQuery, RealmAcceptance, RealmList, RealmQuery, RealmView, is_id_prefix,
+    AcceptanceQuery, BodyStatus, CERTIFICATE_HEADER, CircleList, CircleView, Continuation, Head,
+    MemberList, MemberView, ReadQuery, RealmAcceptance, RealmList, RealmQuery, RealmView,
+    is_id_prefix,
 };
 use realmlog_core::{RealmState, VerifiedBundle};
 use realmlog_ledger::ScannedView;
@@ -418,11 +420,14 @@ fn build_realm_view(
 }
 
 /// Returns a realm's newest commit on this node.
-#[utoipa::path(get, path = "/v1/realms/{realm}/head", params(("realm" = String, Path), ReadQuery),
+#[utoipa::path(get, path = "/v1/realms/{realm}/head", params(("realm" = String, Path), ReadQuery,
+        ("realmlog-certificate" = Option<String>, Header,
+            description = "The generation covers the receipts under this station certificate.")),
     responses((status = OK, body = Head)))]
 async fn get_head(
     state: State,
     reader: Reader,
+    headers: HeaderMap,
     Path(realm): Path<RealmId>,
     Query(query): Query<ReadQuery>,
 ) -> Result<Json<Head>> {
@@ -434,6 +439,12 @@ async fn get_head(
         source.read_partial_state(read_head).map(|head| scanned.map_or(head, build_scanned_head))
     };
     let head = reader.read_for_signing(&state, realm, query.min_commit, read).await?;
+    if let Some(value) = headers.get(CERTIFICATE_HEADER) {
+        let id = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+            reject!(InvalidRequest, "the header {CERTIFICATE_HEADER} is not an evidence id")
+        })?;
+        Box::pin(state.station.confirm_generation(realm, id)).await?;
+    }
     Ok(state.encode_response(&realm, head))
 }
 

@@ -40,6 +40,15 @@ impl ClientState {
         self.realms.get(realm).map(RealmPosition::get_min_commit).max(streamed_commit)
     }
 
+    /// Removes the streamed token of `realm` if it is not of `generation`, whose head is `basis`.
+    fn remove_replaced_commit(&mut self, realm: RealmId, generation: Generation, basis: Basis) {
+        let Some(&token) = self.streamed_commits.get(&realm) else { return };
+        let check_distance = |number| generation.check_distance(number, basis.commit_number);
+        if generation.decode_commit(token).and_then(check_distance).is_err() {
+            self.streamed_commits.remove(&realm);
+        }
+    }
+
     fn update_position(
         &mut self,
         realm: RealmId,
@@ -49,13 +58,8 @@ impl ClientState {
         generation: Generation,
     ) -> RealmPosition {
         let known = self.realms.get(&realm).copied().filter(|known| known.generation == generation);
-        if known.is_none()
-            && let Some(&token) = self.streamed_commits.get(&realm)
-        {
-            let check_distance = |number| generation.check_distance(number, basis.commit_number);
-            if generation.decode_commit(token).and_then(check_distance).is_err() {
-                self.streamed_commits.remove(&realm);
-            }
+        if known.is_none() {
+            self.remove_replaced_commit(realm, generation, basis);
         }
         if let Some(known) = known.filter(|known| known.basis.commit_number > basis.commit_number) {
             return known;
@@ -108,18 +112,23 @@ impl Client {
     }
 
     /// Reads the generation of `realm` if `certificate` is new. A receipt names no generation, and
-    /// only a recovery starts one, always under a new key.
+    /// only a recovery starts one, always under a new key. A signer that may not read the realm has
+    /// no use for its tokens, so only a retryable error is returned.
     pub(super) async fn observe_certificate(
         &self,
         realm: RealmId,
         certificate: EvidenceId,
     ) -> Result<()> {
         let station = self.connection.get_station_authority(certificate).await?;
-        if station.key_epoch != KeyEpoch::default()
-            && self.get_position(realm).is_none_or(|known| known.certificate != Some(certificate))
-            && self.refresh_generation(realm).await
-            && let Some(position) = self.state.lock().realms.get_mut(&realm)
+        if station.key_epoch == KeyEpoch::default()
+            || self.get_position(realm).is_some_and(|known| known.certificate == Some(certificate))
         {
+            return Ok(());
+        }
+        if let Err(error) = self.refresh_head(realm, Some(certificate)).await {
+            return if error.is_retryable() { Err(error) } else { Ok(()) };
+        }
+        if let Some(position) = self.state.lock().realms.get_mut(&realm) {
             position.certificate = Some(certificate);
         }
         Ok(())
@@ -141,8 +150,13 @@ impl Client {
     /// Lets later calls succeed if `code` may mean that this client's position has been lost.
     pub(crate) async fn observe_failure(&self, realm: RealmId, code: ErrorCode) {
         use ErrorCode::{InvalidCursor, UnknownBasis, WrongBasisDigest};
-        if matches!(code, InvalidCursor | UnknownBasis | WrongBasisDigest) {
-            self.refresh_generation(realm).await;
+        if matches!(code, InvalidCursor | UnknownBasis | WrongBasisDigest)
+            && self.refresh_generation(realm).await
+            && let Some(RealmPosition { generation, basis, .. }) = self.get_position(realm)
+            && !generation.is_original()
+        {
+            // A buffered event can bring back a token of an earlier generation.
+            self.state.lock().remove_replaced_commit(realm, generation, basis);
         }
     }
 
@@ -182,10 +196,15 @@ impl Client {
     /// Returns whether the node has answered. Otherwise a token of the old generation gets an error,
     /// and another attempt.
     pub(super) async fn refresh_generation(&self, realm: RealmId) -> bool {
-        let Ok(request) = Request::get(&format!("/v1/realms/{realm}/head"), &()) else {
-            return false;
-        };
-        let head: Result<Head> = Box::pin(self.fetch_json(request)).await;
-        head.map(|head| self.observe_head(realm, &head)).is_ok()
+        self.refresh_head(realm, None).await.is_ok()
+    }
+
+    /// Reads the head without `min_commit`. Its generation covers the receipts under `certificate`.
+    async fn refresh_head(&self, realm: RealmId, certificate: Option<EvidenceId>) -> Result<()> {
+        let certificate_id = certificate.and_then(|id| id.to_string().try_into().ok());
+        let request = Request::get(&format!("/v1/realms/{realm}/head"), &())?;
+        let head: Head = Box::pin(self.fetch_json(Request { certificate_id, ..request })).await?;
+        self.observe_head(realm, &head);
+        Ok(())
     }
 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::uri::PathAndQuery;
-use http::{HeaderValue, Method, StatusCode};
+use http::{HeaderName, HeaderValue, Method, StatusCode};
 use realmlog_protocol::{ErrorCode, OrganizationId, reject};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,7 +31,7 @@ pub(crate) use self::pool::read_chunk;
 use self::pool::{ResponseBody, read_body};
 use self::upload::UploadRate;
 use crate::types::Problem;
-use crate::{COMPRESSED_BATCH_TARGET, ClientError, ConnectionOptions, Result};
+use crate::{CERTIFICATE_HEADER, COMPRESSED_BATCH_TARGET, ClientError, ConnectionOptions, Result};
 
 /// Batches stay below nginx's default `client_max_body_size` of 1 MiB.
 pub(crate) const MAX_BATCH_BYTES: usize = 1_000_000;
@@ -49,6 +49,8 @@ pub(crate) struct Request {
     pub path: PathAndQuery,
     pub content_type: Option<HeaderValue>,
     pub authorization: Option<HeaderValue>,
+    /// The value of [`CERTIFICATE_HEADER`].
+    pub certificate_id: Option<HeaderValue>,
     pub body: Bytes,
     /// Whether it changes state, so that an unanswered attempt leaves its outcome unknown.
     pub is_write: bool,
@@ -70,6 +72,7 @@ impl Request {
             path,
             content_type: None,
             authorization: None,
+            certificate_id: None,
             body,
             is_write: false,
         })
@@ -82,6 +85,7 @@ impl Request {
             path,
             content_type: None,
             authorization: None,
+            certificate_id: None,
             body,
             is_write: false,
         }
@@ -102,9 +106,11 @@ impl Request {
         let mut request = http::Request::new(self.body.clone());
         *request.method_mut() = self.method.clone();
         *request.uri_mut() = address.build_uri(self.path.clone());
-        for (name, value) in
-            [(CONTENT_TYPE, &self.content_type), (AUTHORIZATION, &self.authorization)]
-        {
+        for (name, value) in [
+            (CONTENT_TYPE, &self.content_type),
+            (AUTHORIZATION, &self.authorization),
+            (const { HeaderName::from_static(CERTIFICATE_HEADER) }, &self.certificate_id),
+        ] {
             if let Some(value) = value {
                 request.headers_mut().insert(name, value.clone());
             }

@@ -32,6 +32,8 @@ pub use transactions::*;
 
 /// The response header in which a follower gives the client URL of its leader.
 pub const LEADER_HEADER: &str = "realmlog-leader";
+/// The request header in which a client names the station certificate of its last receipt.
+pub const CERTIFICATE_HEADER: &str = "realmlog-certificate";
 /// The path of the binary submission endpoint.
 pub const BATCH_PATH: &str = "/v1/batch";
 /// [`BATCH_PATH`] with the query that announces a body in zlib format.

@@ -183,7 +183,11 @@ impl Node {
                 receipts.entry(receipt.header.realm).or_insert(&**receipt);
             }
         }
-        let confirmations = receipts.into_values().map(|it| self.confirm_receipt(it));
+        let confirmations = receipts.into_iter().map(async |(realm, receipt)| {
+            let id = receipt.certificate.station_certificate;
+            let result = self.wait_for_hint(realm, id, || self.is_receipt_confirmed(receipt)).await;
+            result.map_err(|rejection| (realm, rejection))
+        });
         let results = futures::future::join_all(confirmations).await;
         for (realm, rejection) in results.into_iter().filter_map(Result::err) {
             for outcome in &mut *outcomes {
@@ -194,11 +198,16 @@ impl Node {
         }
     }
 
-    async fn confirm_receipt(&self, receipt: &Receipt) -> Result<(), (RealmId, Rejection)> {
-        let (realm, id) = (receipt.header.realm, receipt.certificate.station_certificate);
+    /// Asks the holder of the station certificate `id` for the hint of `realm` until `is_confirmed`.
+    pub(super) async fn wait_for_hint(
+        &self,
+        realm: RealmId,
+        id: EvidenceId,
+        is_confirmed: impl Fn() -> bool,
+    ) -> Result<(), Rejection> {
         let _ = self.load_evidence(&id);
         let wait_for_hint = async {
-            while !self.is_receipt_confirmed(receipt) {
+            while !is_confirmed() {
                 let signer = self.evidence.get_station(&id).map(|key| key.organization);
                 if let Some(head) = self.ledgers.get_head(&realm)
                     && self.fetch_hint(realm, signer.unwrap_or(head.station)).await
@@ -215,17 +224,19 @@ impl Node {
             return Ok(());
         }
         let message = "the event has committed, but its station has not confirmed the generation";
-        Err((realm, reject!(ReplicaBehind, "{message} of realm {realm} to this node")))
+        Err(reject!(ReplicaBehind, "{message} of realm {realm} to this node"))
     }
 
-    /// Returns whether this node has every succession under the key of `receipt`, or its hint.
-    fn is_receipt_confirmed(&self, receipt: &Receipt) -> bool {
-        let (realm, id) = (receipt.header.realm, receipt.certificate.station_certificate);
-        let key = self.evidence.get_station(&id).ok();
-        if key.is_some_and(|key| {
+    /// Returns whether this node has every succession of `realm` under certificate `id`, or its hint.
+    pub(super) fn is_certificate_confirmed(&self, realm: RealmId, id: EvidenceId) -> bool {
+        self.evidence.get_station(&id).is_ok_and(|key| {
             key.key_epoch == KeyEpoch::default() || key.organization == self.organization
         }) || self.generations.hints.receipt_certificates.read().get(&realm) == Some(&id)
-        {
+    }
+
+    fn is_receipt_confirmed(&self, receipt: &Receipt) -> bool {
+        let realm = receipt.header.realm;
+        if self.is_certificate_confirmed(realm, receipt.certificate.station_certificate) {
             return true;
         }
         // This node converts no token of a realm that it lacks, but may be about to get a genesis.

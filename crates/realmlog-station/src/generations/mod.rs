@@ -18,7 +18,7 @@ mod successions;
 use std::sync::Arc;
 
 use realmlog_ledger::RealmHead;
-use realmlog_protocol::{Generation, RealmId};
+use realmlog_protocol::{EvidenceId, Generation, RealmId, Rejection};
 use tokio::task::JoinSet;
 
 pub(crate) use self::exchange::GenerationEntry;
@@ -81,6 +81,15 @@ impl Station {
     /// `false` if that station does not answer.
     pub async fn refresh_generation(&self, realm: RealmId) -> bool {
         self.node.refresh_generation(realm).await
+    }
+
+    /// Waits until [`Self::get_generation`] covers the receipts of `realm` under certificate `id`.
+    pub async fn confirm_generation(
+        &self,
+        realm: RealmId,
+        id: EvidenceId,
+    ) -> Result<(), Rejection> {
+        self.node.wait_for_hint(realm, id, || self.node.is_certificate_confirmed(realm, id)).await
     }
 
     /// Returns whether every replica decodes a commit with a succession.

@@ -52,6 +52,8 @@ class Request:
     authorization: str | None = None
     is_write: bool = False
     """Whether it changes state, so that an unanswered attempt leaves its outcome unknown."""
+    certificate_id: str | None = None
+    """The station certificate whose receipts the generation in the response must cover."""
 
 
 def parse_problem(document: bytes, status: int = 0) -> ApiError:
@@ -210,6 +212,8 @@ class Connection:
     async def open_response(self, url: str, request: Request) -> aiohttp.ClientResponse:
         """Return once a successful response's headers arrive, unless the node is hung or slow."""
         headers = {"authorization": request.authorization} if request.authorization else {}
+        if request.certificate_id:
+            headers["realmlog-certificate"] = request.certificate_id
         if url in self._reconnecting_urls:
             self._reconnecting_urls.remove(url)
             headers["connection"] = "close"

@@ -157,8 +157,11 @@ class RealmSession:
 
     async def observe_failure(self, error: RealmlogError) -> None:
         """Let later calls succeed if `error` may mean that this session's position is lost."""
-        if error.code in LOST_POSITION_CODES:
-            await self.refresh_generation()
+        if error.code not in LOST_POSITION_CODES or not await self.refresh_generation():
+            return
+        # A buffered event can bring back a token of an earlier generation.
+        if self.generation.is_replaced(self.min_commit or 0, self._basis["commit_number"]):
+            self.min_commit = self._basis_token
 
     async def refresh_generation(self) -> bool:
         """Return whether the node has answered. Otherwise an old token's error leads here again."""
@@ -167,9 +170,9 @@ class RealmSession:
             return True
         return False
 
-    async def refresh_head(self) -> None:
+    async def refresh_head(self, certificate_id: str | None = None) -> None:
         """Read the node's head without `min_commit`."""
-        request = replace(self.create_request("/head"), query={})
+        request = replace(self.create_request("/head"), query={}, certificate_id=certificate_id)
         self.observe_head(await self.signer.fetch_json(self.connection, request))
 
     def observe_head(self, head: Head) -> None:
@@ -187,8 +190,14 @@ class RealmSession:
         """A receipt names no generation. Only a recovery starts one, always under a new key."""
         if certificate_id != self._certificate_id:
             station = await self.connection.get_station(certificate_id)
-            if station.is_first_key or await self.refresh_generation():
+            try:
+                if not station.is_first_key:
+                    await self.refresh_head(certificate_id)
                 self._certificate_id = certificate_id
+            except RealmlogError as error:
+                # A signer that may not read the realm has no use for its tokens.
+                if error.retryable:
+                    raise
 
     async def get_realm_time(self) -> int:
         """Holds are measured from this: the organization's time, or the newest commit's."""

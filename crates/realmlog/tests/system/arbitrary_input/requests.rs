@@ -61,7 +61,7 @@ impl RequestGenerator {
         for node_index in 0..self.nodes.len() {
             for (route, parameters) in self.routes.clone() {
                 let (mut path, mut query) = (route.clone(), Vec::new());
-                for parameter in &parameters {
+                for parameter in parameters.iter().filter(|it| it["in"] != "header") {
                     let name = parameter["name"].as_str().unwrap();
                     let value = self.generate_value(&route, parameter, events, head_number);
                     if parameter["in"] == "path" {
