@@ -18,4 +18,4 @@
 Not storing it was rejected: the copy stream would tell a released sibling that the event has no body, and its subscribers would wait for one that no repair fetches. `deletion/member_erases_body_of_redaction` covers a member, and one of 6391ee76, which marks the body as gone.
 It costs one lookup and one erasure per redaction that has a body, which only the load generator sends. The benchmarks were not repeated.
 
-**Open.** A body that an earlier release has stored for a redaction or a departure stays in the files. Erasing it needs one scan of every realm's log after the upgrade.
+**Open.** A body that an earlier release has stored for a redaction or a departure stays in the files. Erasing it needs one scan of every realm's log after the upgrade, or redactions that can name any event with a body. `upgrade/released_body_of_departure_stays_in_files` shows it.
