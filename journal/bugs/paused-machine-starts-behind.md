@@ -1,4 +1,4 @@
-# A station ran in the past after its machine was paused (partly open)
+# A station ran in the past after its machine was paused
 
 **Found by** a model acting as tester, in the [reference across restarts](corrected-clocks.md) of f46e16af.
 
@@ -10,4 +10,15 @@
 
 **Tests.** `records/paused_machine_prolongs_hold` and `writes/accepted_jump_ends_new_key_stopped`.
 
-**Open.** A pause of running nodes ends a key in the same way, also in the releases. `writes/accepted_jump_ends_new_key` is expected to fail. Untried: refuse new keys with a retryable error while a jump is ignored, and still answer repetitions.
+## A pause of running nodes
+
+It ended a key in the same way, also in the releases.
+
+**Fix.** No key is dated while the leader ignores a jump. It postpones a transaction whose key is not in use with `station_unavailable`, and names the remedy. Repetitions are still answered.
+A refusal would be taken as final, and sets no fence. Dating the key by the clocks is no option, since every member derives its expiry from the commit's time.
+
+**Tests.** `writes/accepted_jump_ends_new_key`, whose first call may now fail while the jump is ignored, and `writes/ignored_jump_answers_repetition`.
+
+**Cost.** New keys wait for the operator, as new holds do. Transactions without a key go on.
+
+**No fix.** If the clocks are still two days behind when the machine resumes, and step later, a key that is used in between looks two days old. Until that step, the station has no evidence of the pause.

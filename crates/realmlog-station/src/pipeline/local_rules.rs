@@ -5,12 +5,15 @@ use realmlog_core::VerifiedEntry;
 use realmlog_engine::sequencer::{Job, Lookup, ReadyJobs, Sender};
 use realmlog_ledger::Ledger;
 use realmlog_protocol::{
-    Action, Cursor, ErrorCode, EvidenceId, KeyStanding, OrganizationId, RealmId, Rejection, reject,
-    require,
+    Action, Cursor, ErrorCode, EvidenceId, KeyStanding, OrganizationId, RealmId, Rejection,
+    Timestamp, reject, require,
 };
 
 use crate::machine::{has_succession_after, read_scheduled_generation};
 use crate::node::Node;
+
+/// Exceeds the time between the leader's checks and the dating of their proposal.
+const KEY_EXPIRY_MARGIN_MS: u64 = 60_000;
 
 /// Refuses the entries that a retired key or a conflicting lineage has admitted.
 pub(super) fn refuse_noncurrent_keys(node: &Node, jobs: &mut ReadyJobs) {
@@ -126,6 +129,30 @@ pub(super) fn check_hold(node: &Node, action: &Action) -> Result<(), Rejection> 
             InvalidRequest,
             "hold_until {hold_until} is over 24 hours after station time, which ignores a jump of the \
              station's clocks; its operator must correct them or restart each node"
+        );
+    }
+    Ok(())
+}
+
+/// Postpones the first use of an idempotency key while station time ignores a jump of the clocks. The key
+/// would be dated before the jump, and would expire as soon as a restart accepts the jump.
+pub(super) fn check_key_dating(node: &Node, entry: &VerifiedEntry) -> Result<(), Rejection> {
+    let event = entry.get_event();
+    if let Some(idempotency) = event.transaction.as_ref().and_then(|link| link.idempotency)
+        && node.consensus.find_first_ignored_time().is_some()
+    {
+        let actor = entry.get_bundle().get_actor();
+        // A key that expires before the proposal is applied would be used anew.
+        let bounds = node.consensus.compute_clock_bounds();
+        let time = bounds.map_or(Timestamp::MAX, |it| it.start() + KEY_EXPIRY_MARGIN_MS);
+        let is_used = node.ledgers.governed.read_state(&event.realm, |state| {
+            state.find_idempotency_record(&actor, &idempotency.key, time).is_some()
+        });
+        require!(
+            is_used == Some(true),
+            StationUnavailable,
+            "the station takes no new idempotency key while station time ignores a jump of its clocks; \
+             its operator must correct them or restart each node"
         );
     }
     Ok(())

@@ -14,7 +14,9 @@ use tokio::time::Instant;
 use super::Input;
 use super::checked_commits::{CheckedCommitRules, Invitation};
 use super::full_disk::{build_fence_limit, enforce_disk_limits, identify_repeatable_erasure};
-use super::local_rules::{check_basis_tenure, check_hold, check_succession_support};
+use super::local_rules::{
+    check_basis_tenure, check_hold, check_key_dating, check_succession_support,
+};
 use super::ordering::Ordering;
 use super::overtaking::refuse_overtaken_events;
 use super::receipts::{WaitingEvents, discard_outdated_receipts};
@@ -116,6 +118,10 @@ pub(super) fn assemble_sequence(
             dependent_realms.insert((slot.get_batch_id(), realm));
         } else if paused_realms.contains(&realm) {
             let rejection = reject!(StationUnavailable, "realm {realm} is paused for its transfer");
+            postponed.push((realm, slot, rejection));
+            continue;
+        }
+        if let Err(rejection) = check_key_dating(node, &entry) {
             postponed.push((realm, slot, rejection));
             continue;
         }
