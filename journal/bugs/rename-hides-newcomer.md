@@ -15,3 +15,9 @@
 | Asking every newcomer | Any later member with the stolen key could halt the station |
 
 **Cost.** A later member with a stolen retired key can halt the station once after its rename. The consortium's operator needs this release: an earlier one sets no bits.
+
+## An admission just after renames
+
+A model that read this fix found that each rename dates the next statement up to 1 s later. A rotation before that date did not ask the newcomer (`recovery/rotation_after_renames_ignores_newcomer`).
+An admission that is dated over 100 ms ahead now gets the same bits. Ordering it only after the statements about its own name was rejected: an earlier holder's statement is no longer in the file, and could outrank it.
+**Cost.** Such a newcomer is asked once, like a renamed one, and dates the next admission 1 s later in turn.

@@ -21,6 +21,9 @@ use crate::offline_key::{check_path_is_unused, load_offline_key, save_offline_ke
 use crate::output::Output;
 use crate::output_file::check_json_output_is_replaceable;
 
+/// Less than a new member needs to join a realm. Each rename can date later statements 1 s further ahead.
+const MAX_VERSION_LEAD_MS: u64 = 100;
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Create the consortium's offline key and an empty directory file
@@ -352,10 +355,13 @@ fn set_membership(
     let memberships = directory.entries.iter().filter_map(|entry| entry.membership.as_ref());
     let organization = entry.addresses.identity.genesis.compute_id();
     let is_replacement = memberships.clone().any(|it| it.organization == organization);
-    let min_version = memberships
-        .map(|membership| membership.version.saturating_add(1))
-        .fold(get_current_time(), u64::max);
-    let version = ConsortiumMembership::select_version(min_version, is_replacement);
+    let now = get_current_time();
+    let min_version =
+        memberships.map(|membership| membership.version.saturating_add(1)).fold(now, u64::max);
+    // A station takes any other version for the time of the admission.
+    let is_dated_late = min_version - now > MAX_VERSION_LEAD_MS;
+    let version =
+        ConsortiumMembership::select_version(min_version, is_replacement || is_dated_late);
     let membership = ConsortiumMembership { organization, name, version }.sign(key);
     directory.entries.retain(|entry| entry.addresses.identity.genesis.compute_id() != organization);
     directory.entries.push(DirectoryEntry { membership: Some(membership), ..entry });
