@@ -127,6 +127,12 @@ async fn probe_link(node: Arc<Node>, link: Link) -> Input {
 }
 
 async fn hand_over(node: Arc<Node>, impairment: Impairment, successors: Vec<NodeIndex>) {
+    // Partners refuse this node's key from the first installation of the next one. A sibling that has it
+    // would commit it as the leader, which disconnects the nodes that still lack it.
+    let listed_epoch = node.transport.directory().get_own_organization().key_epoch;
+    if listed_epoch > node.station.get_installed_identity().certificate.key_epoch {
+        return tracing::warn!(key_epoch = %listed_epoch, "this leader lacks the newest station key; run `realmlog station install-key`");
+    }
     let description = describe_impairment(impairment);
     tracing::warn!(?successors, "this node {description}, and hands over leadership");
     // With any other impairment, the notice period would cost more than it saves.
