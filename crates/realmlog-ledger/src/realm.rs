@@ -128,6 +128,8 @@ pub(crate) struct UnloadedState {
     /// The sorted fingerprints of the members.
     pub members: Vec<u64>,
     pub encoded_bytes: u64,
+    /// The memory of the loaded state, if its encoding has been scanned for that.
+    pub scanned_bytes: Option<usize>,
     /// See [`RealmState::decode_without_records`]. A small state's is decoded when it is needed.
     pub partial: Option<Box<RealmState>>,
 }

@@ -39,6 +39,13 @@ impl RealmState {
         let (tenures, last_authority_change) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self { log, map, tenures, last_authority_change })
     }
+
+    /// Reads an encoded state, and returns about the memory that it needs when it is decoded.
+    pub fn estimate_decoded_bytes(reader: &mut impl io::Read) -> io::Result<usize> {
+        CommitLog::deserialize_reader(reader)?;
+        let byte_count = StateMap::estimate_decoded_bytes(reader)?;
+        io::copy(reader, &mut io::sink()).map(|_| byte_count)
+    }
 }
 
 impl StateSnapshot {

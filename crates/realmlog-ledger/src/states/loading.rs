@@ -42,9 +42,10 @@ fn build_state_key(id: &RealmId) -> SnapshotKey {
     (REALM_STATE_NAMESPACE, *id.as_bytes())
 }
 
-/// Returns about the memory of a loaded state whose encoding has `byte_count` bytes.
-pub(super) fn estimate_loaded_bytes(byte_count: u64) -> usize {
-    byte_count as usize / 3 * 7
+/// Returns about the memory of `state` when it is loaded. The ratio to the encoding is that of plain
+/// records, and exceeds that of holds, tasks and idempotency keys.
+pub(super) fn estimate_loaded_bytes(state: &UnloadedState) -> usize {
+    (state.encoded_bytes as usize / 3 * 7).min(state.scanned_bytes.unwrap_or(usize::MAX))
 }
 
 impl Content {
@@ -147,7 +148,7 @@ impl Content {
         let (load_count, byte_count) = {
             let realm = shared.read();
             let ResidentState::Unloaded(unloaded) = &realm.state else { return Ok(()) };
-            (realm.usage.load_count, estimate_loaded_bytes(unloaded.encoded_bytes))
+            (realm.usage.load_count, estimate_loaded_bytes(unloaded))
         };
         let budget = &self.states.budget;
         let _reservation = budget.reserve_bytes(byte_count);
@@ -169,6 +170,36 @@ impl Content {
             drop((realm, replaced));
         }
         Ok(())
+    }
+
+    /// Scans the unloaded state of `id` for its memory, unless that is known or is below half of the
+    /// limit. Growth is limited by that memory, so a higher estimate could lock the realm out. Blocks.
+    pub(super) fn measure_unloaded_state(&self, id: &RealmId) -> Result<()> {
+        let Some(shared) = self.get_realm(id) else { return Ok(()) };
+        let load_count = {
+            let realm = shared.read();
+            if !self.needs_measurement(&realm) {
+                return Ok(());
+            }
+            realm.usage.load_count
+        };
+        let parse = |reader: &mut _| RealmState::estimate_decoded_bytes(reader);
+        let scanned_bytes = self.store.parse_snapshot_value(&build_state_key(id), parse);
+        let mut realm = shared.write();
+        realm.check_not_dropped()?;
+        if realm.usage.load_count == load_count
+            && let ResidentState::Unloaded(unloaded) = &mut realm.state
+        {
+            unloaded.scanned_bytes = scanned_bytes?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn needs_measurement(&self, realm: &Realm) -> bool {
+        matches!(&realm.state, ResidentState::Unloaded(it)
+            if it.is_large()
+                && it.scanned_bytes.is_none()
+                && estimate_loaded_bytes(it) > self.states.budget.memory_limit / 2)
     }
 
     /// Returns what `state` replaces.

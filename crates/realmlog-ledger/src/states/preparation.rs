@@ -167,6 +167,11 @@ impl Shared {
         // Only the first of a realm's tasks joins a queue, and the others share its failure.
         let request_time = Instant::now();
         let mut last_failure_time = locks.task.lock().await;
+        if self.needs_measurement(&id) {
+            let shared = Arc::clone(&self);
+            run_blocking(move || shared.read_or_fail(|it| it.measure_unloaded_state(&id)))
+                .await??;
+        }
         let Some(demand) = self.estimate_demand(&id, state_use)? else { return Ok(()) };
         let error = LedgerError::InsufficientMemory { realm: id, byte_count: demand.state_bytes };
         if last_failure_time.is_some_and(|time| time > request_time) {
@@ -189,6 +194,11 @@ impl Shared {
         run_blocking(load).await?
     }
 
+    fn needs_measurement(&self, id: &RealmId) -> bool {
+        let content = self.lock_content();
+        content.inspect_realm(id, |realm| content.needs_measurement(realm)) == Some(true)
+    }
+
     /// Returns `false` if the states that are in use leave no room.
     async fn wait_for_room(&self, id: &RealmId, state_use: StateUse) -> Result<bool> {
         let start_time = Instant::now();
@@ -209,7 +219,7 @@ impl Shared {
         let content = self.lock_content();
         let demand = content.inspect_realm(id, |realm| {
             let (added_bytes, state_bytes) = match &realm.state {
-                ResidentState::Unloaded(it) => [estimate_loaded_bytes(it.encoded_bytes); 2].into(),
+                ResidentState::Unloaded(it) => [estimate_loaded_bytes(it); 2].into(),
                 ResidentState::Loaded(_) if content.needs_preparation(realm, state_use) => {
                     (0, realm.usage.get_byte_count())
                 }

@@ -129,14 +129,11 @@ impl Content {
             ResidentState::Loaded(state) => UnloadedState {
                 members: list_member_fingerprints(self.store.get_key_hasher(), state),
                 encoded_bytes: self.get_encoded_bytes(&head.realm),
+                scanned_bytes: None,
                 partial: None,
             },
-            ResidentState::Unloaded(UnloadedState { members, encoded_bytes, .. }) => {
-                UnloadedState {
-                    members: members.clone(),
-                    encoded_bytes: *encoded_bytes,
-                    partial: None,
-                }
+            ResidentState::Unloaded(unloaded) => {
+                UnloadedState { members: unloaded.members.clone(), partial: None, ..*unloaded }
             }
         };
         drop(realm);

@@ -9,13 +9,15 @@ use realmlog_protocol::{
     RealmSettings, Record, StateKey, StateValue,
 };
 
-use super::{Circle, StateMap};
+use super::{Circle, StateMap, estimate_indexed_bytes};
 use crate::realm::idempotency::IdempotencyRecords;
 use crate::realm::{RecordMap, record_tables::RecordTables};
 use crate::table::Table;
 
 /// The items of a snapshot that are decoded before they are hashed together.
 const LOAD_GROUP_LENGTH: usize = 256;
+/// The memory of an item in the Merkle map of a large state.
+const MAX_HASH_BYTES_PER_ITEM: usize = 100;
 /// In a snapshot, it replaces the tag of `Some(settings)` if the generation follows them.
 const SETTINGS_AND_GENERATION_TAG: u8 = 2;
 /// Added to that tag if idempotency keys follow the circles.
@@ -131,6 +133,15 @@ impl StateMap {
         };
         ItemReader { reader, visit }.read_items()?;
         Ok(map)
+    }
+
+    /// Returns about [`Self::estimate_heap_bytes`] of the encoded map, without keeping its items.
+    pub fn estimate_decoded_bytes(reader: &mut impl io::Read) -> io::Result<usize> {
+        let mut byte_count = 0;
+        let visit =
+            |_, value| byte_count += estimate_indexed_bytes(&value) + MAX_HASH_BYTES_PER_ITEM;
+        ItemReader { reader, visit }.read_items()?;
+        Ok(byte_count)
     }
 }
 
