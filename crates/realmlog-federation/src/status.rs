@@ -192,7 +192,7 @@ impl Context {
             Quarantined { .. } | Diverged { .. } if self.incidents.has_unsynced_proof(realm) => {
                 "a misbehaviour proof is being saved"
             }
-            RefusedByPolicy { .. } if self.is_replaying_excluded(realm) => {
+            RefusedByPolicy { .. } if self.has_unfinished_replay(realm) => {
                 "the replay has not passed a former station that the mirror policy excludes"
             }
             condition => return Some(condition),
