@@ -176,6 +176,10 @@ impl PeerServices for FederationAdapter {
         self.0.check_realm(realm)
     }
 
+    fn check_mirror_room(&self, realm: &RealmId) -> Result<(), Rejection> {
+        self.0.check_disk_share(realm)
+    }
+
     fn complete_bodies(&self, realm: RealmId) -> BoxFuture<'static, bool> {
         let federation = self.0.clone();
         async move { federation.complete_bodies(realm).await.is_ok() }.boxed()

@@ -56,6 +56,11 @@ pub trait PeerServices: Send + Sync + 'static {
     /// Fails if this organization has stopped following `realm` because its station misbehaved.
     fn check_realm(&self, realm: &RealmId) -> Result<(), Rejection>;
 
+    /// Fails if this node's mirror lacks disk space or memory for the next commit of `realm`.
+    fn check_mirror_room(&self, _realm: &RealmId) -> Result<(), Rejection> {
+        Ok(())
+    }
+
     /// Starts fetching redactions of the closed `realm` until the mirror ledger has those of `expected`.
     fn request_lost_redactions(&self, realm: RealmId, expected: RedactionChain);
 

@@ -249,7 +249,11 @@ impl Node {
             }
         }
         let commit_count = governed.get_commit_count(&realm);
-        Ok(CopyStatus::Copying(CopyProgress { commit_count, ..progress.borrow().clone() }))
+        let mut progress = CopyProgress { commit_count, ..progress.borrow().clone() };
+        // The copy takes its commits from the mirror, and waits without a failure while that is paused.
+        let find_pause = || self.peers.get()?.check_mirror_room(&realm).err();
+        progress.failure = progress.failure.or_else(find_pause);
+        Ok(CopyStatus::Copying(progress))
     }
 
     /// Starts or continues the copy for `request`.
