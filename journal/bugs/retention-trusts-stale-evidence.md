@@ -22,6 +22,10 @@ It costs one write per boot and step. A node that was down during a step can add
 
 **Across reboots there is no fix.** A station whose machines all boot with clocks that are further and further ahead sees what that case's station sees: starts that are more than one validity apart, with little uptime between them.
 One must expire nothing, and the other must expire messages, so no rule on the station's own clocks serves both. A single such step within the validity is believed for the same reason. Another model has checked this argument. Only a time from outside, such as an operator's, could tell them apart.
-A second check accepts it only for a station without peers and without an object store. Otherwise such a time exists: a gap could count once a connected peer's or the store's clock agrees, and a liar could only bring back today's rule. That was not built.
+A second check accepts it only for a station without peers and without an object store. Otherwise such a time exists: a gap could count once a connected peer's or the store's clock agrees, and a liar could only bring back today's rule.
+
+**A peer's clock** is now used (`retention/reboots_with_clocks_ahead_expire_early`). After a reboot, a node asks other organizations for up to 3 s. If all that answer are a minute or more behind, the highest of their times takes the place of the saved reading, so the lead counts as a step.
+Silence leaves the earlier rule, since otherwise a station whose partners are down at the same weekends would never expire anything. The store's clock is not asked: a directory has none, and S3 shows it only for a new object.
+**Cost.** If only peers with slow clocks answer, each boot postpones expiry by its downtime and the time since the last renewal.
 
 A snapshot of a majority that is started without `--restored` still counts as original.

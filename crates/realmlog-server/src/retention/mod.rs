@@ -1,6 +1,7 @@
 //! Proposes this node's `message_retention` to its station, and gives the ledgers the station's policy.
 
 mod clock_gaps;
+mod peer_clocks;
 mod record;
 mod saved_boot_time;
 mod saved_decision;
@@ -84,7 +85,12 @@ pub(crate) fn list_members(node: &Node) -> Vec<NodeIndex> {
 pub(crate) async fn follow_retention(node: Arc<Node>) {
     let saved = read_saved_decision(&node.config.identity().get_retention_path());
     let boot_time = SavedBootTime::read(node.config.identity().get_boot_time_path());
-    let last_reading = boot_time.compute_expected_time().map(|time| (time, Instant::now()));
+    let has_period = saved.as_ref().is_some_and(|(decision, _)| decision.period_ms.is_some());
+    let expected_time = match boot_time.compute_expected_time() {
+        None if has_period => peer_clocks::find_earlier_peer_time(&node).await,
+        expected_time => expected_time,
+    };
+    let last_reading = expected_time.map(|time| (time, Instant::now()));
     let proposal = build_proposal(&node.config);
     let mut follower = RecordFollower { proposal, saved, node, last_reading, boot_time };
     loop {
