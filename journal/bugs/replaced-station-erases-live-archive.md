@@ -14,4 +14,4 @@ That read bypasses the observer of renewals: more reads would show a leader its 
 **Tests.** `archive/replaced_station_erases_live_archive` and `archive/resumed_station_erases_live_archive`.
 
 **Cost.** One `GET` per step of a round and per renewal. A trial on which the operator runs the command by mistake now halts the real station without having committed anything.
-A replaced station can still confirm commits until its first read of the archive.
+The commits before the first read of the archive have [their own entry](replaced-station-serves-clients.md).

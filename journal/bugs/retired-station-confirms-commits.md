@@ -18,4 +18,4 @@ Earlier releases close the connection before that message, or send none, so the 
 **Tests.** `recovery/retired_station_confirms_commits` and `recovery/resumed_station_confirms_commits`.
 
 **Cost.** If the only holder of a new key reaches a partner and no sibling, the station signs nothing until a key is installed. Its partners refused it already.
-The knowledge is in memory, so a new leader can confirm commits until its first handshake. Reads go on.
+[A later fix](replaced-station-serves-clients.md) made the knowledge durable, and stopped the reads.

@@ -22,6 +22,7 @@ pub(crate) fn spawn_tasks(node: &Arc<Node>) {
     tokio::spawn(unpublish_removed_nodes(node.clone()));
     tokio::spawn(follow_retention(node.clone()));
     tokio::spawn(watch_stalls(node.clone()));
+    tokio::spawn(node.station.clone().run_replacement_checks());
     tokio::spawn(node.station.clone().follow_archive_ownership());
     if let Some(archive) = &node.archive {
         tokio::spawn(node.station.clone().run_archiving(archive.clone()));

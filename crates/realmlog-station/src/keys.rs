@@ -65,12 +65,7 @@ impl Node {
             "this replica is recovering its data"
         );
         let key = self.find_signing_key(&state.check_operational()?.certificate)?;
-        if let Some(key_epoch) = self.transport.find_unknown_own_epoch() {
-            return Err(reject!(
-                AuthorityUnavailable,
-                "key_epoch {key_epoch} has retired this station's key, so the station has been replaced or has lost data; unless another one runs, use `realmlog station recover`"
-            ));
-        }
+        self.check_key_not_replaced(state)?;
         Ok(Signer { key, certificate_id: state.control.get_checkpoint().station_certificate })
     }
 

@@ -33,6 +33,7 @@ mod peers;
 mod pipeline;
 mod preserved_files;
 mod read_gate;
+mod replacement;
 mod replication;
 mod standby_room;
 mod station;

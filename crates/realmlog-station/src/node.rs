@@ -55,6 +55,7 @@ pub(crate) struct Node {
     pub notices: Notices,
     pub maintenance: Maintenance,
     pub read_gate: Arc<ReadGate>,
+    pub replacement_check: crate::replacement::ReplacementCheck,
     pub generations: Generations,
     pub counters: Arc<Counters>,
 }

@@ -115,6 +115,7 @@ impl Station {
             notices: Default::default(),
             maintenance: Default::default(),
             read_gate,
+            replacement_check: Default::default(),
             generations: Generations::new(head_log),
             counters,
             config,

@@ -25,6 +25,8 @@ pub struct Directory {
     consortium_key: Option<VerifyingKey>,
     state: RwLock<DirectoryState>,
     change_count: watch::Sender<u64>,
+    /// The highest key epoch of the own organization that a refusing peer has proved.
+    pub(crate) shown_own_epoch: watch::Sender<KeyEpoch>,
 }
 
 struct DirectoryState {
@@ -32,8 +34,6 @@ struct DirectoryState {
     records: BTreeMap<OrganizationId, Arc<OrganizationRecord>>,
     confirmed_roots: BTreeMap<OrganizationId, Signed<ConsortiumRoot>>,
     observed_epochs: ObservedEpochs,
-    /// The highest key epoch of the own organization that a refusing peer has proved.
-    shown_own_epoch: KeyEpoch,
     digest: OnceLock<Hash>,
 }
 
@@ -72,10 +72,15 @@ impl Directory {
             records,
             confirmed_roots: BTreeMap::new(),
             observed_epochs: ObservedEpochs::default(),
-            shown_own_epoch: KeyEpoch::default(),
             digest: OnceLock::new(),
         });
-        Self { own_organization, consortium_key, state, change_count: watch::Sender::new(0) }
+        Self {
+            own_organization,
+            consortium_key,
+            state,
+            change_count: watch::Sender::new(0),
+            shown_own_epoch: watch::Sender::default(),
+        }
     }
 
     /// The pinned key that signs memberships.

@@ -20,7 +20,9 @@ use crate::acceptor::accept_connections;
 use crate::address_probe::SiblingAddresses;
 use crate::counters::{AtomicCounters, TransportCounters};
 use crate::descriptors::DescriptorBudget;
-use crate::dialer::{DialOutcome, PeerResolvers, dial_node, ensure_link};
+use crate::dialer::{
+    DialOutcome, PeerResolvers, connect_tls, dial_node, ensure_link, exchange_greetings,
+};
 use crate::directory::Directory;
 use crate::duplicates::{DUPLICATE_CHANNEL, DuplicateNotices};
 use crate::error::{DirectoryError, TransportError};
@@ -342,8 +344,9 @@ impl Transport {
 
     /// Returns the epoch of an own key for which another organization has refused this node, unless a
     /// sibling is rotating to that key. The station has then been replaced, or has lost that rotation.
-    pub fn find_unknown_own_epoch(&self) -> Option<KeyEpoch> {
-        let key_epoch = self.0.directory.get_shown_own_epoch();
+    /// `reported_epoch` is one for which a sibling was refused.
+    pub fn find_unknown_own_epoch(&self, reported_epoch: KeyEpoch) -> Option<KeyEpoch> {
+        let key_epoch = reported_epoch.max(*self.0.directory.shown_own_epoch.borrow());
         if key_epoch <= self.0.credential.read().addresses.identity.certificate.key_epoch {
             return None;
         }
@@ -354,6 +357,25 @@ impl Transport {
             credential.addresses.nodes.iter().find(|it| it.index == self.0.local_node.index);
         let is_listed = address.is_some_and(|address| record.nodes.contains(address));
         Some(key_epoch).filter(|_| record.key_epoch < key_epoch || !is_listed)
+    }
+
+    /// Subscribes to the highest epoch of an own key for which another organization has refused this node.
+    pub fn watch_shown_own_epoch(&self) -> watch::Receiver<KeyEpoch> {
+        self.0.directory.shown_own_epoch.subscribe()
+    }
+
+    /// Makes a handshake with `node` that opens no session, and returns whether it has accepted this
+    /// node's key. It has no timeout.
+    pub async fn probe_acceptance(&self, node: NodeId) -> bool {
+        let shared = &self.0;
+        let attempt = async {
+            let address = shared.directory.get_address(node)?;
+            let _reservation = shared.descriptors.reserve_peer_socket(false, true).ok()?;
+            let resolved = shared.resolvers.resolve_peer(node, &address.peer_address).await.ok()?;
+            let mut stream = connect_tls(shared, &resolved, node).await.ok()?;
+            exchange_greetings(shared, &mut stream, node, Purpose::Bulk).await.ok()
+        };
+        attempt.await.is_some()
     }
 
     /// Replaces the injected link faults.

@@ -2,6 +2,8 @@
 
 import shutil
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import (
@@ -22,6 +24,8 @@ from harness import (
 )
 
 MARKER = "ARCHIVED-BODY"
+# A node takes a shorter pause for a delay of its scheduler.
+MIN_PAUSE_SECONDS = 3
 
 
 def read_object(name):
@@ -89,5 +93,40 @@ def run_replaced_station_case(node_count, is_paused):
         expected = {"is_halted": not IS_CONTROL, "is_erased": IS_CONTROL, "has_same_sites": True}
         has_same_sites = IS_CONTROL or read_object("sites") == sites
         return expected, {"is_halted": is_halted(), "is_erased": is_erased(), "has_same_sites": has_same_sites}
+
+    run_comparison_case(run_scenario)
+
+
+def run_first_request_case(has_archive, is_paused):
+    """The replaced node's first requests wait at its socket or follow its start. It reaches a partner or its archive."""
+
+    def run_scenario():
+        tables = '[storage]\nmin_local_history = "1s"\n' + create_archive_table("archive", "1s") if has_archive else ""
+        (node,) = create_organization("alpha", tables=tables)
+        # This member shares no realm, so no link to it is maintained.
+        if not has_archive:
+            create_organization("beta")
+        realm = create_realm("project", "alpha")
+        if has_archive:
+            run_cli("post", realm, MARKER, "-c", "alpha")
+            wait_for_manifest(MARKER)
+            wait_until(lambda: read_object("sites") and read_object("lease"), 30, "the sites and the lease")
+        node.run_command("station", "backup", "alpha.backup")
+        if is_paused:
+            node.process.send_signal(signal.SIGSTOP)
+        else:
+            node.kill_server()
+        if not IS_CONTROL:
+            (start_successor if has_archive else recover_successor)([node])
+        commands = ("post", realm, "at the replaced station"), ("events", realm)
+        options = "-c", "alpha", "--retry-timeout", "60s" if IS_CONTROL else "10s"
+        with ThreadPoolExecutor() as executor:
+            calls = [executor.submit(run_cli, *command, *options, check=False) for command in commands]
+            if is_paused:
+                time.sleep(MIN_PAUSE_SECONDS)
+                node.process.send_signal(signal.SIGCONT)
+            else:
+                node.start_server()
+            return [IS_CONTROL] * len(calls), [call.result().returncode == 0 for call in calls]
 
     run_comparison_case(run_scenario)

@@ -35,6 +35,7 @@ impl Node {
     /// Returns what [`Self::wait_for_control_realm`] would, for a caller that has made a proposal and
     /// has seen it applied at `station_time`. Returns `None` if the caller needs that barrier.
     pub fn compute_admission_time(&self, station_time: Timestamp) -> Option<Timestamp> {
+        self.replacement_check.is_current().then_some(())?;
         self.read_state().check_operational().ok()?;
         Some(self.consensus.compute_agreed_time()?.max(station_time))
     }
@@ -52,8 +53,11 @@ impl Node {
             )
             .await;
         }
+        self.replacement_check.wait_until_current().await;
         let barrier = barrier.await.map_err(convert_barrier_error)?;
-        self.read_state().check_operational()?;
+        let state = self.read_state();
+        state.check_operational()?;
+        self.check_key_not_replaced(&state)?;
         Ok(barrier)
     }
 

@@ -68,6 +68,9 @@ pub(crate) enum RecordKey {
     /// Which organizations have yet to answer about each retired key. It is written again, like
     /// [`Self::UncheckedKeyEpoch`], and needs `RELEASE_0_4_VERSION`.
     RotationLog,
+    /// The epoch of the leader's key, and the later one for which a peer has refused it. It is written
+    /// again, and needs `RELEASE_0_4_VERSION`.
+    Retirement,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -109,6 +112,10 @@ impl Machine {
             let exists = match key {
                 RecordKey::AddressKeySeed => AddressKey::read(&self.ledger)?.is_some(),
                 RecordKey::UncheckedKeyEpoch | RecordKey::RotationLog => false,
+                RecordKey::Retirement => {
+                    *self.shared.state.read().cached_retirement.write() = Some(decode(value).ok());
+                    false
+                }
                 _ => key.read_value(&self.ledger)?.is_some(),
             };
             if !exists {

@@ -10,7 +10,7 @@ use realmlog_core::{ControlState, RealmState, VerifiedCheckpoint};
 use realmlog_ledger::{Ledger, LedgerError};
 use realmlog_protocol::{
     AuthorityCheckpoint, CommitCertificate, KeyEpoch, OrganizationId, RealmId, Rejection,
-    StationIdentity, reject, require,
+    StationIdentity, decode, reject, require,
 };
 use tokio::sync::watch;
 
@@ -47,6 +47,9 @@ pub(crate) struct StationState {
     /// The highest version whose record has been found in the ledger.
     #[borsh(skip)]
     cached_machine_version: AtomicU32,
+    /// The result of [`Self::read_retirement`], once it is known.
+    #[borsh(skip)]
+    pub(super) cached_retirement: RwLock<Option<Option<(KeyEpoch, KeyEpoch)>>>,
 }
 
 /// The progress of a station that is fetching lost commits and revocations from its peers.
@@ -146,6 +149,7 @@ impl StationState {
             openings: Openings::default(),
             scheduled_realms: BTreeSet::new(),
             cached_machine_version: AtomicU32::default(),
+            cached_retirement: RwLock::default(),
         }
     }
 
@@ -269,6 +273,18 @@ impl StationState {
             cached.fetch_max(version, Ordering::Relaxed);
         }
         Ok(cached.load(Ordering::Relaxed) >= version)
+    }
+
+    /// Returns the value of [`RecordKey::Retirement`]. `ledger` is the governed one.
+    pub fn read_retirement(
+        &self,
+        ledger: &Ledger,
+    ) -> Result<Option<(KeyEpoch, KeyEpoch)>, LedgerError> {
+        if let Some(retirement) = *self.cached_retirement.read() {
+            return Ok(retirement);
+        }
+        let stored = RecordKey::Retirement.read_value(ledger)?.and_then(|it| decode(&it).ok());
+        Ok(*self.cached_retirement.write().get_or_insert(stored))
     }
 
     pub fn enable_rules_version(&mut self, version: u32) {

@@ -61,21 +61,17 @@ impl Directory {
         Ok(())
     }
 
-    /// Returns the highest epoch that [`Self::record_own_identity`] has noted.
-    pub(crate) fn get_shown_own_epoch(&self) -> KeyEpoch {
-        self.state.read().shown_own_epoch
-    }
-
     /// Notes a peer's `identity` of the own organization, if it is valid and extends the own lineage.
     pub(crate) fn record_own_identity(&self, identity: &StationIdentity) {
         let Ok(root) = identity.verify_root() else { return };
         let Ok(station) = root.verify_certificate(&identity.certificate) else { return };
         let key = KeyLineage { roots: &root.lineage, key_epoch: station.key_epoch };
-        let mut state = self.state.write();
         if station.organization == self.own_organization
-            && state.judge_key(key) == KeyStanding::Current
+            && self.judge_key(key) == KeyStanding::Current
         {
-            state.shown_own_epoch = state.shown_own_epoch.max(station.key_epoch);
+            self.shown_own_epoch.send_if_modified(|key_epoch| {
+                std::mem::replace(key_epoch, station.key_epoch.max(*key_epoch)) < station.key_epoch
+            });
         }
     }
 
