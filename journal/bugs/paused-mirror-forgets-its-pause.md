@@ -16,6 +16,8 @@
 | `deletion/paused_mirror_misses_close` | Redactions after a missed close erased nothing | The scan goes on with the station's list |
 | `peers/forged_redaction_erases_paused_mirror` | A redaction past its `not_after` took effect | Such entries are skipped |
 
+The first version of this fix let a full gateway pause a quarantined realm for good, also at siblings with room. Such a realm is now neither scanned nor announced: `full_gateway_does_not_pause_a_quarantined_realm_at_its_sibling`.
+
 **Rejected.**
 
 | Option | Why |
@@ -26,7 +28,7 @@
 
 **Cost.** One floor sync per scanned page. After a restart, a realm that was paused is unreadable at that node, also with room, until a source has supplied those commits or the operator runs `accept-state`. Lists are incomplete while the node has neither read nor stored them again.
 A person whose circles a missed commit has changed gets no list of circles, and names a circle other than the root by its id. The scan fetches the evidence of more kinds of entries, and polls a closed realm's station every 2 s.
-`RefusedHead` replaces the unreleased `Heads { Refused }`.
+If the announced commit never arrives, a sibling with room stays paused until the realm's next commit or its own restart. `RefusedHead` replaces the unreleased `Heads { Refused }`.
 
 ## Open
 
@@ -34,4 +36,5 @@ A person whose circles a missed commit has changed gets no list of circles, and 
 |---|---|
 | `deletion/recovery_loses_redaction_of_paused_mirror` | The mirror has no commit to return. It would have to keep the signed redaction, and the station to accept one with a lost basis outside the log, as it does for closed realms |
 | `deletion/paused_mirror_cannot_redact_missed_post` | The CLI needs the event's circle and author. The node would have to look the header up at the station, and judge the reader's right to it |
+| `deletion/paused_mirror_cannot_name_circle` | The list could show missed role changes and removals. A circle that was joined in the pause needs its name, which is in a body |
 | `peers/paused_mirror_ignores_unknown_basis` | The check needs the digests of the last 10 minutes of missed commits, in bounded memory |

@@ -218,9 +218,11 @@ impl Context {
         update(paused)
     }
 
-    /// Returns whether the mirror's copy of `realm` is of no use: it is denied, or the own station governs it.
+    /// Returns whether the mirror would take no commit after `head` even with room: the realm is denied or
+    /// stopped by an incident, or the own station governs it.
     fn is_unused_copy(&self, head: &RealmHead) -> bool {
         (self.is_refused_by_policy(&head.realm) && !self.is_paused_for_quota(head))
+            || self.incidents.get_condition(&head.realm).is_some()
             || self.ledgers.governed.is_governed_by(&head.realm, &self.organization)
     }
 

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use realmlog_core::testing::TestRealm;
 use realmlog_federation::RealmCondition;
-use realmlog_federation::wire::{CertifiedHeaders, Message, MisbehaviourProof};
+use realmlog_federation::wire::{
+    AnnouncedHead, CertifiedHeaders, HeadsKind, Message, MisbehaviourProof,
+};
 use realmlog_ledger::{Ledger, LedgerKind};
 use realmlog_protocol::{
     Action, CertifiedRun, Commit, ErrorCode, EvidenceObject, Hash, Resume, Signable,
@@ -398,4 +400,28 @@ async fn realm_refuses_events_with_a_retryable_error_while_its_proof_is_synced()
     member.disk.set_faults(DiskFaults::default());
     wait_until("the realm is quarantined", || get_error_code() == Some(ErrorCode::Quarantined))
         .await;
+}
+
+#[tokio::test]
+async fn full_gateway_does_not_pause_a_quarantined_realm_at_its_sibling() {
+    let (mut consortium, realm) = start_realm(&[1, 2, 1]).await;
+    let mut other_realm = consortium.create_realm(0, &[1]);
+    consortium.wait_for_head(&other_realm, &[1]).await;
+    let run = certify_invalid_run(&consortium, &realm, |commit| commit.state_digest = Hash::ZERO);
+    consortium.send_run(0, 1, &run).await;
+    wait_for_quarantine(&consortium, &realm, 4).await;
+    let nodes = &consortium.organizations[1].nodes;
+    nodes[0].disk.get_budget().set_usage(100_000, 100_000);
+
+    let head = AnnouncedHead { realm: realm.id, number: 9, state_digest: None, event_count: 0 };
+    let heads = Message::Heads { kind: HeadsKind::Changed, heads: vec![head] };
+    consortium.send_message(0, 1, &heads).await;
+    consortium.commit_posts(&mut other_realm, 0, 1);
+
+    let sibling = &nodes[1].federation;
+    wait_until("the sibling reads the other realm's missed commit", || {
+        sibling.find_scanned_head(&other_realm.id).is_some()
+    })
+    .await;
+    sibling.check_disk_share(&realm.id).unwrap();
 }
