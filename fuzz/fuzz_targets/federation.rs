@@ -4,7 +4,7 @@
 
 use libfuzzer_sys::fuzz_target;
 use realmlog_federation::wire::{
-    Message, Request, Response, RunWithBodies, decode_page, encode_page,
+    DroppingSummary, Message, Request, Response, RunWithBodies, decode_page, encode_page,
 };
 use realmlog_fuzz::{Mutation, SAMPLE, decode_canonical};
 use std::sync::LazyLock;
@@ -21,6 +21,7 @@ fuzz_target!(|input: (Mutation, &[u8])| {
     decode_canonical::<Message>(bytes);
     decode_canonical::<Request>(bytes);
     decode_canonical::<Response>(bytes);
+    decode_canonical::<DroppingSummary>(bytes);
     for page in [decode_page(bytes), decode_page(&mutation.apply_to(&PAGE))].into_iter().flatten() {
         assert_eq!(decode_page(&encode_page(&page)).unwrap(), page);
     }

@@ -10,6 +10,6 @@
 
 **Cost.** A follower first waits up to 5 s for the end of a recovery, since its status lags. While a silent organization prolongs a recovery or keeps a realm closed, no backup lets a full member resume. Withdraw that organization, or reopen the realm.
 
-**What remains,** by reading. A station that is restored from its very first backup announces that one, also if it began during a recovery.
+**Replaced** by [commit counts for the open realms](uncovered-commits-are-dropped.md), which removes both costs and also covers a first backup.
 
 **Test.** `recovery_archive/backup_during_recovery_releases_commits`.

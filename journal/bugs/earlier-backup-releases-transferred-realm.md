@@ -12,6 +12,6 @@
 
 **Cost.** Each release reads one commit header per transferred realm. A full former station gets its space back only after the new station's next backup or round.
 
-**What remains.** A node that replays the realm drops commits before it reaches the transfer.
+**What remained.** A node that replayed the realm dropped commits before it reached the transfer. [One rule](uncovered-commits-are-dropped.md) has replaced this fix.
 
 **Test.** `recovery_archive/earlier_backup_releases_transferred_realm`.

@@ -60,6 +60,12 @@ pub trait StationLink: Send + Sync + 'static {
         0
     }
 
+    /// Returns a lower bound of the commits in the last backup, for the realms whose commit times may not
+    /// show what it has.
+    fn list_backup_commit_counts(&self) -> BTreeMap<RealmId, u64> {
+        BTreeMap::new()
+    }
+
     /// Returns whether every node of this organization decodes a commit with a succession.
     fn has_succession_support(&self) -> bool;
 
@@ -401,6 +407,11 @@ impl Federation {
     /// Copies to the mirror the bodies of `realm` that it lacks and the governed ledger holds.
     pub async fn copy_governed_bodies(&self, realm: RealmId) -> Result<()> {
         self.0.copy_governed_bodies(realm).await
+    }
+
+    /// Tells the connected nodes what the station's last backup has.
+    pub fn announce_backup(&self) {
+        self.0.send_dropping_summaries(&self.0.transport.list_sessions());
     }
 
     /// Returns whether the station may release the realm whose governed head is its `transfer`,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_ledger::{BodyStatus, Ledger, Ledgers, RealmHead, RepairScope};
-use realmlog_protocol::{Cursor, Hash, OrganizationId, RealmId, decode, encode};
+use realmlog_protocol::{Cursor, Hash, OrganizationId, RealmId, decode, encode, require};
 use realmlog_store::disk::WriteClass;
 use realmlog_transport::{Channel, Link, Priority};
 use tokio::time::sleep;
@@ -107,6 +107,11 @@ impl Context {
     /// ledger. The new station is no substitute, because its retention can expire them at any time.
     pub async fn copy_governed_bodies(self: &Arc<Self>, realm: RealmId) -> Result<()> {
         let Ledgers { governed, mirror } = &self.ledgers;
+        require!(
+            !mirror.has_dropped_uncovered_commits(&realm),
+            StorageUnavailable,
+            "the mirror has dropped commits that the realm's station has not announced as archived or backed up"
+        );
         let plan = mirror.plan_body_repair(&realm, RepairScope::All, |state, circle| {
             is_entitled_to_circle(state, &self.organization, circle)
         })?;

@@ -91,8 +91,8 @@ pub use realm::{RealmHead, RealmUsage};
 pub use realmlog_store::{ExportedFile, StoreError};
 pub use redactions::is_redaction_target;
 pub use remote::{
-    CommitRanges, DroppedBlock, PrefixMark, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
-    allow_remote_wait, detect_pending_fetch,
+    CommitRanges, Coverage, DroppedBlock, PrefixMark, ReleasePolicy, RemoteCommit, RemoteHistory,
+    RemoteKey, allow_remote_wait, detect_pending_fetch,
 };
 pub use retention::{RetentionClock, RetentionPolicy};
 pub use revocation_archive::DiskRevocationArchive;

@@ -80,6 +80,11 @@ impl StationLink for StationAdapter {
         crate::backup_time::read_backup_time(&self.0)
     }
 
+    fn list_backup_commit_counts(&self) -> BTreeMap<RealmId, u64> {
+        let node = self.1.upgrade();
+        node.map(|node| crate::backup_time::list_backup_commit_counts(&node)).unwrap_or_default()
+    }
+
     fn has_succession_support(&self) -> bool {
         self.0.has_succession_support()
     }

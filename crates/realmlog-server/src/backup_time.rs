@@ -1,9 +1,11 @@
 //! The time of the last backup of a station without an archive. Its members keep all later commits, since
 //! a restore can get those only from them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use realmlog_protocol::{KeyEpoch, Rejection, Timestamp, decode, encode, reject};
+use parking_lot::Mutex;
+use realmlog_protocol::{KeyEpoch, RealmId, Rejection, Timestamp, decode, encode, reject};
 use realmlog_station::{AnnotationLog, LogEnd, Station};
 
 use crate::node::Node;
@@ -13,15 +15,102 @@ const BACKUP_TIME_LOG: AnnotationLog = AnnotationLog("backup time");
 /// The time and the recovery epoch of each backup that has begun before one was confirmed. A station that is
 /// restored from its first backup has only this item, with an earlier epoch than its own.
 const FIRST_BACKUP_LOG: AnnotationLog = AnnotationLog("first backup");
+/// The time of a confirmed backup, and its commit counts of the realms that its time may not cover.
+const COMMIT_COUNT_LOG: AnnotationLog = AnnotationLog("backup commit counts");
+/// What fits in the 1 KiB of an annotation.
+const MAX_COUNTS_PER_VALUE: usize = 25;
+const MAX_UNCONFIRMED_BACKUPS: usize = 16;
+/// An announced time that precedes every commit. Zero would announce that there is no backup.
+const EARLIEST_TIME: Timestamp = 1;
 /// A station that cannot commit can still be backed up.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+
+type CommitCounts = Vec<(RealmId, u64)>;
+
+/// What a node keeps in memory about backups.
+#[derive(Default)]
+pub(crate) struct Backups {
+    /// The backups that have begun on this node, by station time.
+    unconfirmed: Mutex<BTreeMap<Timestamp, BackupContents>>,
+    recorded: Mutex<RecordedCounts>,
+}
+
+/// What a backup has at least.
+#[derive(Clone)]
+struct BackupContents {
+    /// Whether it has every commit through its time. The commits that a recovery returns later keep
+    /// their earlier times.
+    is_complete: bool,
+    /// The counts that [`COMMIT_COUNT_LOG`] lacks.
+    commit_counts: CommitCounts,
+}
+
+/// The first `value_count` values of [`COMMIT_COUNT_LOG`].
+#[derive(Default)]
+struct RecordedCounts {
+    value_count: u32,
+    /// The highest count of each realm, and the time of its backup.
+    by_realm: BTreeMap<RealmId, (u64, Timestamp)>,
+}
+
+impl RecordedCounts {
+    fn read_new_values(&mut self, station: &Station) {
+        while let Ok(Some(value)) = station.read_log_value(COMMIT_COUNT_LOG, self.value_count) {
+            let (time, counts): (Timestamp, CommitCounts) = decode(&value).unwrap_or_default();
+            for (realm, commit_count) in counts {
+                let entry = self.by_realm.entry(realm).or_default();
+                *entry = (commit_count, time).max(*entry);
+            }
+            self.value_count += 1;
+        }
+    }
+}
+
+fn find_tenure_start(node: &Node, realm: &RealmId) -> Option<u64> {
+    Some(node.ledgers.governed.list_tenures(realm)?.last()?.0)
+}
+
+/// Returns the recorded counts of the transferred realms, and of those that a later backup than
+/// [`read_backup_time`] has.
+pub(crate) fn list_backup_commit_counts(node: &Node) -> BTreeMap<RealmId, u64> {
+    let backup_time = read_backup_time(&node.station);
+    let mut recorded = node.backups.recorded.lock();
+    recorded.read_new_values(&node.station);
+    let counts = recorded.by_realm.iter().filter(|(realm, (_, time))| {
+        *time > backup_time || find_tenure_start(node, realm) > Some(0)
+    });
+    counts.map(|(realm, (commit_count, _))| (*realm, *commit_count)).collect()
+}
+
+fn read_backup_contents(node: &Node, time: Timestamp) -> BackupContents {
+    // Before the heads, so that each realm that counts as open has its recovered commits.
+    let status = node.station.get_status();
+    let is_complete =
+        !status.is_halted && status.recovery.is_none() && status.closed_realms.is_empty();
+    let closed_realms = BTreeSet::from_iter(status.closed_realms.iter().map(|it| it.realm));
+    let recorded_counts = list_backup_commit_counts(node);
+    let mut heads = node.ledgers.governed.list_heads();
+    heads.retain(|head| {
+        let recorded_count = recorded_counts.get(&head.realm).copied().unwrap_or(0);
+        let tenure_start = find_tenure_start(node, &head.realm).unwrap_or(0);
+        let is_covered_by_time = is_complete
+            && (tenure_start == 0 || (recorded_count >= tenure_start && head.timestamp <= time));
+        !is_covered_by_time
+            && !status.is_halted
+            && !closed_realms.contains(&head.realm)
+            && head.station == node.station.get_organization()
+            && head.number >= recorded_count
+    });
+    let commit_counts = heads.iter().map(|head| (head.realm, head.number + 1)).collect();
+    BackupContents { is_complete, commit_counts }
+}
 
 fn decode_time(end: &LogEnd) -> Result<Timestamp, Rejection> {
     end.last_value.as_ref().map_or(Ok(0), |value| decode(value))
 }
 
 fn convert_to_commit_time(station_time: Timestamp) -> Timestamp {
-    station_time.saturating_sub(1).max(1)
+    station_time.saturating_sub(1).max(EARLIEST_TIME)
 }
 
 /// Returns the commit time through which the last backup has every commit, or zero without a backup.
@@ -35,7 +124,7 @@ pub(crate) fn read_backup_time(station: &Station) -> Timestamp {
         let (time, recovery_epoch): (Timestamp, KeyEpoch) = decode(&value)?;
         Ok(if station.read_adopted_recovery_epoch()? == recovery_epoch { 0 } else { time })
     };
-    read_time().unwrap_or(1)
+    read_time().unwrap_or(EARLIEST_TIME)
 }
 
 fn announces_backups(node: &Node) -> bool {
@@ -46,11 +135,24 @@ fn announces_backups(node: &Node) -> bool {
 /// Call it before the checkpoint of a backup that will have every commit before `station_time`.
 pub(crate) async fn record_backup_start(node: &Node, station_time: Timestamp) {
     let station = &node.station;
-    if !announces_backups(node) || read_backup_time(station) > 0 {
+    if !announces_backups(node) {
+        return;
+    }
+    let time = convert_to_commit_time(station_time);
+    let contents = read_backup_contents(node, time);
+    let time = if contents.is_complete { time } else { EARLIEST_TIME };
+    {
+        let mut unconfirmed = node.backups.unconfirmed.lock();
+        unconfirmed.entry(station_time).or_insert(contents);
+        if unconfirmed.len() > MAX_UNCONFIRMED_BACKUPS {
+            unconfirmed.pop_first();
+        }
+    }
+    if read_backup_time(station) > 0 {
         return;
     }
     let append_start = async {
-        let start = (convert_to_commit_time(station_time), station.read_adopted_recovery_epoch()?);
+        let start = (time, station.read_adopted_recovery_epoch()?);
         station.append_without_time(&station.read_log_end(FIRST_BACKUP_LOG)?, encode(&start)).await
     };
     let result = tokio::time::timeout(WRITE_TIMEOUT, append_start).await;
@@ -59,7 +161,7 @@ pub(crate) async fn record_backup_start(node: &Node, station_time: Timestamp) {
     }
 }
 
-/// Records that a durable backup has every commit before `station_time`.
+/// Records that the backup that [`record_backup_start`] has begun at `station_time` is durable.
 pub(crate) async fn record_backup_time(
     node: &Node,
     station_time: Timestamp,
@@ -67,16 +169,41 @@ pub(crate) async fn record_backup_time(
     if !announces_backups(node) {
         return Ok(());
     }
-    let time = convert_to_commit_time(station_time);
-    let append_time = async {
+    let (station, time) = (&node.station, convert_to_commit_time(station_time));
+    let contents = node.backups.unconfirmed.lock().get(&station_time).cloned();
+    let BackupContents { is_complete, commit_counts } = contents.ok_or_else(|| {
+        reject!(NotFound, "this node has begun no backup at time {station_time} since its start")
+    })?;
+    for counts in commit_counts.chunks(MAX_COUNTS_PER_VALUE) {
+        let value = encode(&(time, counts));
+        let is_recorded = || {
+            let mut recorded = node.backups.recorded.lock();
+            recorded.read_new_values(station);
+            let find_count = |realm| recorded.by_realm.get(realm).map(|(count, _)| count);
+            Ok(counts.iter().all(|(realm, count)| find_count(realm) >= Some(count)))
+        };
+        append_until(station, COMMIT_COUNT_LOG, value, |_| is_recorded()).await?;
+    }
+    let time = if is_complete { time } else { read_backup_time(station).max(EARLIEST_TIME) };
+    append_until(station, BACKUP_TIME_LOG, encode(&time), |end| Ok(decode_time(end)? >= time)).await
+}
+
+/// Appends `value` to `log` until `is_recorded` holds, since another node may append at the same index.
+async fn append_until(
+    station: &Station,
+    log: AnnotationLog,
+    value: Vec<u8>,
+    is_recorded: impl Fn(&LogEnd) -> Result<bool, Rejection>,
+) -> Result<(), Rejection> {
+    let append_value = async {
         loop {
-            let end = node.station.read_log_end(BACKUP_TIME_LOG)?;
-            if decode_time(&end)? >= time {
+            let end = station.read_log_end(log)?;
+            if is_recorded(&end)? {
                 return Ok(());
             }
-            node.station.append_without_time(&end, encode(&time)).await?;
+            station.append_without_time(&end, value.clone()).await?;
         }
     };
-    let result = tokio::time::timeout(WRITE_TIMEOUT, append_time).await;
+    let result = tokio::time::timeout(WRITE_TIMEOUT, append_value).await;
     result.map_err(|_| reject!(StationUnavailable, "no commit within {WRITE_TIMEOUT:?}"))?
 }

@@ -20,6 +20,7 @@ use realmlog_transport::{Transport, TransportConfig};
 use tokio::sync::Notify;
 
 use crate::adapters::{FederationAdapter, StationAdapter};
+use crate::backup_time::Backups;
 use crate::config::NodeConfig;
 use crate::data_lock::DataLock;
 use crate::expiry::ExpiryCountCache;
@@ -77,6 +78,7 @@ pub(crate) struct Node {
     pub stalls: Stalls,
     pub expiry_counts: ExpiryCountCache,
     pub directory_lock: DirectoryLock,
+    pub backups: Backups,
 }
 
 /// Runs a node until `shutdown` resolves, or fails with the error that stopped it.
@@ -183,6 +185,7 @@ impl Node {
             stalls: Stalls::default(),
             expiry_counts: ExpiryCountCache::default(),
             directory_lock: DirectoryLock::default(),
+            backups: Backups::default(),
         });
         node.federation
             .start(Arc::new(StationAdapter(node.station.clone(), Arc::downgrade(&node))));

@@ -46,6 +46,16 @@ impl Station {
         self.node.read_log_end(log)
     }
 
+    /// Reads the value at `index` of `log`, or `None` beyond its end.
+    pub fn read_log_value(
+        &self,
+        log: AnnotationLog,
+        index: u32,
+    ) -> Result<Option<Bytes>, Rejection> {
+        let key = RecordKey::Annotation(log.compute_key(index));
+        key.read_value(&self.node.ledgers.governed).map_err(convert_ledger_error)
+    }
+
     /// Appends `value`, unless the log has grown beyond `end`. It passes on a full disk, which a setting
     /// may relieve. On return this node has applied the value that follows `end`.
     pub async fn append_to_log(&self, end: &LogEnd, value: Vec<u8>) -> Result<(), Rejection> {

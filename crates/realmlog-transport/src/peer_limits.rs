@@ -53,8 +53,10 @@ fn find_channel_limits(channel_number: u8) -> Option<ChannelLimits> {
         16 => (8 << 20, HandlerQuota),
         // Revocation notices, heads, lookups, floors and left realms.
         19 | 26 | 37 | 47 | 48 => (SMALL_PAYLOAD_BYTES, HandlerQuota),
-        // Checkpoints, round-trip probes, dropping summaries, station time, room for a transfer, retention and clocks.
-        21 | 22 | 38 | 40 | 50 | 55 | 56 => (SMALL_PAYLOAD_BYTES, Immediate),
+        // Checkpoints, round-trip probes, station time, room for a transfer, retention and clocks.
+        21 | 22 | 40 | 50 | 55 | 56 => (SMALL_PAYLOAD_BYTES, Immediate),
+        // Dropping summaries.
+        38 => (512 << 10, Immediate),
         // A realm's last station, which the handler tells only siblings.
         39 => (SMALL_PAYLOAD_BYTES, Immediate),
         // Generations, federation requests and display names.

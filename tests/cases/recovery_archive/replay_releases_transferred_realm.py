@@ -11,6 +11,7 @@ from harness import (
     find_files_with,
     get_person_reference,
     post_filler,
+    read_body_status,
     retry_cli,
     run_case,
     run_json,
@@ -40,8 +41,13 @@ def run_scenario():
         return (member.get_operator_json(f"/realms/{realm}/head") or {}).get("commit_number", 0)
 
     wait_until(lambda: get_commit_number() >= 10, 90, "the member replays the post")
-    is_dropped = wait_until(lambda: not find_files_with(member.data_directory, MARKER), 90, interval_seconds=1)
-    return not is_dropped, f"{is_dropped=} at commit {get_commit_number()}"
+    is_paused = lambda: "do not advance" in member.read_log()
+    wait_until(lambda: is_paused() or not find_files_with(member.data_directory, MARKER), 120, "a pause or a drop", 1)
+    is_kept = bool(find_files_with(member.data_directory, MARKER))
+    station.run_command("station", "backup", "second.backup")
+    event_id = run_json("post", realm, "after the second backup", "-c", "beta")["event_id"]
+    has_joined = wait_until(lambda: read_body_status(realm, event_id, "gamma") == "available", 120)
+    return is_kept and bool(has_joined), f"{is_kept=}, {has_joined=}"
 
 
-run_case(run_scenario, "the member keeps the post")
+run_case(run_scenario, "the member keeps the post until the second backup, and then ends its replay")

@@ -82,7 +82,9 @@ impl Context {
     fn find_head_without_source(&self, realm: &RealmId) -> Option<RealmHead> {
         let head = self.ledgers.mirror.get_head(realm)?;
         let has_source = self.find_later_station(&head).is_some()
-            || (self.can_supply_history(&head.station) && !self.is_ahead_of_station(&head));
+            || (self.can_supply_history(&head.station)
+                && !self.is_ahead_of_station(&head)
+                && self.find_coverage(&head).is_some());
         (!has_source).then_some(head)
     }
 

@@ -1,5 +1,6 @@
 //! History that the mirror drops: which realms it may drop, and how it reads their commits again.
 
+mod coverage;
 mod fetch;
 mod later_stations;
 mod lookup;
@@ -15,9 +16,9 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_ledger::{
-    AppliedBatch, RealmHead, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
+    AppliedBatch, Coverage, RealmHead, ReleasePolicy, RemoteCommit, RemoteHistory, RemoteKey,
 };
-use realmlog_protocol::{OrganizationId, RealmId, Timestamp};
+use realmlog_protocol::{OrganizationId, RealmId};
 use realmlog_store::disk::BudgetLevel;
 use realmlog_transport::Link;
 
@@ -86,12 +87,9 @@ impl RemoteHistory for PeerHistory {
         self.0.upgrade().map_or(ReleasePolicy::Keep, |context| context.select_release_policy(realm))
     }
 
-    fn get_archived_time(&self, station: &OrganizationId) -> Timestamp {
-        self.0.upgrade().map_or(0, |context| match *station == context.organization {
-            // The policy keeps what the own station needs.
-            true => Timestamp::MAX,
-            false => context.find_archived_time(station).unwrap_or(0),
-        })
+    fn get_coverage(&self, head: &RealmHead) -> Coverage {
+        let coverage = self.0.upgrade().and_then(|context| context.find_coverage(head));
+        coverage.unwrap_or(Coverage::EMPTY)
     }
 }
 
@@ -131,7 +129,9 @@ impl Context {
         let number = heads.get(&head.station).and_then(|numbers| numbers.get(&head.realm)).copied();
         drop(heads);
         // A former station does not list the realm either.
-        number == Some(head.number) && self.find_later_station(head).is_none()
+        number == Some(head.number)
+            && self.find_later_station(head).is_none()
+            && !self.has_announced_successor(head)
     }
 
     /// The mirror's listener. A fetched block has only the bodies to which the node was entitled.

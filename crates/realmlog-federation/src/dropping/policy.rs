@@ -93,7 +93,7 @@ impl Context {
     }
 
     /// A former station keeps the realm until this one has imported it and certified a commit.
-    fn can_fetch_from_former_station(&self, head: &RealmHead) -> bool {
+    pub(super) fn can_fetch_from_former_station(&self, head: &RealmHead) -> bool {
         let find_station = |state: &RealmState| state.find_station_at(head.number);
         head.station == self.organization
             && self
@@ -106,7 +106,7 @@ impl Context {
                 })
     }
 
-    fn is_member(&self, realm: &RealmId) -> bool {
+    pub(super) fn is_member(&self, realm: &RealmId) -> bool {
         self.ledgers.mirror.has_current_organization(realm, &self.organization)
     }
 

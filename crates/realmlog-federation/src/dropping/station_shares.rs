@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_ledger::{AppliedBatch, Ledgers};
+use realmlog_ledger::{AppliedBatch, Coverage, Ledgers};
 use realmlog_protocol::{OrganizationId, RealmId, Timestamp, decode, encode};
 use realmlog_store::disk::DiskShares;
 
@@ -56,8 +56,16 @@ impl Context {
 
     /// Counts `byte_count` stored bytes against the station of `realm`.
     pub fn record_realm_growth(&self, realm: &RealmId, byte_count: u64) {
-        if let Some(station) = self.get_mirrored_station(realm) {
-            self.record_station_growth(&station, byte_count);
+        let shares = &self.station_shares.shares;
+        let Some(head) = self.ledgers.mirror.get_head(realm) else { return };
+        // In a replay, the announcement of the head's station does not show that the commits stay.
+        if shares.is_enforced()
+            && self.find_archived_time(&head.station).is_none_or(|time| time == 0)
+            && self.find_coverage(&head) == Some(Coverage::EMPTY)
+        {
+            shares.record_unarchived_growth(self.get_quota_account(&head.station), byte_count, 0);
+        } else {
+            self.record_station_growth(&head.station, byte_count);
         }
     }
 
@@ -122,7 +130,8 @@ impl Context {
 
     /// Returns whether the mirror keeps the commits of `realm` until its station's archive or backup has them.
     pub fn keeps_uncopied_commits(&self, realm: &RealmId) -> bool {
-        self.get_mirrored_station(realm).and_then(|id| self.find_archived_time(&id)) > Some(0)
+        let coverage = self.ledgers.mirror.get_head(realm).and_then(|it| self.find_coverage(&it));
+        matches!(coverage, Some(Coverage::Prefix { .. }))
     }
 
     /// Returns whether history of `realm` may use the share of its station: after a pause, or once the

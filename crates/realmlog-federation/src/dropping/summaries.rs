@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use realmlog_ledger::RealmHead;
-use realmlog_protocol::{OrganizationId, Timestamp, decode, encode};
+use realmlog_ledger::{AppliedBatch, RealmHead};
+use realmlog_protocol::{Action, OrganizationId, RealmId, Timestamp};
 use realmlog_transport::{Frame, Handler, Link, Session, SessionId};
+use tokio::sync::Notify;
 
 use crate::context::Context;
-use crate::wire::{DROPPING_CHANNEL, DroppingSummary, KeptCommits};
+use crate::wire::{DROPPING_CHANNEL, DroppingSummary, KeptCommits, MAX_FRAME_ITEMS, RealmCoverage};
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -24,6 +25,21 @@ pub(super) struct Summaries {
     sent: SummariesByLink,
     /// The last session on which each link has finished a listing of heads.
     listed_sessions: Mutex<HashMap<Link, SessionId>>,
+    /// Ends the interval early when the last summaries cover too much.
+    send_request: Notify,
+}
+
+impl DroppingSummary {
+    fn find_time(&self, station: &OrganizationId) -> Option<Timestamp> {
+        let index = self.stations.binary_search_by_key(station, |(id, _)| *id).ok()?;
+        Some(self.stations[index].1)
+    }
+
+    fn find_entry(&self, realm: &RealmId, sender: &OrganizationId) -> Option<RealmCoverage> {
+        let index =
+            self.realms.binary_search_by_key(&(*realm, *sender), |it| (it.realm, it.sender));
+        Some(self.realms[index.ok()?])
+    }
 }
 
 struct SummaryHandler(Weak<Context>);
@@ -32,7 +48,7 @@ impl Handler for SummaryHandler {
     fn handle_frames(&self, session: &Session, frames: Vec<Frame>) {
         let Some(context) = self.0.upgrade() else { return };
         for frame in frames {
-            match decode(&frame.payload) {
+            match DroppingSummary::decode_frame(&frame.payload, session.protocol_version()) {
                 Ok(summary) => context.store_dropping_summary(session, summary),
                 Err(_) => context.counters.messages_malformed.add(1),
             }
@@ -49,10 +65,21 @@ impl Handler for SummaryHandler {
 impl Context {
     pub(super) fn start_dropping_summaries(self: &Arc<Self>) {
         self.transport.register(DROPPING_CHANNEL, Arc::new(SummaryHandler(Arc::downgrade(self))));
+        let weak_context = Arc::downgrade(self);
+        self.ledgers.governed.add_listener(Arc::new(move |batch: &Arc<AppliedBatch>| {
+            let last_commits = batch.runs.iter().filter_map(|run| run.commits.last());
+            let mut last_entries = last_commits.filter_map(|it| it.commit.get_entries().last());
+            if last_entries.any(|it| matches!(it.get_event().action, Action::RealmTransfer(_)))
+                && let Some(context) = weak_context.upgrade()
+            {
+                context.dropping.summaries.send_request.notify_one();
+            }
+        }));
         let context = self.clone();
         self.spawn_task(async move {
             loop {
-                tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
+                let request = context.dropping.summaries.send_request.notified();
+                let _ = tokio::time::timeout(ANNOUNCEMENT_INTERVAL, request).await;
                 context.forget_finished_replays();
                 context.send_dropping_summaries(&context.transport.list_sessions());
             }
@@ -69,6 +96,27 @@ impl Context {
     /// Returns the commit time up to which `station` has archived, or `None` unless the gateway knows
     /// that it can supply its history now.
     pub(super) fn find_archived_time(&self, station: &OrganizationId) -> Option<Timestamp> {
+        self.find_current_summary(station)?.find_time(station)
+    }
+
+    /// Like [`Self::find_archived_time`], with the entry that `station` has announced for `realm`.
+    pub(super) fn find_announcement(
+        &self,
+        station: &OrganizationId,
+        realm: &RealmId,
+    ) -> Option<(Timestamp, Option<RealmCoverage>)> {
+        let summary = self.find_current_summary(station)?;
+        let find_departure = || {
+            summary.realms.first()?;
+            summary.find_entry(&RealmCoverage::for_departure(realm, *station).realm, station)
+        };
+        Some((
+            summary.find_time(station)?,
+            summary.find_entry(realm, station).or_else(find_departure),
+        ))
+    }
+
+    fn find_current_summary(&self, station: &OrganizationId) -> Option<Arc<DroppingSummary>> {
         let link = match self.transport.gateway().filter(|_| !self.is_gateway()) {
             Some(gateway) => Link::Sibling(gateway),
             None => Link::Organization(*station),
@@ -78,15 +126,8 @@ impl Context {
         if summaries.listed_sessions.lock().get(&link) != Some(&session) {
             return None;
         }
-        let received = summaries.received.lock().get(&link).cloned();
-        match received.filter(|(id, _)| *id == session) {
-            Some((_, summary)) => {
-                let index = summary.stations.binary_search_by_key(station, |(id, _)| *id).ok()?;
-                Some(summary.stations[index].1)
-            }
-            // No summary has arrived in this session.
-            None => self.is_connected_to(station).then_some(0),
-        }
+        let (id, summary) = summaries.received.lock().get(&link).cloned()?;
+        (id == session).then_some(summary)
     }
 
     /// Returns the first commit of the realm of `head` that its station cannot supply, if this node or
@@ -109,8 +150,11 @@ impl Context {
             Link::Sibling(_) => {}
             Link::Organization(peer) => {
                 let own_entry = summary.stations.into_iter().find(|(station, _)| *station == peer);
-                summary =
-                    DroppingSummary { stations: Vec::from_iter(own_entry), ..Default::default() };
+                summary.stations = Vec::from_iter(own_entry);
+                summary.kept_commits = Vec::new();
+                summary.realms.retain(|entry| entry.sender == peer);
+                summary.realms.sort_unstable();
+                summary.realms.dedup_by_key(|entry| entry.realm);
             }
         }
         let entry = (session.id(), Arc::new(summary));
@@ -119,23 +163,30 @@ impl Context {
     }
 
     /// Sends each of `sessions` its summary, if that has changed.
-    fn send_dropping_summaries(&self, sessions: &[Session]) {
+    pub fn send_dropping_summaries(&self, sessions: &[Session]) {
         // Locked throughout, so that no summary overtakes a later one.
         let sent = &mut *self.dropping.summaries.sent.lock();
         let (mut for_peers, mut for_siblings) = (None, None);
         for session in sessions {
             let summary = match session.link() {
                 Link::Bulk(_) => continue,
-                Link::Organization(_) => {
-                    for_peers.get_or_insert_with(|| Arc::new(self.build_station_summary()))
+                Link::Organization(peer) => {
+                    let (stations, realms) = for_peers.get_or_insert_with(|| {
+                        (Vec::from_iter(self.find_own_archived_time()), self.list_own_coverage())
+                    });
+                    let realms = realms.list_entries(&peer);
+                    let stations = stations.iter().map(|time| (self.organization, *time)).collect();
+                    Arc::new(DroppingSummary { stations, kept_commits: Vec::new(), realms })
                 }
-                Link::Sibling(_) => {
-                    for_siblings.get_or_insert_with(|| Arc::new(self.build_sibling_summary()))
-                }
+                Link::Sibling(_) => for_siblings
+                    .get_or_insert_with(|| Arc::new(self.build_sibling_summary()))
+                    .clone(),
             };
             let entry = (session.id(), summary.clone());
             if sent.get(&session.link()) != Some(&entry)
-                && session.send(DROPPING_CHANNEL, &encode(&**summary)).is_ok()
+                && session
+                    .send(DROPPING_CHANNEL, &summary.encode_frame(session.protocol_version()))
+                    .is_ok()
             {
                 sent.insert(session.link(), entry);
             }
@@ -144,25 +195,35 @@ impl Context {
 
     /// A station that is halted or recovering may need its members' copies. Without an archive, its last
     /// backup stands for one.
-    fn build_station_summary(&self) -> DroppingSummary {
+    fn find_own_archived_time(&self) -> Option<Timestamp> {
         let archived_time = match self.ledgers.governed.get_archived_time(&self.organization) {
             0 => self.station.get().map_or(0, |station| station.read_backup_time()),
             time => time,
         };
-        let own_entry = self.certify_commits(&[]).map(|_| (self.organization, archived_time));
-        DroppingSummary { stations: Vec::from_iter(own_entry), ..Default::default() }
+        self.certify_commits(&[]).map(|_| archived_time)
     }
 
     fn build_sibling_summary(&self) -> DroppingSummary {
         // The stations come first, since a listing precedes the kept commits that it causes.
-        let mut stations = Vec::new();
+        let (mut stations, mut realms) = (Vec::new(), Vec::new());
+        let mirror = &self.ledgers.mirror;
         for session in self.transport.list_sessions().iter().filter(|_| self.is_gateway()) {
-            if let Link::Organization(peer) = session.link() {
-                stations.extend(self.find_archived_time(&peer).map(|time| (peer, time)));
+            if let Link::Organization(peer) = session.link()
+                && let Some(summary) = self.find_current_summary(&peer)
+            {
+                let mut entries = summary.realms.clone();
+                entries.retain(|entry| {
+                    entry.is_departure() || mirror.get_head(&entry.realm).is_some()
+                });
+                // A station's time without its entries would cover too much.
+                if realms.len() + entries.len() <= MAX_FRAME_ITEMS {
+                    stations.extend(summary.find_time(&peer).map(|time| (peer, time)));
+                    realms.extend(entries);
+                }
             }
         }
         stations.sort_unstable();
-        let mirror = &self.ledgers.mirror;
+        realms.sort_unstable();
         let find_kept_commits = |head: RealmHead| {
             let first_number = if self.is_gateway() && self.is_ahead_of_station(&head) {
                 0
@@ -177,6 +238,6 @@ impl Context {
         let mut kept_commits =
             Vec::from_iter(mirror.list_heads().into_iter().filter_map(find_kept_commits));
         kept_commits.sort_unstable();
-        DroppingSummary { stations, kept_commits }
+        DroppingSummary { stations, kept_commits, realms }
     }
 }

@@ -17,7 +17,9 @@ pub(crate) use byte_message::{ByteMessage, MessageBuffer, write_evidence_message
 use bytes::Bytes;
 pub(crate) use compact::{decode_compact_run, encode_applied_run};
 pub use compact::{decode_compact_runs, encode_compact_run};
-pub use dropping::{DROPPING_CHANNEL, DroppingSummary, KeptCommits, LaterStation, STATION_CHANNEL};
+pub use dropping::{
+    DROPPING_CHANNEL, DroppingSummary, KeptCommits, LaterStation, RealmCoverage, STATION_CHANNEL,
+};
 pub use erasure::{
     ERASURE_CHANNEL, ErasureSummary, RedactionPage, RedactionRequest, StationRetention,
 };

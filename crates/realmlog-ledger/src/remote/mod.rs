@@ -35,6 +35,7 @@ pub(crate) use stubs::{ANCHOR_COMMIT_INTERVAL, ChunkStub};
 
 use crate::bodies::BodyStatus;
 use crate::ledger::Ledger;
+use crate::realm::RealmHead;
 
 /// A commit that its source has verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,6 +96,31 @@ pub enum ReleasePolicy {
     ReleaseNow,
 }
 
+/// The commits of a mirrored realm that its station could restore from its archive or its last backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Coverage {
+    /// The station has announced that it has neither. A mirror drops its commits only if it has no
+    /// other way to make room.
+    NoBackup,
+    /// A mirror keeps every other commit.
+    Prefix {
+        /// The commits before this number are covered.
+        commit_count: u64,
+        /// So are those through this time, if the first commit of the last tenure is among them.
+        time: Timestamp,
+    },
+}
+
+impl Coverage {
+    /// Covers no commit. It stands for everything that is not known.
+    pub const EMPTY: Self = Self::from_commit_count(0);
+
+    /// Covers the commits before `commit_count`.
+    pub const fn from_commit_count(commit_count: u64) -> Self {
+        Self::Prefix { commit_count, time: 0 }
+    }
+}
+
 /// The source of a ledger's released commits. Its methods block, with their own timeouts, and an
 /// error is the description that a client sees.
 pub trait RemoteHistory: Send + Sync {
@@ -118,9 +144,13 @@ pub trait RemoteHistory: Send + Sync {
         ReleasePolicy::ReleaseWhenShort
     }
 
+    /// Returns the coverage of the mirrored realm of `head`. It must not block.
+    fn get_coverage(&self, _head: &RealmHead) -> Coverage {
+        Coverage::from_commit_count(u64::MAX)
+    }
+
     /// Returns the commit time up to which `station` could recover its realms from its archive, and
-    /// zero only if it has none. A mirror keeps the later commits. Without an archive, it drops them when
-    /// it has no other way to make room. It must not block.
+    /// zero only if it has none. It must not block.
     fn get_archived_time(&self, _station: &OrganizationId) -> Timestamp {
         Timestamp::MAX
     }
@@ -146,6 +176,17 @@ impl Ledger {
     /// Returns [`RemoteHistory::get_archived_time`], or zero without a source.
     pub fn get_archived_time(&self, station: &OrganizationId) -> Timestamp {
         self.shared.lock_content().get_archived_time(station)
+    }
+
+    /// Returns whether the mirror has dropped a commit of `realm` that it would have to keep now.
+    pub fn has_dropped_uncovered_commits(&self, realm: &RealmId) -> bool {
+        let content = self.shared.lock_content();
+        let Some(view) = content.inspect_realm(realm, |realm| realm.summary.view.clone()) else {
+            return false;
+        };
+        let (commit_count, time) = self.shared.find_release_limits(&content, &view.head, true);
+        // The times of dropped commits are unknown. With `time`, the backup has all earlier tenures.
+        view.remote_commit_count > commit_count && time == 0
     }
 
     /// Removes the fetched commits of all realms from memory.

@@ -14,12 +14,12 @@ use realmlog_store::{BodyLocation, KeptItems, Record, Result, Span, StoreReader,
 
 use super::collection::{Collection, CollectionBackoff};
 use super::dropping::{ABANDONED_METADATA_NAME, SweepProgress};
-use super::{ChunkStub, CommitRanges, ReleasePolicy};
+use super::{ChunkStub, CommitRanges, Coverage, ReleasePolicy};
 use crate::commit_record::{Chunk, ChunkHeader, ChunkParts, decode_chunk, decode_chunk_parts};
 use crate::content::{Content, LedgerState};
 use crate::keys::LEDGER_STATE_KEY;
 use crate::ledger::{LedgerKind, Shared};
-use crate::realm::{RealmView, RecentCommit};
+use crate::realm::{RealmHead, RealmView, RecentCommit};
 use crate::realm_reader::RealmReader;
 use crate::side_record::SideRecord;
 
@@ -51,7 +51,8 @@ pub(super) struct RealmPlan {
     pub releases_values: bool,
     /// The commits from this number on stay, whatever the policy is.
     first_kept_number: u64,
-    /// A mirror's commits after this time stay for now.
+    /// A mirror's commits from this number on stay for now, if they are later than `archived_time`.
+    archived_count: u64,
     archived_time: Timestamp,
     /// The length of the remote prefix in the last checkpoint.
     saved_commit_count: u64,
@@ -66,6 +67,10 @@ pub(super) struct RealmPlan {
 }
 
 impl RealmPlan {
+    fn is_archived(&self, header: &ChunkHeader) -> bool {
+        header.commit_number < self.archived_count || header.summary.timestamp <= self.archived_time
+    }
+
     fn keeps_commit(&self, number: u64) -> bool {
         self.policy == ReleasePolicy::Keep || number >= self.first_kept_number
     }
@@ -138,6 +143,28 @@ impl Shared {
             || budget.is_shortage_injected()
     }
 
+    /// Returns `archived_count` and `archived_time` of the [`RealmPlan`] of `head`, which bound every
+    /// policy but [`ReleasePolicy::ReleaseNow`]. `is_full` is [`Self::must_drop_unarchived_commits`].
+    pub(super) fn find_release_limits(
+        &self,
+        content: &Content,
+        head: &RealmHead,
+        is_full: bool,
+    ) -> (u64, Timestamp) {
+        const UNLIMITED: (u64, Timestamp) = (u64::MAX, Timestamp::MAX);
+        let source = content.remote.source.get();
+        match source.map_or(Coverage::EMPTY, |source| source.get_coverage(head)) {
+            _ if self.disk.get_budget().is_shortage_injected() => UNLIMITED,
+            Coverage::NoBackup if is_full => UNLIMITED,
+            Coverage::NoBackup => (0, 0),
+            Coverage::Prefix { commit_count: u64::MAX, .. } => UNLIMITED,
+            Coverage::Prefix { commit_count, time } => {
+                let is_valid = time > 0 && content.has_tenure_begun(&head.realm, time);
+                (commit_count, if is_valid { time } else { 0 })
+            }
+        }
+    }
+
     pub(super) fn get_span_bytes(&self) -> u64 {
         let (budget, span_bytes) = (self.disk.get_budget(), self.options.span_bytes);
         match budget.get_share_bytes() {
@@ -187,9 +214,8 @@ impl Shared {
             return Ok(true);
         };
         progress.blocking_commit = blocking_commit;
-        progress.awaits_archive = blocking_commit.is_some_and(|header| {
-            header.summary.timestamp > plan.realms[&header.realm_start].archived_time
-        });
+        progress.awaits_archive = blocking_commit
+            .is_some_and(|header| !plan.realms[&header.realm_start].is_archived(&header));
         if progress.blocking_commit.is_some() {
             return Ok(false);
         }
@@ -212,10 +238,9 @@ impl Shared {
         let plan = SpanPlan {
             content,
             reader: content.store.create_reader(),
-            realms: content.plan_realms(
-                self.must_drop_unarchived_commits(),
-                self.disk.get_budget().is_shortage_injected(),
-            )?,
+            realms: content.plan_realms(|head| {
+                self.find_release_limits(content, head, self.must_drop_unarchived_commits())
+            })?,
             min_local_history_ms,
             cutoff_time: now.saturating_sub(min_local_history_ms),
             seal_time: span.get_seal_time(),
@@ -287,27 +312,27 @@ impl Content {
         self.remote.source.get().map_or(0, |source| source.get_archived_time(station))
     }
 
-    /// Returns whether the mirrored realm of `view` has come to its station after `archived_time`. That
-    /// station's archive or backup then has none of its commits, however old they are.
-    fn is_transferred_after(&self, view: &RealmView, archived_time: Timestamp) -> bool {
-        if self.kind != LedgerKind::Mirror || view.head.timestamp <= archived_time {
-            return false;
-        }
-        let transfer = self.inspect_realm(&view.head.realm, |realm| {
-            let number = realm.summary.tenures.last()?.0.checked_sub(1)?;
-            (number >= realm.summary.view.remote_commit_count)
-                .then(|| (number, RealmReader::starting_at(self, realm, number)))
+    /// Returns whether the last station of `realm` has created it, or has made a commit through `time`.
+    /// Otherwise a backup of that time may lack the realm, however old its commits are.
+    fn has_tenure_begun(&self, realm: &RealmId, time: Timestamp) -> bool {
+        let first_commit = self.inspect_realm(realm, |realm| {
+            let (number, view) = (realm.summary.tenures.last()?.0, &realm.summary.view);
+            (number > 0 && number >= view.remote_commit_count).then(|| {
+                let is_stored = number <= view.head.number;
+                is_stored.then(|| (number, RealmReader::starting_at(self, realm, number)))
+            })
         });
-        transfer.flatten().is_some_and(|(number, mut reader)| {
-            let chunk = reader.read_first_chunk(number, number);
-            !chunk.is_ok_and(|chunk| chunk.header.summary.timestamp <= archived_time)
+        first_commit.flatten().is_none_or(|commit| {
+            commit.is_some_and(|(number, mut reader)| {
+                let chunk = reader.read_first_chunk(number, number);
+                chunk.is_ok_and(|chunk| chunk.header.summary.timestamp <= time)
+            })
         })
     }
 
     fn plan_realms(
         &self,
-        drops_unarchived_commits: bool,
-        is_shortage_injected: bool,
+        find_limits: impl Fn(&RealmHead) -> (u64, Timestamp),
     ) -> Result<HashMap<u64, RealmPlan>> {
         let saved: LedgerState =
             self.store.decode_snapshot_value(&LEDGER_STATE_KEY)?.unwrap_or_default();
@@ -318,18 +343,8 @@ impl Content {
         });
         let plan_realm = |view: RealmView| {
             // Before the policy, which keeps everything of a station that has gone since.
-            let archived_time = match self.get_archived_time(&view.head.station) {
-                time if time > 1 && self.is_transferred_after(&view, time) => 1,
-                time => time,
-            };
+            let (archived_count, archived_time) = find_limits(&view.head);
             let policy = self.get_release_policy(&view.head.realm);
-            // A station with an archive catches up, so its realms pause instead.
-            // A former station's governed copy stands in for nothing, since it is released too.
-            let is_mirror_prefix = self.kind == LedgerKind::Mirror
-                && matches!(policy, ReleasePolicy::ReleaseBefore(_));
-            let awaits_archive = archived_time > 0
-                && (policy == ReleasePolicy::ReleaseWhenShort || is_mirror_prefix)
-                && !is_shortage_injected;
             let keeps_tail = self.kind == LedgerKind::Governed && policy == ReleasePolicy::Keep;
             let releases_values =
                 matches!(policy, ReleasePolicy::ReleaseNow | ReleasePolicy::ReleaseValuesBefore(_));
@@ -348,10 +363,8 @@ impl Content {
                 view.start_location,
                 RealmPlan {
                     first_local_ids: view.first_local_ids,
-                    archived_time: match drops_unarchived_commits && !awaits_archive {
-                        true => Timestamp::MAX,
-                        false => archived_time,
-                    },
+                    archived_count,
+                    archived_time,
                     view,
                     policy,
                     first_kept_number,
@@ -379,7 +392,7 @@ impl SpanPlan<'_> {
                     || (realm.keeps_tail && age_ms < self.min_local_history_ms)
             }
             LedgerKind::Mirror => {
-                header.summary.timestamp <= realm.archived_time
+                realm.is_archived(header)
                     && (realm.releases_values
                         || self.seal_time.min(header.summary.timestamp) <= self.cutoff_time
                         || age_ms >= self.min_local_history_ms)
@@ -396,7 +409,10 @@ impl SpanPlan<'_> {
         let mut realms = realms.filter(|realm| realm.policy == ReleasePolicy::ReleaseWhenShort);
         self.seal_time <= self.cutoff_time
             && realms.clone().any(|realm| realm.archived_time < self.seal_time)
-            && realms.any(|realm| realm.archived_time >= self.seal_time)
+            && realms.any(|realm| {
+                realm.archived_time >= self.seal_time
+                    || realm.archived_count > realm.view.remote_commit_count
+            })
     }
 
     /// Fills `kept`, or returns the first commit that blocks the release.

@@ -61,10 +61,10 @@ impl RemoteHistory for MemorySource {
         Ok(commits.iter().filter(is_match).map(|commit| commit.number).collect())
     }
 
-    fn get_archived_time(&self, _: &OrganizationId) -> Timestamp {
+    fn get_coverage(&self, _: &RealmHead) -> Coverage {
         let hook = self.plan_hook.lock().take();
         hook.into_iter().for_each(|hook| hook());
-        Timestamp::MAX
+        Coverage::from_commit_count(u64::MAX)
     }
 
     fn get_policy(&self, _: &RealmId) -> ReleasePolicy {

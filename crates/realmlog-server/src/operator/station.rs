@@ -253,7 +253,9 @@ async fn confirm_backup(
     State(node): NodeState,
     Json(time): Json<realmlog_protocol::Timestamp>,
 ) -> RouteResult<()> {
-    Ok(Json(record_backup_time(&node, time).await?))
+    record_backup_time(&node, time).await?;
+    node.federation.announce_backup();
+    Ok(Json(()))
 }
 
 /// Sends what a blocking thread writes to a response body.

@@ -5,17 +5,16 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use realmlog_protocol::Timestamp;
 use realmlog_server::backup::{restore_backup, verify_backup};
-use realmlog_server::operator::{OperatorClient, StationStatus};
+use realmlog_server::operator::OperatorClient;
 use serde_json::json;
 use tempfile::NamedTempFile;
-use tokio::time::{Instant, sleep};
 
-use super::nodes::{POLL_INTERVAL, get_station_status, post_to_leader};
+use super::nodes::{get_station_status, post_to_leader};
 use crate::offline_key::check_path_is_unused;
 use crate::output::{Output, format_time};
 use crate::setup::ConfigArgument;
@@ -55,7 +54,6 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
     check_path_is_unused(&path)?;
     let partial_file = create_partial_file(&path)?;
     let node = config.connect()?;
-    let initial_status = get_initial_status(&node).await;
     download_backup(&node, partial_file.as_file(), skip_scrub).await?;
     let header = verify_backup(partial_file.path())?;
     partial_file
@@ -64,7 +62,7 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
         .with_context(|| format!("cannot create {}", path.display()))?;
     File::open(std::path::absolute(&path)?.with_file_name(""))?.sync_all()?;
     let byte_count = fs::metadata(&path)?.len();
-    if let Err(error) = confirm_backup(&node, initial_status, header.time).await {
+    if let Err(error) = confirm_backup(&node, header.time).await {
         eprintln!(
             "the station has not recorded this backup, so full members may pause its realms until the next: {error:#}"
         );
@@ -75,39 +73,12 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
     )
 }
 
-fn is_recovering(status: &StationStatus) -> bool {
-    status.is_halted || status.recovery.is_some() || !status.closed_realms.is_empty()
-}
-
-/// Waits for a follower that may have yet to apply the end of a recovery.
-async fn get_initial_status(node: &OperatorClient) -> Result<StationStatus> {
-    const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
-    let deadline = Instant::now() + CATCH_UP_TIMEOUT;
-    loop {
-        let status = get_station_status(node).await?;
-        if status.is_leader || !is_recovering(&status) || Instant::now() >= deadline {
-            return Ok(status);
-        }
-        sleep(POLL_INTERVAL).await;
-    }
-}
-
-/// Lets the station's members drop the commits before `time`. A node of release 0.3.0 tells them of no backup.
-/// `initial_status` precedes the backup's checkpoint.
-async fn confirm_backup(
-    node: &OperatorClient,
-    initial_status: Result<StationStatus>,
-    time: Timestamp,
-) -> Result<()> {
-    let status = initial_status?;
-    if status.max_machine_version.is_none() {
+/// Lets the station's members drop the commits that the backup of `time` has. A node of release 0.3.0
+/// tells them of no backup.
+async fn confirm_backup(node: &OperatorClient, time: Timestamp) -> Result<()> {
+    if get_station_status(node).await?.max_machine_version.is_none() {
         return Ok(());
     }
-    // The commits that a recovery returns later keep their times, which precede `time`.
-    ensure!(
-        !is_recovering(&status),
-        "it can lack commits that the station has yet to recover; take another when the recovery has ended and no realm is closed"
-    );
     post_to_leader(node, "/operator/station/backup-confirmation", &time).await
 }
 
