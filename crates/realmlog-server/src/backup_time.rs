@@ -38,9 +38,9 @@ pub(crate) struct Backups {
 /// What a backup has at least.
 #[derive(Clone)]
 struct BackupContents {
-    /// Whether it has every commit through its time. The commits that a recovery returns later keep
-    /// their earlier times.
-    is_complete: bool,
+    /// It has every commit through this time. `None` in a recovery, since the commits that return later
+    /// keep their earlier times.
+    covered_time: Option<Timestamp>,
     /// The counts that [`COMMIT_COUNT_LOG`] lacks.
     commit_counts: CommitCounts,
 }
@@ -82,19 +82,21 @@ pub(crate) fn list_backup_commit_counts(node: &Node) -> BTreeMap<RealmId, u64> {
     counts.map(|(realm, (commit_count, _))| (*realm, *commit_count)).collect()
 }
 
-fn read_backup_contents(node: &Node, time: Timestamp) -> BackupContents {
+fn read_backup_contents(node: &Node) -> BackupContents {
     // Before the heads, so that each realm that counts as open has its recovered commits.
     let status = node.station.get_status();
     let is_complete =
         !status.is_halted && status.recovery.is_none() && status.closed_realms.is_empty();
+    // Not the barrier's time, which a proposal in flight precedes. No later commit precedes the applied time.
+    let time = status.station_time.saturating_sub(1).max(EARLIEST_TIME);
     let closed_realms = BTreeSet::from_iter(status.closed_realms.iter().map(|it| it.realm));
     let recorded_counts = list_backup_commit_counts(node);
     let mut heads = node.ledgers.governed.list_heads();
     heads.retain(|head| {
         let recorded_count = recorded_counts.get(&head.realm).copied().unwrap_or(0);
         let tenure_start = find_tenure_start(node, &head.realm).unwrap_or(0);
-        let is_covered_by_time = is_complete
-            && (tenure_start == 0 || (recorded_count >= tenure_start && head.timestamp <= time));
+        let is_covered_by_time =
+            is_complete && recorded_count >= tenure_start && head.timestamp <= time;
         !is_covered_by_time
             && !status.is_halted
             && !closed_realms.contains(&head.realm)
@@ -102,15 +104,11 @@ fn read_backup_contents(node: &Node, time: Timestamp) -> BackupContents {
             && head.number >= recorded_count
     });
     let commit_counts = heads.iter().map(|head| (head.realm, head.number + 1)).collect();
-    BackupContents { is_complete, commit_counts }
+    BackupContents { covered_time: is_complete.then_some(time), commit_counts }
 }
 
 fn decode_time(end: &LogEnd) -> Result<Timestamp, Rejection> {
     end.last_value.as_ref().map_or(Ok(0), |value| decode(value))
-}
-
-fn convert_to_commit_time(station_time: Timestamp) -> Timestamp {
-    station_time.saturating_sub(1).max(EARLIEST_TIME)
 }
 
 /// Returns the commit time through which the last backup has every commit, or zero without a backup.
@@ -132,15 +130,14 @@ fn announces_backups(node: &Node) -> bool {
     !is_hidden && node.config.archive.is_none()
 }
 
-/// Call it before the checkpoint of a backup that will have every commit before `station_time`.
+/// Call it before the checkpoint of a backup, after the read barrier of `station_time`.
 pub(crate) async fn record_backup_start(node: &Node, station_time: Timestamp) {
     let station = &node.station;
     if !announces_backups(node) {
         return;
     }
-    let time = convert_to_commit_time(station_time);
-    let contents = read_backup_contents(node, time);
-    let time = if contents.is_complete { time } else { EARLIEST_TIME };
+    let contents = read_backup_contents(node);
+    let time = contents.covered_time.unwrap_or(EARLIEST_TIME);
     {
         let mut unconfirmed = node.backups.unconfirmed.lock();
         unconfirmed.entry(station_time).or_insert(contents);
@@ -153,7 +150,7 @@ pub(crate) async fn record_backup_start(node: &Node, station_time: Timestamp) {
     }
     let append_start = async {
         let start = (time, station.read_adopted_recovery_epoch()?);
-        station.append_without_time(&station.read_log_end(FIRST_BACKUP_LOG)?, encode(&start)).await
+        append_value(station, &station.read_log_end(FIRST_BACKUP_LOG)?, encode(&start)).await
     };
     let result = tokio::time::timeout(WRITE_TIMEOUT, append_start).await;
     if !matches!(result, Ok(Ok(()))) {
@@ -169,13 +166,13 @@ pub(crate) async fn record_backup_time(
     if !announces_backups(node) {
         return Ok(());
     }
-    let (station, time) = (&node.station, convert_to_commit_time(station_time));
+    let station = &node.station;
     let contents = node.backups.unconfirmed.lock().get(&station_time).cloned();
-    let BackupContents { is_complete, commit_counts } = contents.ok_or_else(|| {
+    let BackupContents { covered_time, commit_counts } = contents.ok_or_else(|| {
         reject!(NotFound, "this node has begun no backup at time {station_time} since its start")
     })?;
     for counts in commit_counts.chunks(MAX_COUNTS_PER_VALUE) {
-        let value = encode(&(time, counts));
+        let value = encode(&(station_time, counts));
         let is_recorded = || {
             let mut recorded = node.backups.recorded.lock();
             recorded.read_new_values(station);
@@ -184,8 +181,16 @@ pub(crate) async fn record_backup_time(
         };
         append_until(station, COMMIT_COUNT_LOG, value, |_| is_recorded()).await?;
     }
-    let time = if is_complete { time } else { read_backup_time(station).max(EARLIEST_TIME) };
+    let time = covered_time.unwrap_or_else(|| read_backup_time(station).max(EARLIEST_TIME));
     append_until(station, BACKUP_TIME_LOG, encode(&time), |end| Ok(decode_time(end)? >= time)).await
+}
+
+/// A released leader cannot decode the request of [`Station::append_without_time`].
+async fn append_value(station: &Station, end: &LogEnd, value: Vec<u8>) -> Result<(), Rejection> {
+    match station.get_status().is_upgrade_complete {
+        true => station.append_without_time(end, value).await,
+        false => station.append_to_log(end, value).await,
+    }
 }
 
 /// Appends `value` to `log` until `is_recorded` holds, since another node may append at the same index.
@@ -195,15 +200,15 @@ async fn append_until(
     value: Vec<u8>,
     is_recorded: impl Fn(&LogEnd) -> Result<bool, Rejection>,
 ) -> Result<(), Rejection> {
-    let append_value = async {
+    let append_loop = async {
         loop {
             let end = station.read_log_end(log)?;
             if is_recorded(&end)? {
                 return Ok(());
             }
-            station.append_without_time(&end, value.clone()).await?;
+            append_value(station, &end, value.clone()).await?;
         }
     };
-    let result = tokio::time::timeout(WRITE_TIMEOUT, append_value).await;
+    let result = tokio::time::timeout(WRITE_TIMEOUT, append_loop).await;
     result.map_err(|_| reject!(StationUnavailable, "no commit within {WRITE_TIMEOUT:?}"))?
 }
