@@ -6,4 +6,4 @@
 
 **Cause.** Each recovery schedules a succession with a new offset for a realm that had a generation, and the station uses it at once. Only the next commit carries it to the members, and a closed realm has none. A hint replaces the generation in the memory of one node.
 
-**Fix.** A closed realm reuses no commit number, so `read_scheduled_generation` ignores the schedule of one whose log has a generation. Without one, the schedule changes no token of a commit, and still covers a generation that 0.3.0 had stored.
+**Fix.** A closed realm reuses no commit number, so a recovery schedules no succession for one whose log has a generation. Without one, the schedule changes no token of a commit, and still covers a generation that 0.3.0 had stored.

@@ -6,6 +6,6 @@
 
 **Cause.** 6391ee76 has stored a schedule for the closed realm, and uses its offset. `read_scheduled_generation` now ignores that schedule, so the logged offset returns.
 
-**Fix.** None yet. A recovery could write no schedule for such a realm, and the read could stay as it was. The station and its members would then keep the different cursors that 6391ee76 has given them. Otherwise the changelog needs an upgrade step.
+**Fix.** A recovery writes no schedule for such a realm, and a stored one is read as before. A station and its members keep the different cursors that 6391ee76 has given them.
 
 **Test.** `upgrade/upgrade_changes_cursors_of_closed_realm`.

@@ -47,8 +47,13 @@ impl Node {
     /// Makes the commit after the given count of each realm start a generation. Only the leader calls it.
     pub async fn schedule_successions(
         &self,
-        commit_counts: HashMap<RealmId, u64>,
+        mut commit_counts: HashMap<RealmId, u64>,
     ) -> Result<(), Rejection> {
+        let governed = &self.ledgers.governed;
+        // A closed realm reuses no number, and no commit would carry a new offset to its members.
+        commit_counts.retain(|realm, _| {
+            governed.get_generation(realm).is_none() || governed.is_closed(realm) != Some(true)
+        });
         if commit_counts.is_empty() {
             return Ok(());
         }

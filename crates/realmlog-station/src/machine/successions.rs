@@ -50,12 +50,7 @@ pub(crate) fn read_scheduled_generation(governed: &Ledger, realm: &RealmId) -> O
     let scheduled: ScheduledSuccession =
         decode(&governed.get_realm_metadata(realm, SCHEDULE_METADATA_NAME)?).ok()?;
     let commit_count = governed.get_head(realm)?.number + 1;
-    let logged = governed.get_generation(realm);
-    // A closed realm reuses no number, and no commit would carry a new offset to its members.
-    if logged.is_some() && governed.is_closed(realm) == Some(true) {
-        return None;
-    }
-    scheduled.select_generation(commit_count, logged)
+    scheduled.select_generation(commit_count, governed.get_generation(realm))
 }
 
 /// Returns whether the `governed` log of `realm` has a succession after commit `number`.
