@@ -12,7 +12,8 @@ The first two came with those fixes. The third is older, and was found because t
 
 **Cost.** A list is incomplete for up to 5 s after the last page of a left realm. An organization that has supplied commits after this one's removal can keep lists incomplete by a claim.
 
-**A failed replay** was refused again until its next attempt, and lists were complete meanwhile (`list_omits_realm_after_failed_replay`). The realm now counts as catching up from the start of a pull until one reaches its source's head, if the mirror has a commit of it. A first version marked only a pull that returned an error, and failed 1 of 10 starved runs.
-A source that breaks off keeps lists incomplete, as one that never ends could before.
+**A failed replay** was refused again until its next attempt, and lists were complete meanwhile (`list_omits_realm_after_failed_replay`). The realm now counts as catching up from the start of the first pull until the refusal ends, if the mirror has a commit of it.
+Two versions that also ended this after a successful pull failed 1 in 9 starved runs, each with the mirror at the end of the first page. By reading, that refused page counts as a claim, whose pull succeeds within the denied tenure.
+A source whose statement is false keeps lists incomplete until a restart, as one whose replay never ends could before.
 
 **What remains,** from reading. That fact is in memory, so after a restart a list is complete until a source offers the realm again. The mirror alone cannot tell an interrupted replay from a realm whose station was denied during its first replay, for which lists would stay incomplete for ever.

@@ -23,12 +23,21 @@ pub(crate) struct PolicyState {
     /// The commit through which a recovery copies each realm although the policy refuses it.
     exempt_numbers: Mutex<HashMap<RealmId, u64>>,
     /// The refused realms whose cause is the exclusion of a station, which may be a former one.
-    excluded_realms: Mutex<HashSet<RealmId>>,
+    /// Each has whether a replay past that station has begun.
+    excluded_realms: Mutex<HashMap<RealmId, bool>>,
 }
 
 impl PolicyState {
     pub fn get_condition(&self, realm: &RealmId) -> Option<RealmCondition> {
         self.paused_realms.read().get(realm).cloned()
+    }
+
+    pub fn record_replay(&self, realm: RealmId) {
+        self.excluded_realms.lock().entry(realm).and_modify(|has_begun| *has_begun = true);
+    }
+
+    pub fn has_begun_replay(&self, realm: &RealmId) -> bool {
+        self.excluded_realms.lock().get(realm) == Some(&true)
     }
 
     pub fn list_paused_realms(&self) -> Vec<RealmId> {
@@ -130,7 +139,7 @@ impl Context {
         if policy.find_station_exclusion(station).is_some()
             && !policy.denied_realms.contains(&realm)
         {
-            self.policy.excluded_realms.lock().insert(realm);
+            self.policy.excluded_realms.lock().entry(realm).or_default();
         }
         self.policy.refuse_realm(realm, reason);
     }
@@ -138,7 +147,7 @@ impl Context {
     /// Returns whether the policy refuses `realm` only because it excludes the station of its genesis,
     /// or of the mirror's head.
     pub fn has_excluded_station(&self, realm: &RealmId) -> bool {
-        self.is_refused_by_policy(realm) && self.policy.excluded_realms.lock().contains(realm)
+        self.is_refused_by_policy(realm) && self.policy.excluded_realms.lock().contains_key(realm)
     }
 
     pub fn is_station_over_quota(&self, station: &OrganizationId) -> bool {

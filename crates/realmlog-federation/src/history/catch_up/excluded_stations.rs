@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use realmlog_protocol::{RealmId, decode, encode};
 use realmlog_transport::Link;
@@ -27,9 +27,9 @@ struct Replay {
     is_pulling: bool,
 }
 
-/// One task per realm and source, and the realms whose last pull has not reached its source's head.
+/// One task per realm and source.
 #[derive(Default)]
-pub(super) struct Replays(Mutex<HashMap<RealmId, HashMap<Link, Replay>>>, Mutex<HashSet<RealmId>>);
+pub(super) struct Replays(Mutex<HashMap<RealmId, HashMap<Link, Replay>>>);
 
 /// Removes its entry of [`Replays`], also if the task never starts.
 struct ReplayGuard {
@@ -65,13 +65,13 @@ impl Context {
         self.has_replay_source(realm, |_| true)
     }
 
-    /// Returns whether a replay of `realm` runs, or has failed and waits for its next attempt.
+    /// Returns whether a replay of `realm` runs, or has begun and waits for its next attempt. A pull can
+    /// also succeed before the excluded tenure ends, since a refused page counts as a claim.
     pub fn has_unfinished_replay(&self, realm: &RealmId) -> bool {
         self.is_replaying_excluded(realm)
-            || (self.catch_up.1.1.lock().contains(realm)
+            || (self.policy.has_begun_replay(realm)
                 // Only a certified commit shows that the realm exists.
                 && self.ledgers.mirror.get_head(realm).is_some()
-                && self.has_excluded_station(realm)
                 && !self.is_head_station_over_quota(realm))
     }
 
@@ -121,9 +121,6 @@ impl Context {
             let last_number = guard.set_pulling(false);
             let result = context.replay_excluded_realm(&guard, last_number).await;
             let is_resumed = context.resume_transferred_realm(realm);
-            if is_resumed {
-                context.catch_up.1.1.lock().remove(&realm);
-            }
             guard.set_pulling(false);
             if result.is_err() && !is_resumed {
                 tokio::time::sleep(RETRY_DELAY).await;
@@ -151,7 +148,7 @@ impl Context {
         if !self.request_admitted_station(realm, source, last_number).await? {
             return Ok(());
         }
-        self.catch_up.1.1.lock().insert(realm);
+        self.policy.record_replay(realm);
         guard.set_pulling(true);
         let mut result = self.pull_commits(realm, source.into(), last_number).await;
         if matches!(result, Err(FederationError::Unavailable)) {
@@ -159,9 +156,6 @@ impl Context {
         }
         if matches!(result, Err(FederationError::RetiredKey)) {
             result = self.pull_retired_commits(realm, source.into(), last_number).await;
-        }
-        if self.get_next_number(&realm) > last_number {
-            self.catch_up.1.1.lock().remove(&realm);
         }
         result
     }
