@@ -1,7 +1,7 @@
 //! The time of the last backup of a station without an archive. Its members keep all later commits, since
 //! a restore can get those only from them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -30,8 +30,8 @@ type CommitCounts = Vec<(RealmId, u64)>;
 /// What a node keeps in memory about backups.
 #[derive(Default)]
 pub(crate) struct Backups {
-    /// The backups that have begun on this node, by station time.
-    unconfirmed: Mutex<BTreeMap<Timestamp, BackupContents>>,
+    /// The last backups that have begun on this node, oldest first, with their station times.
+    unconfirmed: Mutex<VecDeque<(Timestamp, BackupContents)>>,
     recorded: Mutex<RecordedCounts>,
 }
 
@@ -140,9 +140,9 @@ pub(crate) async fn record_backup_start(node: &Node, station_time: Timestamp) {
     let time = contents.covered_time.unwrap_or(EARLIEST_TIME);
     {
         let mut unconfirmed = node.backups.unconfirmed.lock();
-        unconfirmed.entry(station_time).or_insert(contents);
+        unconfirmed.push_back((station_time, contents));
         if unconfirmed.len() > MAX_UNCONFIRMED_BACKUPS {
-            unconfirmed.pop_first();
+            unconfirmed.pop_front();
         }
     }
     if read_backup_time(station) > 0 {
@@ -167,8 +167,8 @@ pub(crate) async fn record_backup_time(
         return Ok(());
     }
     let station = &node.station;
-    let contents = node.backups.unconfirmed.lock().get(&station_time).cloned();
-    let BackupContents { covered_time, commit_counts } = contents.ok_or_else(|| {
+    let contents = node.backups.unconfirmed.lock().iter().find(|it| it.0 == station_time).cloned();
+    let (_, BackupContents { covered_time, commit_counts }) = contents.ok_or_else(|| {
         reject!(NotFound, "this node has begun no backup at time {station_time} since its start")
     })?;
     for counts in commit_counts.chunks(MAX_COUNTS_PER_VALUE) {

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use realmlog_protocol::Timestamp;
@@ -62,7 +62,7 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
         .with_context(|| format!("cannot create {}", path.display()))?;
     File::open(std::path::absolute(&path)?.with_file_name(""))?.sync_all()?;
     let byte_count = fs::metadata(&path)?.len();
-    if let Err(error) = confirm_backup(&node, header.time).await {
+    if let Err(error) = confirm_backup(&node, header.time, skip_scrub).await {
         eprintln!(
             "the station has not recorded this backup, so full members may pause its realms until the next: {error:#}"
         );
@@ -75,10 +75,14 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
 
 /// Lets the station's members drop the commits that the backup of `time` has. A node of release 0.3.0
 /// tells them of no backup.
-async fn confirm_backup(node: &OperatorClient, time: Timestamp) -> Result<()> {
+async fn confirm_backup(node: &OperatorClient, time: Timestamp, skip_scrub: bool) -> Result<()> {
     if get_station_status(node).await?.max_machine_version.is_none() {
         return Ok(());
     }
+    ensure!(
+        !skip_scrub,
+        "with --skip-scrub, it can have damaged commits that only members hold intact"
+    );
     post_to_leader(node, "/operator/station/backup-confirmation", &time).await
 }
 
