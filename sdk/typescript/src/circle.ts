@@ -3,7 +3,7 @@
 import { buildAction, type WritePolicy } from "./bodiless-operations.js";
 import { encode } from "./borsh.js";
 import { claimPendingRecords, type RecordFilter } from "./claims.js";
-import { checkFields, RealmlogError, UnknownOutcomeError } from "./errors.js";
+import { checkFields, checkObject, RealmlogError, UnknownOutcomeError } from "./errors.js";
 import { hashIdempotencyKey } from "./idempotency.js";
 import { generateHex } from "./keys.js";
 import { checkCircleName, checkRecordKey, encodeText, parseId } from "./names.js";
@@ -226,12 +226,15 @@ export class Circle {
   }
 
   /** Yields each event once, in order, across node failures. */
-  subscribe({ after, allCircles, ...options }: SubscribeOptions = {}): AsyncGenerator<RealmEvent> {
+  subscribe(options: SubscribeOptions = {}): AsyncGenerator<RealmEvent> {
+    checkFields("`options`", options, ["after", "allCircles", "signal", "onStale"]);
+    const { after, allCircles } = options;
     return followEvents(this.#session, allCircles ? undefined : this.id, after, options);
   }
 
   /** Returns the first events that match, in log order or its reverse. */
-  listEvents(options: ListEventsOptions = {}): Promise<EventPage> {
+  async listEvents(options: ListEventsOptions = {}): Promise<EventPage> {
+    checkObject("`options`", options);
     return fetchEvents(this.#session, this.id, options);
   }
 
@@ -264,8 +267,10 @@ export class Circle {
    */
   async listRecordPage(
     prefix = "",
-    { limit = DEFAULT_PAGE_ITEMS, after }: { limit?: number; after?: string | null } = {},
+    options: { limit?: number; after?: string | null } = {},
   ): Promise<RecordPage> {
+    checkFields("`options`", options, ["limit", "after"]);
+    const { limit = DEFAULT_PAGE_ITEMS, after } = options;
     const { records, next } = await fetchRecords(this.#session, this.id, prefix, limit, after);
     return { records: [...records.values()], next };
   }

@@ -4,7 +4,7 @@ import { type AllRealmsOptions, followAllRealms } from "./all-realms.js";
 import { Circle, createDescriptor } from "./circle.js";
 import type { Connection } from "./connection.js";
 import type { Credential } from "./credential.js";
-import { RealmlogError } from "./errors.js";
+import { checkFields, RealmlogError } from "./errors.js";
 import { computeCursor, computeMinCommit } from "./generation.js";
 import {
   CONTENT_ACTIONS,
@@ -143,6 +143,7 @@ export class Client {
   subscribeToAllRealms(
     options: AllRealmsOptions = {},
   ): AsyncGenerator<RealmEvent & { realm: string }> {
+    checkFields("`options`", options, ["cursors", "signal", "onStale"]);
     const getSession = (realmId: string) => this.#getWriter(realmId).session;
     return followAllRealms(this.connection, this.#signer, getSession, options);
   }

@@ -97,8 +97,15 @@ export function isRetryable(error: unknown): boolean {
   return error instanceof RealmlogError && error.retryable;
 }
 
+/** Refuses a bare value, such as a cursor, whose destructuring would select every default. */
+export function checkObject(subject: string, value: unknown): void {
+  if (typeof value === "object") return;
+  throw new RealmlogError("invalid_request", `${subject} must be an object, not a ${typeof value}`);
+}
+
 /** Refuses a field of `value` that is not in `names`, since it may be a misspelt precondition. */
 export function checkFields(subject: string, value: object, names: readonly string[]): void {
+  checkObject(subject, value);
   for (const [name, field] of Object.entries(value)) {
     if (field === undefined || names.includes(name)) continue;
     const message = `${subject} has the unknown field "${name}", expected one of: ${names.join(", ")}`;

@@ -170,6 +170,19 @@ test("a sub-agent is limited by its parent and revoked with it", async (context)
   await assert.rejects(subscription.next(), { code: "grant_revoked" });
 });
 
+test("a cursor that is not in its option is refused", async (context) => {
+  const { alice, circle } = await createProject(context);
+  const { cursor } = (await circle.listEvents()).events[0];
+  const expected = { code: "invalid_request" };
+  for (const options of [cursor, { cursor }] as never[]) {
+    assert.throws(() => circle.subscribe(options), expected);
+    assert.throws(() => alice.subscribeToAllRealms(options), expected);
+    await assert.rejects(circle.listRecordPage("", options), expected);
+  }
+  await assert.rejects(circle.listEvents(cursor as never), expected);
+  await assert.rejects(circle.putRecord("key", "value", 1 as never), expected);
+});
+
 test("renewal fails no write or subscription", async (context) => {
   const { alice, circle } = await createProject(context);
   const [agent, agentCircle] = await createAgent(alice, circle, ["read", "message.post"], {
