@@ -405,6 +405,17 @@ describe("console", { skip: !executablePath }, () => {
     await page.close();
   });
 
+  test("a large post gets more time than a read", async () => {
+    await createMember(devUrl, "ludmila");
+    const page = await signIn(devUrl, "ludmila");
+    await pressButton(page, "tasks");
+    await page.route("**/v1/events", (route) => sleep(8500).then(() => route.continue()));
+    await page.locator("#message").evaluate((field) => (field.value = "word ".repeat(50_000)));
+    await pressButton(page, "Post to ludmila/tasks");
+    await waitForText(page, "#result", /^Posted\.$/);
+    await page.close();
+  });
+
   test("a conflict with the version that was read settles a write without an answer", async () => {
     await createMember(devUrl, "xenia");
     await runAs("bob@beta", "record", "put", "xenia/tasks", "note", "first");

@@ -11,20 +11,22 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{BoxError, Json, Router};
 use realmlog_client::GrantRequest;
 use realmlog_protocol::{CircleId, GrantId, PublicKey, RealmId};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::directory::{check_name, issue_grant};
 use crate::error::{AccessError, Result};
+use crate::http_client::estimate_upload_duration;
 use crate::keys::encode_bundle;
 use crate::oauth::{AgentTerms, build_scope};
 use crate::server::{Server, State};
 use crate::sessions::SESSION_COOKIE;
 
-/// The console gives up after 8 s.
+/// How long a node may be silent. The console gives up after 8 s.
 const NODE_TIMEOUT: Duration = Duration::from_secs(6);
 /// The first path segments after `/v1/` that the console reads.
 const READ_ROUTES: [&str; 8] =
@@ -196,9 +198,11 @@ async fn forward_request(
             uri.query().unwrap_or_default()
         );
         let request = server.node_client.request(method.clone(), url).headers(headers.clone());
-        let result = request.body(body.clone()).timeout(NODE_TIMEOUT).send().await;
-        let may_repeat = method == Method::GET || result.as_ref().is_err_and(|it| it.is_connect());
-        if let Ok(response) = result {
+        let head_timeout = NODE_TIMEOUT + estimate_upload_duration(body.len());
+        let result = timeout(head_timeout, request.body(body.clone()).send()).await;
+        let may_repeat =
+            method == Method::GET || matches!(&result, Ok(Err(error)) if error.is_connect());
+        if let Ok(Ok(response)) = result {
             let is_final = !response.status().is_server_error();
             last_response = Some(response);
             if is_final {
@@ -211,11 +215,18 @@ async fn forward_request(
         }
     }
     let response = last_response.ok_or_else(|| AccessError::unavailable("no node answers"))?;
-    let (mut parts, body) = axum::http::Response::from(response).into_parts();
     let is_forwarded = |name: &str| name == "content-type" || name.starts_with("realmlog-missing");
-    let headers = parts.headers.iter().filter(|(name, _)| is_forwarded(name.as_str()));
-    parts.headers = headers.map(|(name, value)| (name.clone(), value.clone())).collect();
-    Ok((parts.status, parts.headers, Body::new(body)).into_response())
+    let headers = response.headers().iter().filter(|(name, _)| is_forwarded(name.as_str()));
+    let headers = HeaderMap::from_iter(headers.map(|(name, value)| (name.clone(), value.clone())));
+    Ok((response.status(), headers, forward_body(response)).into_response())
+}
+
+/// Passes on the body of `response`, however long it takes, unless it pauses for `NODE_TIMEOUT`.
+fn forward_body(response: reqwest::Response) -> Body {
+    Body::from_stream(futures::stream::try_unfold(response, |mut response| async move {
+        let chunk = timeout(NODE_TIMEOUT, response.chunk()).await??;
+        Ok::<_, BoxError>(chunk.map(|chunk| (chunk, response)))
+    }))
 }
 
 #[cfg(test)]

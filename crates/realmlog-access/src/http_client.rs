@@ -8,7 +8,9 @@ use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Certificate, Client, ClientBuilder, Proxy, Response, Url, redirect};
 use serde::de::DeserializeOwned;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// The slowest link that an upload gets time for, as in the SDKs.
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 16 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Replaces an invalid proxy, so that the request fails instead of going directly (RFC 6761).
 const INVALID_PROXY_URL: &str = "http://https-proxy-setting.invalid";
@@ -35,12 +37,15 @@ pub fn parse_secure_url(text: &str) -> Result<Url> {
     Ok(url)
 }
 
+/// Returns the time that a request gets, beyond its timeout, for a body of `byte_count` bytes.
+pub fn estimate_upload_duration(byte_count: usize) -> Duration {
+    Duration::from_millis(byte_count as u64 * 1000 / MIN_UPLOAD_BYTES_PER_SECOND)
+}
+
 fn configure_client() -> ClientBuilder {
     let builder = Client::builder().user_agent(concat!("realmlog/", env!("CARGO_PKG_VERSION")));
-    builder
-        .redirect(redirect::Policy::none())
-        .timeout(REQUEST_TIMEOUT)
-        .connect_timeout(CONNECT_TIMEOUT)
+    // A timeout closes an HTTP/1.1 connection, whereas a silent HTTP/2 one would stay in use.
+    builder.http1_only().redirect(redirect::Policy::none()).connect_timeout(CONNECT_TIMEOUT)
 }
 
 fn parse_certificates(pem: Option<&str>) -> Result<Vec<Certificate>> {
@@ -55,19 +60,22 @@ fn find_proxy_url(url: &Url) -> Result<Option<Url>> {
     proxy_url.map(|text| Url::parse(&text).context("HTTPS_PROXY is no valid URL")).transpose()
 }
 
+/// Selects the proxy of each request as the SDK does.
+fn create_proxy_selector() -> Proxy {
+    Proxy::custom(|url| find_proxy_url(url).unwrap_or_else(|_| Url::parse(INVALID_PROXY_URL).ok()))
+}
+
 /// Returns a client that trusts the system's certificates and those of `ca_certificate_pem`.
 /// It selects a proxy as the SDK does, and fails if that of `url`, its main destination, is invalid.
 pub fn create_http_client(url: Option<&Url>, ca_certificate_pem: Option<&str>) -> Result<Client> {
     let builder = configure_client().tls_certs_merge(parse_certificates(ca_certificate_pem)?);
     url.map(find_proxy_url).transpose()?;
-    let select_proxy =
-        |url: &Url| find_proxy_url(url).unwrap_or_else(|_| Url::parse(INVALID_PROXY_URL).ok());
-    Ok(builder.proxy(Proxy::custom(select_proxy)).build()?)
+    Ok(builder.timeout(REQUEST_TIMEOUT).proxy(create_proxy_selector()).build()?)
 }
 
-/// Like the SDK, it trusts only `ca_certificate_pem` if there is one.
+/// Like the SDK, it trusts only `ca_certificate_pem` if there is one. The caller sets the timeouts.
 pub fn create_node_client(ca_certificate_pem: Option<&str>) -> Result<Client> {
-    let builder = configure_client().no_proxy();
+    let builder = configure_client().proxy(create_proxy_selector());
     Ok(match ca_certificate_pem {
         Some(_) => builder.tls_certs_only(parse_certificates(ca_certificate_pem)?).build()?,
         None => builder.build()?,
@@ -99,7 +107,8 @@ pub struct PublicClient(Client);
 impl PublicClient {
     pub fn new() -> Result<Self> {
         // A proxy would resolve the name itself.
-        Ok(Self(configure_client().no_proxy().dns_resolver(PublicResolver).build()?))
+        let builder = configure_client().no_proxy().dns_resolver(PublicResolver);
+        Ok(Self(builder.timeout(REQUEST_TIMEOUT).build()?))
     }
 
     /// Returns false if the environment sends other hosts' traffic through a proxy, which this client cannot use.

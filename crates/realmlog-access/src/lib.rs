@@ -34,5 +34,7 @@ mod uploads;
 mod workload;
 
 pub use self::config::{CONFIG_FILE_NAME, Config};
-pub use self::http_client::{create_http_client, parse_secure_url};
+pub use self::http_client::{
+    REQUEST_TIMEOUT, create_http_client, estimate_upload_duration, parse_secure_url,
+};
 pub use self::server::run_server;

@@ -1,6 +1,8 @@
 //! Charges every request and response that hyper carries, outside the router, so that no route can
 //! skip the node's memory bounds.
 
+use std::error::Error as _;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +14,7 @@ use futures::TryStreamExt;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use realmlog_client::{BATCH_PATH, COMPRESSED_BATCH_TARGET, MAX_REQUEST_BYTES};
-use realmlog_protocol::{reject, require};
+use realmlog_protocol::{Rejection, reject, require};
 
 use crate::body_memory::{BodyKind, MIN_CHARGED_BYTES, create_eviction_error};
 use crate::connections::{ClientConnection, OpenRequest};
@@ -106,7 +108,7 @@ async fn read_body(open_request: &mut OpenRequest, mut body: Incoming) -> Result
             }
         };
         let Some(frame) = frame else { break Bytes::from(buffer) };
-        let frame = frame.map_err(|error| reject!(InvalidRequest, "incomplete body: {error}"))?;
+        let frame = frame.map_err(convert_body_error)?;
         let Ok(chunk) = frame.into_data() else { continue };
         let length = buffer.len() + chunk.len();
         require!(
@@ -124,6 +126,16 @@ async fn read_body(open_request: &mut OpenRequest, mut body: Incoming) -> Result
     };
     open_request.set_byte_count(head_bytes + bytes.len());
     Ok(bytes)
+}
+
+/// A malformed chunk is the client's error. A body that ends early can be valid when it is repeated.
+fn convert_body_error(error: hyper::Error) -> Rejection {
+    match error.source().and_then(|cause| cause.downcast_ref()).map(io::Error::kind) {
+        Some(io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData) => {
+            reject!(InvalidRequest, "malformed body: {error}")
+        }
+        _ => reject!(Timeout, "incomplete body: {error}"),
+    }
 }
 
 /// Counts the body against the memory budget until it is sent. Without room, a whole body becomes a

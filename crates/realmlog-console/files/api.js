@@ -7,13 +7,27 @@ import { getReadToken, getSigner } from "./session.js";
 
 const TOKEN_KEY = "realmlog-token";
 const SECRET_KEY = "realmlog-link-secret";
+/** How long a node may be silent. */
 const REQUEST_TIMEOUT_MS = 8000;
+const MIN_UPLOAD_BYTES_PER_MS = 16;
+const MAX_UPLOAD_BYTES_PER_MS = 256;
+/** The time of a smaller request says little about the link. */
+const MIN_SAMPLE_BYTES = 32 << 10;
 /** The access server retries a change itself, and the page cannot repeat it: a session gets one key. */
 const CHANGE_TIMEOUT_MS = 60000;
 const RENEWAL_INTERVAL_MS = 1000;
 const MAX_RENEWAL_ATTEMPTS = 12;
 /** A list of large messages ends early. */
 const MAX_LIST_CHARACTERS = 1 << 20;
+
+/** A rate that the link is assumed to exceed. `fetch` does not report an upload's progress. */
+let uploadBytesPerMs = MAX_UPLOAD_BYTES_PER_MS;
+
+/** Assumes half of the rate that a request had. One that timed out had at most this rate. */
+function recordUpload(byteCount, durationMs) {
+  if (byteCount < MIN_SAMPLE_BYTES) return;
+  uploadBytesPerMs = Math.min(Math.max(byteCount / durationMs / 2, MIN_UPLOAD_BYTES_PER_MS), MAX_UPLOAD_BYTES_PER_MS);
+}
 
 /** Moves a token from the URL fragment to session storage. Returns whether there is a token. */
 export function loadToken() {
@@ -83,19 +97,40 @@ export async function postJson(path, value) {
 /** Nodes fail with `code` and `detail`, and the access server with `error` and `error_description`. */
 export async function fetchJson(path, request) {
   const isChange = request?.method === "POST" && path.startsWith("/access/");
-  const signal = AbortSignal.timeout(isChange ? CHANGE_TIMEOUT_MS : REQUEST_TIMEOUT_MS);
+  const [controller, startTime, byteCount] = [new AbortController(), performance.now(), request?.body?.length ?? 0];
+  let timer;
+  const restartTimer = (uploadMs = 0) => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(), (isChange ? CHANGE_TIMEOUT_MS : REQUEST_TIMEOUT_MS) + uploadMs);
+  };
   // A sign-in in another tab replaces the cookie, with which this tab must then not act.
   const headers = { ...request?.headers, ...(getSigner() && { "realmlog-session-id": getSigner().session.id }) };
   let response, body;
   try {
-    response = await fetch(path, { ...request, headers, signal });
-    body = await response.json();
+    restartTimer(byteCount / uploadBytesPerMs);
+    response = await fetch(path, { ...request, headers, signal: controller.signal });
+    recordUpload(byteCount, performance.now() - startTime);
+    body = JSON.parse(await readText(response, restartTimer));
   } catch (cause) {
+    if (!response && controller.signal.aborted) recordUpload(byteCount, performance.now() - startTime);
     throw new Error("The node does not answer.", { cause });
+  } finally {
+    clearTimeout(timer);
   }
   if (response.ok) return { body, headers: response.headers };
   const [code, message] = [body.code ?? body.error, body.detail ?? body.error_description];
   throw Object.assign(new Error(`${message} (${code})`), { code, status: response.status });
+}
+
+/** Returns the body of `response`, and calls `reportProgress` before it waits for each chunk. */
+async function readText(response, reportProgress) {
+  const [reader, decoder] = [response.body.getReader(), new TextDecoder()];
+  for (let text = ""; ; ) {
+    reportProgress();
+    const { done, value } = await reader.read();
+    text += decoder.decode(value, { stream: !done });
+    if (done) return text;
+  }
 }
 
 export function sleep(milliseconds) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Traffic;
@@ -29,6 +30,33 @@ const BALANCER_PROBE_COUNT: usize = 6;
 pub(super) struct Verdict {
     time: Instant,
     is_hung: bool,
+}
+
+/// When one multiplexed connection last carried a request and a response.
+pub(super) struct ConnectionActivity {
+    last_request_time: Mutex<Instant>,
+    last_response_time: Mutex<Instant>,
+}
+
+impl ConnectionActivity {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self { last_request_time: Mutex::new(now), last_response_time: Mutex::new(now) }
+    }
+
+    pub fn record_request(&self) {
+        *self.last_request_time.lock() = Instant::now();
+    }
+
+    pub fn record_response(&self) {
+        *self.last_response_time.lock() = Instant::now();
+    }
+
+    /// Returns whether the connection has had a request, but no response, since `start_time`.
+    pub fn is_silent_since(&self, start_time: Instant) -> bool {
+        *self.last_request_time.lock() >= start_time
+            && *self.last_response_time.lock() <= start_time
+    }
 }
 
 /// Returns for how long the node that gets `traffic` for `nodes[index]` is known to be silent. A

@@ -10,6 +10,7 @@ use http::{Request, Response};
 use tokio::task::JoinHandle;
 
 use super::address::Socket;
+use super::health::ConnectionActivity;
 use crate::coalescing::wrap_socket;
 
 /// Bytes that the server may send on one stream before the caller reads them.
@@ -22,6 +23,7 @@ pub(super) struct Http2 {
     driver: JoinHandle<io::Result<()>>,
     /// Set when the connection takes no new streams, although open ones may continue.
     is_exhausted: AtomicBool,
+    pub activity: ConnectionActivity,
 }
 
 impl Http2 {
@@ -39,7 +41,12 @@ impl Http2 {
         let mut pings = connection.ping_pong().expect("the first call returns the handle");
         let driver = tokio::spawn(flusher.drive_connection(connection));
         pings.ping(Ping::opaque()).await?;
-        Ok(Self { sender, driver, is_exhausted: AtomicBool::new(false) })
+        Ok(Self {
+            sender,
+            driver,
+            is_exhausted: AtomicBool::new(false),
+            activity: ConnectionActivity::new(),
+        })
     }
 
     pub fn is_closed(&self) -> bool {
@@ -53,9 +60,12 @@ impl Http2 {
 
     /// Returns once the response's headers have arrived.
     pub async fn send_request(&self, request: Request<Bytes>) -> io::Result<Response<RecvStream>> {
+        self.activity.record_request();
         let started = self.start_request(request).await;
         self.is_exhausted.fetch_or(started.is_err(), Ordering::Relaxed);
-        started.map_err(io::Error::other)?.await.map_err(io::Error::other)
+        let response = started.map_err(io::Error::other)?.await.map_err(io::Error::other)?;
+        self.activity.record_response();
+        Ok(response)
     }
 
     async fn start_request(&self, request: Request<Bytes>) -> Result<ResponseFuture, h2::Error> {

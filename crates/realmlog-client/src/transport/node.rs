@@ -91,8 +91,8 @@ impl Node {
         self.submissions.measure_silence().min(self.other_requests.measure_silence())
     }
 
-    /// Makes the next request reconnect if `traffic` has had no response since `start_time`. TCP can
-    /// take minutes to report that a peer has gone.
+    /// Makes the next request reconnect if `traffic`, or a connection in use, has had no response
+    /// since `start_time`. TCP can take minutes to report that a peer has gone.
     pub fn reconnect_if_silent(&self, traffic: Traffic, start_time: Instant) {
         let activity = self.get_activity(traffic);
         let mut last_reset_time = activity.last_reset_time.lock();
@@ -100,6 +100,9 @@ impl Node {
             *last_reset_time = Instant::now();
             activity.reset_count.fetch_add(1, Ordering::Relaxed);
             self.discard_connections();
+        } else {
+            self.pool.discard_silent_connections(start_time);
+            self.pipeline.discard_silent_connection(start_time);
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::io;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::address::{Address, HTTP1_ALPN, Socket};
+use super::health::ConnectionActivity;
 use super::shared_connect::SharedConnect;
 use super::{MAX_RESPONSE_BYTES, Response};
 use crate::pipelining::{
@@ -59,8 +61,13 @@ impl PipelineSlot {
         self.open.lock().take();
     }
 
+    /// Discards the connection if it has answered no request since `start_time`.
+    pub fn discard_silent_connection(&self, start_time: tokio::time::Instant) {
+        self.open.lock().take_if(|pipeline| pipeline.activity.is_silent_since(start_time));
+    }
+
     fn get_open_pipeline(&self) -> Option<Pipeline> {
-        self.open.lock().clone().filter(|pipeline| !pipeline.0.is_closed())
+        self.open.lock().clone().filter(|pipeline| !pipeline.requests.is_closed())
     }
 
     async fn connect(&self, address: &Address) -> io::Result<Option<Pipeline>> {
@@ -77,7 +84,10 @@ impl PipelineSlot {
 }
 
 #[derive(Clone)]
-pub(super) struct Pipeline(mpsc::Sender<(Bytes, ResponseSender)>);
+pub(super) struct Pipeline {
+    requests: mpsc::Sender<(Bytes, ResponseSender)>,
+    activity: Arc<ConnectionActivity>,
+}
 
 impl Pipeline {
     async fn start(address: Address) -> io::Result<Option<Self>> {
@@ -95,7 +105,7 @@ impl Pipeline {
         let head = format!("POST {BATCH_PATH} {head_end}");
         let mut driver = Driver { socket, head, requests, in_flight: BTreeMap::new(), next_id: 0 };
         tokio::spawn(poll_fn(move |context| driver.poll_connection(context)));
-        let pipeline = Self(sender);
+        let pipeline = Self { requests: sender, activity: Arc::new(ConnectionActivity::new()) };
         // A proxy can pass on the status 101 and then close the connection. A node refuses an
         // empty body at once, even without a leader, which shows that requests get through.
         Ok(pipeline.send_request(Bytes::new()).await.is_ok().then_some(pipeline))
@@ -103,9 +113,11 @@ impl Pipeline {
 
     pub async fn send_request(&self, body: Bytes) -> io::Result<Response<Bytes>> {
         let (sender, receiver) = oneshot::channel();
+        self.activity.record_request();
         // A failure drops `sender`, which the next line reports.
-        let _ = self.0.send((body, sender)).await;
-        receiver.await.map_err(|_| io::Error::other("the connection ended before the response"))
+        let _ = self.requests.send((body, sender)).await;
+        let response = receiver.await.inspect(|_| self.activity.record_response());
+        response.map_err(|_| io::Error::other("the connection ended before the response"))
     }
 }
 

@@ -15,7 +15,7 @@ use http::{Request, Response};
 use hyper::body::Incoming;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::address::{Address, HTTP1_ALPN, HTTP2_ALPN};
 use super::http1::{self, Http1};
@@ -95,6 +95,13 @@ impl Pool {
     pub fn discard_open_connections(&self) {
         self.http2_connections.lock().clear();
         self.idle_http1_connections.lock().clear();
+    }
+
+    /// Discards the HTTP/2 connections that have answered no request since `start_time`. A timeout
+    /// closes an HTTP/1.1 connection by itself.
+    pub fn discard_silent_connections(&self, start_time: Instant) {
+        let mut connections = self.http2_connections.lock();
+        connections.retain(|connection| !connection.activity.is_silent_since(start_time));
     }
 
     fn find_http2_connection(&self) -> Option<Arc<Http2>> {

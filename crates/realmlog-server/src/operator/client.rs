@@ -43,6 +43,8 @@ impl OperatorClient {
     }
 
     fn from_builder(builder: ClientBuilder, url: &str, token: &str) -> Result<Self> {
+        // A timeout closes an HTTP/1.1 connection, whereas a silent HTTP/2 one would stay in use.
+        let builder = builder.http1_only();
         let (http, url) = (builder.no_proxy().build()?, url.trim_end_matches('/').to_owned());
         Ok(Self { http, url, token: token.to_owned(), timeout: DEFAULT_TIMEOUT })
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use realmlog_access::{REQUEST_TIMEOUT, estimate_upload_duration};
 use realmlog_client::{
     BodyStatus, Client, ClientError, EventQuery, EventView, InRealm, get_current_time,
 };
@@ -96,6 +97,7 @@ impl WebhookReceiver {
         let id = format!("msg_{:.32}", Domain::Body.hash(&body));
         let timestamp = (get_current_time() / 1000) as i64;
         let request = (self.http_client.post(self.url.clone()))
+            .timeout(REQUEST_TIMEOUT + estimate_upload_duration(body.len()))
             .header("content-type", "application/json")
             .header("webhook-id", &id)
             .header("webhook-timestamp", timestamp)
