@@ -6,7 +6,16 @@ control leaves out that second recovery.
 
 import json
 
-from harness import BINARY, BINARY_6391EE76, IS_CONTROL, Organization, create_realm, retry_cli, run_cli, run_comparison_case
+from harness import (
+    BINARY,
+    BINARY_6391EE76,
+    IS_CONTROL,
+    Organization,
+    create_realm,
+    retry_cli,
+    run_cli,
+    run_comparison_case,
+)
 
 
 def get_last_cursor(realm, node):
