@@ -6,6 +6,6 @@
 
 **Cause.** The command keeps a `keys.json` that it replaces, but not the one that it tells the operator to overwrite.
 
-**Fix.** None yet. The command could keep the present file too, before it names the earlier one.
+**Fix.** The command keeps the present file too, before it names the earlier one.
 
 **Test.** `persons/key_remedy_overwrites_keys_of_later_backup`.

@@ -6,6 +6,6 @@
 
 **Cause.** They take every error that is not retryable to mean that the signer may not read the realm. That includes a response that does not parse.
 
-**Fix.** None yet. Only a node's refusal should be ignored.
+**Fix.** The SDKs ignore only a node's final refusal. By the same tester's lead, a node no longer asks an organization that only a client's header names.
 
 **Test.** `generations/malformed_head_allows_lost_version`.

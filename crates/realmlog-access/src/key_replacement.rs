@@ -68,6 +68,7 @@ pub async fn replace_keys(
         && let Some(earlier_path) = find_earlier_keys_file(&config.directory, &old_file)?
     {
         rotate_hosting_keys(new, root_key, &views).await.context(UNFINISHED_MESSAGE)?;
+        keep_keys_file(&config.directory, &old_file)?;
         bail!(reject!(
             InvalidRequest,
             "the state realm of the present key cannot be read, and no account is copied. If the station was restored from a backup that precedes this key, the previous key's grants may be live: move {} to {KEYS_FILE_NAME}, and repeat the command that replaced that key. Otherwise move {REPLACED_KEYS_PREFIX}*.json to another directory and repeat this command, which then discards all accounts",
@@ -98,8 +99,7 @@ pub async fn replace_keys(
             .await?;
         restore_discarded_addresses(new).await?;
         let unfinished_offboardings = import_offboardings(new, root_key, &history).await?;
-        let name = format!("{REPLACED_KEYS_PREFIX}{}.json", old_file.copied_until.unwrap_or(0));
-        write_json_file(&config.directory.join(name), &old_file)?;
+        keep_keys_file(&config.directory, &old_file)?;
         record_copy_time(new, &mut new_file, &path).await?;
         let revoked_grant_count = views.len() + 1;
         anyhow::Ok(Replacement { kept_person_count, revoked_grant_count, unfinished_offboardings })
@@ -151,6 +151,12 @@ async fn find_trusted_time(
         )
     );
     Ok(created_at)
+}
+
+/// Stores `file`, which is about to be replaced, in `directory`.
+fn keep_keys_file(directory: &Path, file: &KeysFile) -> Result<()> {
+    let name = format!("{REPLACED_KEYS_PREFIX}{}.json", file.copied_until.unwrap_or(0));
+    Ok(write_json_file(&directory.join(name), file)?)
 }
 
 /// Returns the path of the newest replaced file in `directory` that precedes `current_file`.

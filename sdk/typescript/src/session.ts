@@ -3,8 +3,8 @@
 import { OrganizationClock } from "./clock.js";
 import type { Connection, Query, Request } from "./connection.js";
 import {
+  ApiError,
   InvalidResponseError,
-  isRetryable,
   nameOperation,
   RealmlogError,
   UnknownOutcomeError,
@@ -333,7 +333,7 @@ export class RealmSession {
       this.#certificateId = certificateId;
     } catch (error) {
       // A signer that may not read the realm has no use for its tokens.
-      if (isRetryable(error)) throw error;
+      if (!(error instanceof ApiError) || error.retryable) throw error;
     }
   }
 

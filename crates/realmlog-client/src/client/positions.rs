@@ -113,7 +113,7 @@ impl Client {
 
     /// Reads the generation of `realm` if `certificate` is new. A receipt names no generation, and
     /// only a recovery starts one, always under a new key. A signer that may not read the realm has
-    /// no use for its tokens, so only a retryable error is returned.
+    /// no use for its tokens, so a node's final refusal is ignored.
     pub(super) async fn observe_certificate(
         &self,
         realm: RealmId,
@@ -125,8 +125,9 @@ impl Client {
         {
             return Ok(());
         }
-        if let Err(error) = self.refresh_head(realm, Some(certificate)).await {
-            return if error.is_retryable() { Err(error) } else { Ok(()) };
+        match self.refresh_head(realm, Some(certificate)).await {
+            Err(error @ ClientError::Api(_)) if !error.is_retryable() => return Ok(()),
+            result => result?,
         }
         if let Some(position) = self.state.lock().realms.get_mut(&realm) {
             position.certificate = Some(certificate);

@@ -16,7 +16,7 @@ use parking_lot::RwLock;
 use realmlog_ledger::CommitId;
 use realmlog_protocol::{
     EvidenceId, Generation, KeyEpoch, OrganizationId, Outcome, RealmId, Receipt, Rejection, decode,
-    encode, reject,
+    encode, reject, require,
 };
 use realmlog_transport::{Channel, Link, Priority, ProtocolVersion, create_call_handler};
 use tokio::time::{sleep, timeout};
@@ -198,8 +198,32 @@ impl Node {
         }
     }
 
+    /// Like [`Self::confirm_generations`], for the certificate `id` that a client names. That is no
+    /// evidence of a transfer, so only the mirror's own station is asked.
+    pub(super) async fn confirm_certificate(
+        &self,
+        realm: RealmId,
+        id: EvidenceId,
+    ) -> Result<(), Rejection> {
+        let is_confirmed = || self.is_certificate_confirmed(realm, id);
+        let _ = self.load_evidence(&id);
+        if !is_confirmed()
+            && let Ok(holder) = self.evidence.get_station(&id).map(|key| key.organization)
+            && self.ledgers.get_head(&realm).is_some_and(|head| head.station != holder)
+        {
+            let tenures = self.ledgers.select_ledger(&realm).and_then(|it| it.list_tenures(&realm));
+            require!(
+                tenures.iter().flatten().any(|(_, station)| *station == holder),
+                ReplicaBehind,
+                "this node has no transfer of realm {realm} to the station of certificate {id}"
+            );
+            return Ok(());
+        }
+        self.wait_for_hint(realm, id, is_confirmed).await
+    }
+
     /// Asks the holder of the station certificate `id` for the hint of `realm` until `is_confirmed`.
-    pub(super) async fn wait_for_hint(
+    async fn wait_for_hint(
         &self,
         realm: RealmId,
         id: EvidenceId,
@@ -228,7 +252,7 @@ impl Node {
     }
 
     /// Returns whether this node has every succession of `realm` under certificate `id`, or its hint.
-    pub(super) fn is_certificate_confirmed(&self, realm: RealmId, id: EvidenceId) -> bool {
+    fn is_certificate_confirmed(&self, realm: RealmId, id: EvidenceId) -> bool {
         self.evidence.get_station(&id).is_ok_and(|key| {
             key.key_epoch == KeyEpoch::default() || key.organization == self.organization
         }) || self.generations.hints.receipt_certificates.read().get(&realm) == Some(&id)

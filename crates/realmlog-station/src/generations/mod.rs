@@ -89,7 +89,7 @@ impl Station {
         realm: RealmId,
         id: EvidenceId,
     ) -> Result<(), Rejection> {
-        self.node.wait_for_hint(realm, id, || self.node.is_certificate_confirmed(realm, id)).await
+        self.node.confirm_certificate(realm, id).await
     }
 
     /// Returns whether every replica decodes a commit with a succession.

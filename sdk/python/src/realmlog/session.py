@@ -8,7 +8,7 @@ from typing import Any
 
 from .clock import OrganizationClock
 from .connection import Connection, Request
-from .errors import InvalidResponseError, RealmlogError, UnknownOutcomeError, name_operation
+from .errors import ApiError, InvalidResponseError, RealmlogError, UnknownOutcomeError, name_operation
 from .generation import Generation
 from .proofs import verify_commit_signature, verify_inclusion
 from .protocol import MAX_ENTRIES_PER_COMMIT, ZERO_HASH, Fields
@@ -194,7 +194,7 @@ class RealmSession:
                 if not station.is_first_key:
                     await self.refresh_head(certificate_id)
                 self._certificate_id = certificate_id
-            except RealmlogError as error:
+            except ApiError as error:
                 # A signer that may not read the realm has no use for its tokens.
                 if error.retryable:
                     raise
