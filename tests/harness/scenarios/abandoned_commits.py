@@ -40,6 +40,6 @@ def wait_for_divergence(realm, node, description=None):
     return bool(wait_until(is_diverged, 60, description))
 
 
-def map_cursors(realm, context):
-    events = json.loads(retry_cli("events", realm, "-c", context, "--json").stdout)["events"]
+def map_cursors(realm, context, *options):
+    events = json.loads(retry_cli("events", realm, "-c", context, "--json", *options).stdout)["events"]
     return {event["cursor"]: event["event_id"] for event in events}
