@@ -19,4 +19,4 @@
 
 **Cost** (not measured). A state read per console put, and one more round trip for the first put after a refusal on an idle realm.
 
-**Not covered.** A station with a node of 0.3.0 sets no fence. Neither does a refusal before the realm's rules, such as one at a memory limit.
+**Not covered.** A station with a node of 0.3.0 sets no fence: `upgrade/released_station_leaves_console_put_unfenced`, which is expected to fail. Neither does a refusal before the realm's rules, for which there is no case. By reading, the one at a memory limit does no harm: it is retryable, so the page repeats the write.

@@ -13,7 +13,7 @@ The recovery's exemption would have been shorter. It lifts the refusal for every
 
 **Cost.** A dishonest admitted organization can make a node store such a realm, within the denied station's quotas. It is [not served](refused-realm-served-during-replay.md). One probe per announcement of a refused realm.
 
-**What remains,** from reading. Reads get `forbidden` for the round trip of the probe. A follower resumes a realm only after the new station's first commit. The commits of the denied tenure are not dropped
+**What remains.** Reads get `forbidden` for the round trip of the probe. A follower resumes a realm only after the new station's first commit (`transfer/follower_resumes_denied_realm_late`). The commits of the denied tenure are not dropped
 during the replay, so they must fit in the disk budget.
 
 **Tests.** That case, and `transfer/denied_former_station_blocks_new_member`, in which the denied station's own realm stays refused and absent.

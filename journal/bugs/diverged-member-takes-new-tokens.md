@@ -8,6 +8,12 @@
 
 **Fix.** The station leaves out a generation that begins at one of its own successions, if the caller decodes successions. A log that has any commit of that generation has the succession too.
 
-**What remains,** by reading. A member with a node of e6fd68b1 is still told, and so is any member if the generation begins before its succession. A lagging node that has taken a hint keeps it when a sibling then sends it replaced commits.
+**What remains.** Each of these cases in `generations/` is expected to fail.
+
+| Case | Cause |
+|---|---|
+| `diverged_released_member_takes_new_tokens` | A member with a node of e6fd68b1 is still told |
+| `early_generation_renames_diverged_commits` | So is any member if the generation begins before its succession, as when the source of imported commits is down at the `--reopen` |
+| `lagging_node_keeps_hint_on_replaced_commits` | A lagging node keeps its hint when a sibling then sends it replaced commits. It takes the hint also while it has no majority and refuses the read |
 
 **Test.** `generations/diverged_member_takes_new_tokens`.

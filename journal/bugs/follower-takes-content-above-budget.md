@@ -17,4 +17,4 @@ Beyond that it takes content only after 4 s without a commit, if the content is 
 
 **Cost.** A follower that has no room for earlier content gets no later erasure until it has room or has rejoined, as when the others have room. If its sibling then fails, commits wait at least 4 s longer.
 
-**Open.** Such a follower refuses its backlog if it reaches its sibling and the leader does not. Commits then wait until that link returns or the leader changes.
+**Open.** Such a follower refuses its backlog if it reaches its sibling and the leader does not. Commits then wait until that link returns or the leader changes: `disk/full_follower_waits_for_cut_link`. If the sibling stops, one redaction takes a follower with a budget of 16 MiB to 35 MiB: `disk/backlog_exceeds_follower_budget`. Both are expected to fail.

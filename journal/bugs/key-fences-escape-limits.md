@@ -11,3 +11,5 @@
 **Rejected.** The leader could pass only the keyed deletions that its ledger accepts. It judges single events, so two deletions of one record in a transaction would still add a fence.
 
 **Cost.** Without room, a keyed deletion that meets a hold or a missing record gets a retryable error instead of that verdict. Fences take memory per person instead of per organization: up to 256 values per member and realm, which never expire and which no memory limit counts. One agent's refusals can still delay its person's other keys.
+
+**Open.** `overload/key_fences_escape_memory_limit` is expected to fail: after 256 refusals in each of 1,500 idle realms, a restarted node with a limit of 10 MiB used 20 MiB more than before, and none more without keys.

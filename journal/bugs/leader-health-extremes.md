@@ -12,3 +12,5 @@ Reporting CPU times without a load was rejected: an idle sibling's use says noth
 **Cost.** A survey with a connected but frozen voter takes 2.9 s instead of 1.6 s. A CPU verdict costs each sibling 0.6 s of load, at pauses that double up to 64 s. A sibling of 6391ee76 ignores the request for it.
 
 **Tests.** The cases, `round_trip_to_a_sibling_does_not_count_as_its_log_lag`, and a row of `leader_stays_and_surveys_rarely_unless_the_fault_is_its_own`.
+
+**Open.** A leader that loses 10% of the packets that it sends was still the leader after 15 s in 5 of 11 runs of `replication/leader_with_packet_loss_stays`. The others took 4.1 to 14.3 s. The cause was not examined.

@@ -15,5 +15,5 @@ Two earlier versions of that test passed without the fix: up to 64 stalled cycle
 
 **Cost.** A partner's event that waits more than 3 s for its log is answered `overloaded`, and is sent again.
 
-**What remains.** A follower, and a node that replays its Raft log, load the log inside the state machine. Commits do not wait for a follower's apply, but its readers do.
+**What remains.** A follower, and a node that replays its Raft log, load the log inside the state machine. Commits do not wait for a follower's apply, but its readers do: for 2.8 to 4.4 s with 400,000 entries on a loaded machine, in `overload/long_revocation_log_stalls_follower`.
 On a full disk the cycle still replicates the log, because only it knows whether its events may use the reserve.

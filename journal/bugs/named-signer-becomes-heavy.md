@@ -10,6 +10,6 @@
 
 **Rejected.** A threshold for each source, which agents on many machines would multiply.
 
-**Cost.** Forgeries from N addresses still leave the person only 1/(N + 1) of the threshold, and none from 64 on. Clients behind one proxy share a source.
+**Cost.** Forgeries from N addresses still leave the person only 1/(N + 1) of the threshold, and none from 64 on. Clients behind one proxy share a source. In `overload/forgeries_from_many_addresses_delay_signer` all 10 of the person's posts wait. The forgeries must be concurrent: sent one after another on loopback, they delayed none.
 
 **Tests.** `overload/named_signer_becomes_heavy` and `a_heavy_person_waits_only_at_the_addresses_above_an_equal_share`.

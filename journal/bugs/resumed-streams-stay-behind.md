@@ -13,6 +13,9 @@
 
 The four changes were not timed apart. Heartbeats outside the turn were not built, because a timeout would cost a stream its position in the queue.
 
-**Measured** with the case's load, on two CPUs of a machine with a load average of about 90: all 4,000 streams were within 1 s of the head 5 s and 9 s after the reconnection, in two runs. In the slower run, up to 1,364 were over 1 s behind again in three later samples. With 16,000 streams, half of the client processes had a connection reset or closed, and the script does not resume. The cause is unknown; the bound on unsent responses is a candidate.
+**Measured** with the case's load, on two CPUs of a machine with a load average of about 90: all 4,000 streams were within 1 s of the head 5 s and 9 s after the reconnection, in two runs. In the slower run, up to 1,364 were over 1 s behind again in three later samples. With 16,000 streams, half of the client processes had a connection reset or closed, and the script does not resume.
+
+**Those resets** match the documented limit on connections, three quarters of the open file limit, which is 20,000 on the test machine. Without any reconnection, a node closed none of 14,000 streams and exactly 1,000 of 16,000.
+With 14,000 streams and 10 posts per second it also closed none after their reconnection. 5,000 of them were over 5 s behind at some time between 15 and 25 s after it, in one run on two CPUs of a machine with a load average of about 65.
 
 **Cost.** While thousands catch up, the live streams get their events later: by up to 100 ms for 4,000 of them.

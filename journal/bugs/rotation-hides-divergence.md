@@ -12,6 +12,6 @@
 
 **Cost.** One stored and forwarded proof per rotation and diverged realm, within the station's 32 MiB.
 
-**What remains,** by reading. A follower that learns of the new key from a third organization reports nothing until the station reaches its gateway, or if the gateway runs an earlier release.
+**What remains.** A follower that learns of the new key before the proof reports nothing until the station reaches its gateway: `forks/known_rotation_hides_divergence`, which is expected to fail. By reading, the same holds if the gateway runs an earlier release.
 
 **Test.** `forks/rotation_hides_divergence`.

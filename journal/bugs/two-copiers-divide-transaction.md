@@ -18,4 +18,4 @@
 
 **Cost.** Such a circle needs a new successor, which lacks the writes to the first one. Beyond 100,000 omitted events, one command must copy all circles.
 
-**Not covered.** A node that lacks the named commit, or has another history, cannot see the transaction. With `--allow-differences` it still copies what it has, since a refusal could leave the circle without any copier.
+**Not covered.** A node that lacks the named commit, or has another history, cannot see the transaction. With `--allow-differences` it still copies what it has, since a refusal could leave the circle without any copier. `successors/diverged_copier_divides_transaction` shows that for another history, and is expected to fail.

@@ -10,6 +10,6 @@ Each restart of the member also forgot the shares, so the paused station took ha
 
 **Fix.** Growth since a station's archived time last advanced is credited last. A pause is stored with the archived time, and outlasts a restart until that advances or the use falls to 80%.
 
-**What remains.** The other stations share the 5% of the budget that the paused one leaves, and their last `min_local_history` must fit in it.
+**What remains.** The other stations share the 5% of the budget that the paused one leaves, and their last `min_local_history` must fit in it. `disk/paused_station_leaves_no_room_for_history`, with a tenth of the budget, is expected to fail.
 
 **Tests.** `disk/archive_outage_pauses_other_station`, `disk/restart_renews_share_of_paused_station`, and `unarchived_bytes_get_no_credit_for_the_releases_of_another_party`.
