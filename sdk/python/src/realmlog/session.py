@@ -8,7 +8,13 @@ from typing import Any
 
 from .clock import OrganizationClock
 from .connection import Connection, Request
-from .errors import ApiError, InvalidResponseError, RealmlogError, UnknownOutcomeError, name_operation
+from .errors import (
+    ApiError,
+    InvalidResponseError,
+    RealmlogError,
+    UnknownOutcomeError,
+    name_operation,
+)
 from .generation import Generation
 from .proofs import verify_commit_signature, verify_inclusion
 from .protocol import MAX_ENTRIES_PER_COMMIT, ZERO_HASH, Fields
