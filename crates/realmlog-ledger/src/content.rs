@@ -76,6 +76,8 @@ pub(crate) struct Content {
     /// Whether the failure handler has been called for `failure`.
     pub is_failure_reported: AtomicBool,
     pub has_read_damage: AtomicBool,
+    /// See [`crate::Ledger::enable_redaction_body_erasure`].
+    pub erases_redaction_bodies: AtomicBool,
     pub opened_at: std::time::Instant,
     pub catch_up_check: OnceLock<crate::CatchUpCheck>,
     /// Stays empty in a governed ledger.

@@ -96,6 +96,7 @@ impl Content {
             failure: OnceLock::new(),
             is_failure_reported: Default::default(),
             has_read_damage: Default::default(),
+            erases_redaction_bodies: (kind == LedgerKind::Mirror).into(),
             expiry_cutoffs: Default::default(),
             opened_at: std::time::Instant::now(),
             catch_up_check: OnceLock::new(),

@@ -46,6 +46,12 @@ pub(crate) fn create_redaction_version() -> u64 {
 }
 
 impl Ledger {
+    /// Lets a governed ledger erase the bodies of later redactions, until its content is replaced. A
+    /// sibling of 6391ee76 or an earlier release would wait for such a body after a snapshot.
+    pub fn enable_redaction_body_erasure(&self) {
+        self.shared.lock_content().erases_redaction_bodies.store(true, Ordering::Relaxed);
+    }
+
     /// Returns a number that changes whenever a body of `realm` becomes redacted. A copy of a body
     /// is valid while the number equals one that was read before the body.
     pub fn get_redaction_version(&self, realm: &RealmId) -> Option<u64> {
@@ -359,6 +365,7 @@ impl Content {
                         self.locate_chunk(realm, commit, commit_location, entry_index)?;
                     self.redact_message(realm, target.0, &target.1, location)?;
                     if !matches!(entry.body, EntryBody::Absent)
+                        && self.erases_redaction_bodies.load(Ordering::Relaxed)
                         && let redaction = read_entry(realm, entry)?
                         && has_body_content(&redaction.stored.entry.event)
                     {

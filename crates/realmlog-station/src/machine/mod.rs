@@ -188,6 +188,7 @@ impl Machine {
     fn update_storage_format(&self, state: &StationState) -> Result<(), LedgerError> {
         if state.has_machine_version(&self.ledger, StationState::RELEASE_0_4_VERSION)? {
             self.ledger.enable_revocation_segments();
+            self.ledger.enable_redaction_body_erasure();
         }
         Ok(())
     }
