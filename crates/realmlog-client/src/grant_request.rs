@@ -54,6 +54,13 @@ impl GrantRequest {
         Self { terms, name: None }
     }
 
+    /// Gives the grant `name`.
+    pub fn with_name(mut self, name: impl Into<String>) -> Self {
+        let name = SaltedName { salt: rand::random(), text: name.into() };
+        (self.terms.name_hash, self.name) = (name.compute_hash(), Some(name));
+        self
+    }
+
     /// Limits the grant to `scope`.
     pub fn with_scope(mut self, scope: Scope) -> Self {
         self.terms.scope = scope;

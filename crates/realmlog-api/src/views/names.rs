@@ -80,9 +80,12 @@ impl ApiState {
         expires_at: Option<Timestamp>,
         effective_scope: EffectiveScope,
     ) -> Result<GrantView> {
+        let name = self.find_grant_name(id, &grant)?;
         Ok(GrantView {
             id,
-            name: self.find_grant_name(id, &grant)?,
+            is_renamed: grant.kind == GrantKind::Person
+                && name != self.find_subject_name(&grant)?,
+            name,
             grant,
             expires_at,
             effective_scope: Some(effective_scope),

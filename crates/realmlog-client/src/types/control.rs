@@ -225,6 +225,9 @@ pub struct GrantView {
     /// Whether the grant, or one that it depends on, is known to be revoked.
     #[serde(default)]
     pub is_revoked: bool,
+    /// Whether `name` is from a rename, and not the text of `name_hash`. Omitted if false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_renamed: bool,
 }
 
 /// Selects live grants.

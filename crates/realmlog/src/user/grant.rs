@@ -511,7 +511,7 @@ pub async fn revoke_grants(
 
 pub fn format_grants(grants: &[GrantView]) -> String {
     let rows = grants.iter().map(
-        |GrantView { id, name, grant, expires_at, effective_scope, is_revoked }| {
+        |GrantView { id, name, grant, expires_at, effective_scope, is_revoked, .. }| {
             let kind = format!("{:?}", grant.kind).to_lowercase();
             [
                 name.clone().unwrap_or_default(),

@@ -213,6 +213,12 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
         None => select_current_grant(&list_person_grants(client, &arguments.person).await?)?,
     };
     let mut request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;
+    // A rename ends with its grant, and `current` has the hash of an earlier name.
+    let views = client.list_person_grants(Some(current.person)).await?;
+    if let Some(name) = views.into_iter().filter(|view| view.is_renamed).find_map(|view| view.name)
+    {
+        request = request.with_name(name);
+    }
     if let Some(lifetime) = arguments.lifetime {
         request = request.with_lifetime(lifetime);
     }
