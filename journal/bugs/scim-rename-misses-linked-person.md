@@ -8,6 +8,8 @@
 It needs an administrator's token and a signature of the grant's own key. A thief of `keys.json` can therefore rename only grants that `replace-key` revokes, and the names end with them.
 The server learns the log's length, then reads the account, and writes at that index, so a delayed request cannot restore an older name. Any later update of the user repairs an interrupted one.
 
+A tester's lead showed a gap. The repetition of an interrupted rename back to the grant's present name wrote nothing, so an earlier, delayed rename still landed (`persons/delayed_rename_undoes_repeated_rename`). Every update of an active linked user now writes the name, at the cost of one annotation.
+
 **Tests.** `persons/scim_rename_misses_linked_person` and `persons/linked_person_follows_renames`.
 
 **Cost.** One route, one more annotation read per listed person grant, and one more listing per update of an enrolled person's user. A node of an earlier release shows the old name. If the request reaches one, the server logs the `link` command as before.

@@ -240,17 +240,17 @@ impl Directory {
         Ok(bundle)
     }
 
-    /// Gives the hosting grants of a linked person the name of their stored account, if `is_renamed` or
-    /// if one has another. Returns false if they have no such grant, or the nodes cannot rename one.
-    pub async fn rename_hosting_grants(&self, account: &Account, is_renamed: bool) -> Result<bool> {
+    /// Gives the hosting grants of a linked person the name of their stored account. Returns false if
+    /// they have no such grant, or the nodes cannot rename one.
+    pub async fn rename_hosting_grants(&self, account: &Account) -> Result<bool> {
         let key = self.secret.derive_hosting_key(account.person);
         let mut views = self.enroller.list_person_grants(Some(account.person)).await?;
         views.retain(|it| {
             it.grant.subject_key == key.public_key() && !is_temporary_grant(&it.grant)
         });
-        // A rename also writes an unchanged name, because the new version fails every delayed write.
-        for view in views.iter().filter(|it| is_renamed || it.name.as_ref() != Some(&account.name))
-        {
+        // It also writes an unchanged name, because the new version fails every delayed write. The
+        // repetition of an interrupted rename looks like a request that keeps the name.
+        for view in &views {
             match self.rename_hosting_grant(&account.id, view.id, &key).await {
                 // A node of an earlier release lacks the route.
                 Err(error) if error.code() == ErrorCode::NotFound => return Ok(false),

@@ -61,7 +61,7 @@ pub async fn replace_keys(
     complete_keys_file(connection, root_key, &next_path).await.context(UNFINISHED_MESSAGE)?;
     let (new, mut new_file) =
         (&Directory::load(connection, &next_path)?, read_json_file::<KeysFile>(&next_path)?);
-    new_file.former_keys = [&old_file.former_keys[..], &[FormerKey(old_file.secret_key)]].concat();
+    new_file.former_keys = collect_former_keys(&config.directory, &old_file);
     let views = list_replaced_grants(old, new).await.context(UNFINISHED_MESSAGE)?;
     let history = read_state_history(old, root_key, trusted_until).await;
     if history.as_ref().is_err_and(is_state_unreadable)
@@ -157,6 +157,25 @@ async fn find_trusted_time(
 fn keep_keys_file(directory: &Path, file: &KeysFile) -> Result<()> {
     let name = format!("{REPLACED_KEYS_PREFIX}{}.json", file.copied_until.unwrap_or(0));
     Ok(write_json_file(&directory.join(name), file)?)
+}
+
+/// Returns the keys of `old_file` and of the replaced files in `directory`. After a recovery, one of
+/// those can be later than `old_file`.
+fn collect_former_keys(directory: &Path, old_file: &KeysFile) -> Vec<FormerKey> {
+    // An unreadable file must not stop the revocation.
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    let entries =
+        entries.filter(|it| it.file_name().to_string_lossy().starts_with(REPLACED_KEYS_PREFIX));
+    let files = Vec::from_iter(entries.filter_map(|entry| {
+        let report_error =
+            |error: &_| eprintln!("the keys of {:?} are not kept: {error}", entry.path());
+        read_json_file::<KeysFile>(&entry.path()).inspect_err(report_error).ok()
+    }));
+    let seeds = files
+        .iter()
+        .chain([old_file])
+        .flat_map(|file| file.former_keys.iter().map(|key| key.0).chain([file.secret_key]));
+    BTreeSet::from_iter(seeds).into_iter().map(FormerKey).collect()
 }
 
 /// Returns the path of the newest replaced file in `directory` that precedes `current_file`.

@@ -4,11 +4,15 @@ use aws_lc_rs::{constant_time, digest, hmac};
 use base64::Engine;
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
 use realmlog_client::{ClientError, Credential, get_current_time};
-use realmlog_protocol::{EvidenceBundle, PersonId, RealmId, SigningKey, Timestamp, decode, encode};
+use realmlog_protocol::{
+    EvidenceBundle, Hash, PersonId, RealmId, SigningKey, Timestamp, decode, encode,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub const KEYS_FILE_NAME: &str = "keys.json";
+/// The hexadecimal digits of an account's id, or of the first part of a linked account's id.
+pub const BASE_ID_LENGTH: usize = 32;
 
 /// The content of `keys.json`, which all instances share.
 #[derive(Serialize, Deserialize)]
@@ -98,11 +102,23 @@ impl Secret {
         self.derive_nonce("identity nonce", account_id)
     }
 
-    /// Returns the id of an account whose `person` another key has enrolled: `base_id` and a tag,
-    /// which identifies the person after a recovery has lost the account.
+    /// Returns the id of the account with `index` among those that have had `external_id`.
+    pub fn derive_base_id(&self, external_id: &str, index: u32) -> String {
+        hex::encode(self.derive_nonce("SCIM id", &format!("{index}/{external_id}")))
+    }
+
+    /// Returns the id of an account whose `person` another key has enrolled: `base_id`, the person
+    /// and a tag. It identifies the person after a recovery has lost the account.
     pub fn derive_linked_id(&self, base_id: &str, person: PersonId) -> String {
         let tag = self.derive_nonce("linked id", &format!("{base_id}/{person}"));
-        format!("{base_id}{}", hex::encode(tag))
+        format!("{base_id}{}{}", hex::encode(person.0.0), hex::encode(tag))
+    }
+
+    /// Returns the person of `id`, if [`Self::derive_linked_id`] has returned it.
+    pub fn verify_linked_id(&self, id: &str) -> Option<PersonId> {
+        let (base_id, suffix) = id.split_at_checked(BASE_ID_LENGTH)?;
+        let person = PersonId(Hash(*hex::decode(suffix).ok()?.first_chunk()?));
+        is_same_secret(id, &self.derive_linked_id(base_id, person)).then_some(person)
     }
 
     pub fn derive_service_key(&self) -> SigningKey {
@@ -151,6 +167,22 @@ mod tests {
 
         fn get_expiry(&self) -> Timestamp {
             self.0
+        }
+    }
+
+    #[test]
+    fn linked_id_needs_its_key_and_every_character() {
+        let [secret, other_secret] = [(); 2].map(|()| Secret::new(&SigningKey::generate()));
+        let person = PersonId(Hash(rand::random()));
+        let id = secret.derive_linked_id(&generate_id(), person);
+        assert_eq!(secret.verify_linked_id(&id), Some(person));
+        assert_eq!(other_secret.verify_linked_id(&id), None);
+        for index in 0..id.len() {
+            assert_eq!(secret.verify_linked_id(&id[..index]), None);
+            for text in ["", "0", "1", "A", "é"] {
+                let other_id = format!("{}{text}{}", &id[..index], &id[index + 1..]);
+                assert_eq!(secret.verify_linked_id(&other_id).is_some(), other_id == id);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use realmlog_client::PersonStatus;
-use realmlog_protocol::{ExpectedVersion, Grant, Timestamp};
+use realmlog_protocol::{ExpectedVersion, PersonId, Timestamp};
 use serde_json::Value;
 
 use super::user::replace_user;
@@ -24,8 +24,6 @@ const MAX_REVOCATION_DELAY: Duration = Duration::from_secs(3);
 const ARRIVAL_TOLERANCE_MS: u64 = 20;
 /// A `changed_at` that is further in the future is from a wrong clock.
 const MAX_CLOCK_OFFSET_MS: u64 = 1_000;
-/// The hexadecimal digits of an account's id, and of the tag that a linked account's id has too.
-const BASE_ID_LENGTH: usize = 32;
 
 /// One SCIM request that writes.
 pub struct UserChange<'a> {
@@ -83,10 +81,15 @@ impl<'a> UserChange<'a> {
             return self.update_user(&other.id, change).await;
         }
         for _ in 0..MAX_WRITE_ATTEMPTS {
-            let (mut account, mut snapshot) = self.build_new_account(&user).await?;
+            let lost_grant = directory.find_recorded_grant(&user).await?;
+            let lost_person = lost_grant.as_ref().map(|grant| grant.person);
+            let (mut account, mut snapshot) = self.build_new_account(&user, lost_person).await?;
             replace_user(&mut account, resource)?;
             if directory.enroller.list_person_grants(Some(account.person)).await?.is_empty() {
-                directory.adopt_enrolled_person(&mut account).await?;
+                match &lost_grant {
+                    Some(grant) => account.adopt_person(grant),
+                    None => drop(directory.adopt_enrolled_person(&mut account).await?),
+                }
                 snapshot.status = directory.enroller.get_person_status(account.person).await?;
             }
             if !account.has_created_person {
@@ -104,47 +107,23 @@ impl<'a> UserChange<'a> {
         Err(report_contention())
     }
 
-    /// Gives the lost `account` the person whom its id identifies under the present or a former key,
-    /// unless they have another account.
-    async fn adopt_linked_person(&self, account: &mut Account) -> Result<()> {
-        let (directory, id) = (self.directory, &account.id);
-        let base_id = id.get(..BASE_ID_LENGTH).filter(|_| id.len() == 2 * BASE_ID_LENGTH);
-        let former_secrets = &directory.former_secrets;
-        if base_id.is_none() && former_secrets.is_empty() {
-            return Ok(());
-        }
-        let former_nonces =
-            Vec::from_iter(former_secrets.iter().map(|it| it.derive_identity_nonce(id)));
-        let is_match = |grant: &&Grant| match base_id {
-            Some(base_id) => (former_secrets.iter().chain([&directory.secret]))
-                .any(|secret| secret.derive_linked_id(base_id, grant.person) == *id),
-            None => former_nonces.contains(&grant.identity_nonce),
-        };
-        let views = directory.enroller.list_person_grants(None).await?;
-        // A thief of a former key must not be able to name the service person.
-        let grants = views.iter().map(|view| &view.grant);
-        if let Some(grant) = grants.filter(|it| directory.is_foreign_grant(it)).find(is_match)
-            && directory.store.find_account(AccountKey::Person(grant.person)).await?.is_none()
-        {
-            account.adopt_person(grant);
-        }
-        Ok(())
-    }
-
     /// The id derives from the `externalId`. So a user whose account a recovery has lost gets the same
     /// person again, whose keys a deactivation then reaches.
-    async fn build_new_account(&self, user: &Account) -> Result<(Account, Snapshot)> {
+    async fn build_new_account(
+        &self,
+        user: &Account,
+        lost_person: Option<PersonId>,
+    ) -> Result<(Account, Snapshot)> {
         let (directory, mut index) = (self.directory, 0);
         let addresses = directory.enroller.list_address_statuses(&user.list_addresses()).await?;
         loop {
-            let id = user.external_id.as_ref().map_or_else(generate_id, |id| {
-                hex::encode(directory.secret.derive_nonce("SCIM id", &format!("{index}/{id}")))
-            });
+            let derive_id = |external_id| directory.secret.derive_base_id(external_id, index);
+            let id = user.external_id.as_deref().map_or_else(generate_id, derive_id);
             let account = directory.build_account(id, &user.name);
             let status = directory.enroller.get_person_status(account.person).await?;
             let entry = directory.store.read_account(&account.id).await?;
             let mut stored = entry.value;
-            for person in addresses.iter().filter_map(|address| address.person) {
+            for person in addresses.iter().filter_map(|address| address.person).chain(lost_person) {
                 let linked_id = directory.secret.derive_linked_id(&account.id, person);
                 stored = stored.or(directory.store.read_account(&linked_id).await?.value);
             }
@@ -237,14 +216,29 @@ impl<'a> UserChange<'a> {
     ) -> Result<()> {
         let directory = self.directory;
         let mut account = directory.build_account(id.to_owned(), id);
-        self.adopt_linked_person(&mut account).await?;
-        let status = directory.enroller.get_person_status(account.person).await?;
-        let views = directory.enroller.list_person_grants(Some(account.person)).await?;
-        account.name = views.iter().find_map(|view| view.name.clone()).unwrap_or(account.name);
-        if change(&mut account).is_err() || account.is_active() {
-            return Ok(());
+        let lost_grant = directory.find_lost_grant(id).await?;
+        if let Some(grant) = &lost_grant {
+            account.adopt_person(grant);
         }
-        if views.is_empty() {
+        let status = directory.enroller.get_person_status(account.person).await?;
+        let mut views = directory.enroller.list_person_grants(Some(account.person)).await?;
+        let is_enrolled = lost_grant.is_some() || !views.is_empty();
+        if views.windows(2).any(|pair| pair[0].name != pair[1].name) {
+            // The address of an earlier grant may be another person's by now.
+            views =
+                Vec::from_iter(directory.enroller.find_last_person_grant(account.person).await?);
+        }
+        account.name = views.pop().and_then(|view| view.name).unwrap_or(account.name);
+        if change(&mut account).is_err() || account.is_active() {
+            return match lost_grant {
+                Some(_) => directory.store_lost_id(id).await,
+                None => Ok(()),
+            };
+        }
+        if !is_enrolled {
+            tracing::warn!(
+                "the deactivated SCIM id {id:?} has no account and identifies no live person; if a recovery has lost the account, run `realmlog person offboard` for that user"
+            );
             return directory.revoke_other_persons(&account, &account.list_addresses()).await;
         }
         account.state = AccountState::Deleted;
@@ -336,7 +330,7 @@ impl<'a> UserChange<'a> {
             current.is_active().then_some(()).ok_or_else(report_overtaken_request)?;
         }
         if !directory.is_enroller_of(account) {
-            if !directory.rename_hosting_grants(account, is_renamed).await? && is_renamed {
+            if !directory.rename_hosting_grants(account).await? && is_renamed {
                 tracing::warn!(
                     "to give person {person} the name {name:?}, run `realmlog access-server link {name}`"
                 );

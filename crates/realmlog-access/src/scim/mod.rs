@@ -2,6 +2,7 @@
 
 mod changes;
 mod discovery;
+mod lost_accounts;
 pub mod user;
 
 use axum::body::Bytes;
@@ -139,7 +140,7 @@ async fn list_users(
                     let found = store.find_account(AccountKey::ExternalId(&value)).await?;
                     found.map(|it| it.0).filter(|it| it.external_id.as_ref() == Some(&value))
                 }
-                _ => store.read_account(&value).await?.value,
+                _ => server.directory.read_requested_account(&value).await?,
             };
             Vec::from_iter(account.filter(Account::is_scim_user)).into()
         }
@@ -162,7 +163,7 @@ async fn get_user(
     Path(id): Path<String>,
     Query(projection): Query<Projection>,
 ) -> Result<Response> {
-    let account = server.directory.store.read_account(&id).await?.value;
+    let account = server.directory.read_requested_account(&id).await?;
     let account = account.filter(Account::is_scim_user).ok_or_else(report_not_found)?;
     Ok(build_response(server.format_user(&server.load_user(account).await?, &projection)))
 }
