@@ -10,5 +10,7 @@
 
 **Test.** `recovering_station_lacks_an_awaited_realm_without_a_head`.
 
-**Open.** The same holds for a realm that is still awaited after the recovery (`recovered_station_lacks_an_awaited_realm_without_a_head`, expected to fail). Such a realm usually never returns, and no command gives it up while it has no head,
+**Open at the time.** The same held for a realm that is still awaited after the recovery (`recovered_station_lacks_an_awaited_realm_without_a_head`). Such a realm usually never returns, and no command gives it up while it has no head,
 so counting it would block every `tail --all` of the organization for good. A fix needs that command first.
+
+**Fixed later.** Such a realm counts, and `--reopen REALM_ID@0` gives it up. That test now requires both.

@@ -14,6 +14,6 @@ In a second recovery, `--skip-unreachable` alone imported the abandoned history 
 
 **Fix.** Only a realm whose generation starts at its next commit is deferred. In such a realm the admissions are read without copying the commits, and the wait ends at the reopening.
 
-**Cost.** A second recovery from a backup that precedes the first reopening can again adopt the abandoned history, as in 0.2.0. It is the known issue `abandoned_history`.
+**Cost.** A second recovery from a backup that precedes the first reopening can again adopt the abandoned history, as in 0.2.0. That was [fixed later](../collect-before-choosing.md), by a design without the deferral.
 
 **Tests.** `forks/deferred_holder_fails_before_skip`, `forks/deferral_waits_for_removed_member` and `forks/deferral_omits_proven_revocation` for the first recovery. `forks/skip_keeps_commits_deferred` and `forks/deferred_commit_proves_revocation` for a reopened realm.

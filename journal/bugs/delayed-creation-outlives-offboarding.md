@@ -12,7 +12,7 @@
 
 **Cost.** Two more rounds of calls to other stations.
 
-**Still open.** A station that shares no realm gets no revocations, because each would then store the whole log. A node counts it as a partner once it has sent it an event's evidence, so a delay alone does not show the bug.
+**Open at the time.** A station that shares no realm gets no revocations, because each would then store the whole log. A node counts it as a partner once it has sent it an event's evidence, so a delay alone does not show the bug.
 That list is kept only in memory. A model restarted the sender's node while a proxy held the event, and the realm escaped an offboarding that reported `has_left_all_realms` (`persons/delayed_creation_outlives_restart`). By reading, a change of leader has the same effect. No fix was tried.
 
 **Superseded** by [one replicated fact](../person-revocation.md), which closes what is open here and replaces the cases that ran an old program.

@@ -12,7 +12,7 @@
 
 **Cost.** At the new station and at members, `doctor` warns of such a fork only on nodes that received the proof as leaders.
 
-**Open.** The former station itself still sends the proof to a leader whose mirror is within its tenure. `forks/fork_proof_stops_lagging_member` is expected to fail:
+**Open at the time.** The former station itself still sends the proof to a leader whose mirror is within its tenure. `forks/fork_proof_stops_lagging_member` is expected to fail:
 a member that was down during the transfer stays `diverged` after the new station returns.
 
 No fix was implemented, and by reading none is small. When the proof arrives, the member cannot tell it from a fork without a transfer, so it must stop. To continue later it would have to pull a stopped realm, and to apply a transfer that a retired key has certified.

@@ -8,3 +8,5 @@
 A full disk no longer blocks the release through the record of the transfer, which is added afterwards.
 
 **Cost.** In that situation the organization holds only a part of the log, and answers `replica_behind`, until it has fetched the rest. A realm in `kept_realms` is never released this way.
+
+**Open again,** as `full_former_station`. That early release [lost messages](../message-expiry.md#transfers) and was undone. The former station keeps its governed copy until its mirror has [every commit that the new station's archive or backup lacks](uncovered-commits-are-dropped.md). The case is expected to fail.

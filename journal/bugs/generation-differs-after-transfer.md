@@ -1,6 +1,6 @@
 # A transferred realm's generation can differ between its stations
 
-**Found by** a model acting as tester, in a review of two fixes of this kind. **Open.** No further fix was tried. Each case in `tests/cases/operator/` is expected to fail.
+**Found by** a model acting as tester, in a review of two fixes of this kind. **Fixed later:** each case, now in `tests/cases/generations/`, passes. [Successions](../succession.md) have replaced the design that this note describes.
 
 | Case | How it shows | Cause |
 |---|---|---|

@@ -16,7 +16,7 @@ If that follower was lost, `install-key` demanded its removal, and `node remove`
 Now `install-key` skips and names an unreachable minority if there is no leader, and the directory already has the key's epoch while the local node does not. `node remove` works afterwards.
 `operations/lost_leader_with_new_key_blocks_remedy` failed without that.
 
-**Open regression** of the fix for a lost leader, found by another model. `install-key` compares only epochs, so it installs a different key of the committed epoch and exits with 0, although the station signs nothing.
+**A regression, open at the time** of the fix for a lost leader, found by another model. `install-key` compares only epochs, so it installs a different key of the committed epoch and exits with 0, although the station signs nothing.
 The fix stays, because without it the right key cannot be installed either. `operations/second_key_of_epoch_is_installed` is expected to fail.
 
 **Since then.** `operations/second_key_of_epoch_is_installed` passes, and is no longer expected to fail.

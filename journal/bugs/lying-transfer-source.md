@@ -16,7 +16,8 @@ counts as unexpired. Such a realm therefore gets volumes of its own. Refusing th
 **Open.** Commit time stands still in such a realm until station time reaches it:
 - Its archived messages expire only then, and the catalog's prefix of expired volumes ends at its first volume. Later volumes expire through `ExpiryQueue`. `transfer/future_commit_times_delay_archive_expiry` shows it.
 - Its basis window does not advance, so with a `min_local_history` of 10 minutes or more the station keeps the ids of its events. This is from reading.
-- A member compares commit times with the station's archived time, so its mirror does not drop these commits. `transfer/future_commit_times_keep_commits` shows it.
 - A confirmed copy stays, within 80% of the budget, for as long as its station answers `Unknown`. This is from reading, and has no case. An honest station gives that answer during a transfer or an incomplete recovery, when the copy can be the only one, and `transfer/confirmed_copy_outlasts_partition` requires that it stays while the station is silent. A case needs a mock peer that lies.
+
+A member's mirror did not drop these commits either (`transfer/future_commit_times_keep_commits`). That is fixed, since stations [announce commit counts](uncovered-commits-are-dropped.md).
 
 **Measured.** In three concurrent runs of `growing_copy_fills_station` each, the node ended at 57.7 to 57.8 MiB before the fix, and at 51.5 to 52.0 MiB with it. The case checks only a later post, and so failed in just one of those three runs.

@@ -1,6 +1,6 @@
-# Three more calls decide from a lagging or partial view (open)
+# Three more calls decided from a lagging or partial view
 
-**Found by** a model that reviewed the fix for such commands. No fix is finished.
+**Found by** a model that reviewed the fix for such commands. **Fixed later:** the [claim](lagging-mirror-voids-claim.md), the [name](sdk-duplicates-circle-name.md), the [offboarding](offboard-omits-denied-realm.md), and the MCP [read](mcp-event-read-loses-update.md) and [cancellation](mcp-cancelled-claim-loses-update.md).
 
 | Case | How it shows |
 |---|---|

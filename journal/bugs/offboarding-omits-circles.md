@@ -10,6 +10,6 @@
 
 **Cost.** One scan of the other circles' records per realm, and one member list per circle that the person manages. More offboardings need `--new-owner`.
 
-**Not fixed.** Holds in a realm that the person has left are not listed: that needs an index by holder. Only an admin of the circle can release a listed hold.
+Holds in a realm that the person has left were not listed at first. They now are, as `former_realm_holds` (`offboarding/offboard_omits_hold_in_left_realm`). Only an admin of the circle can release a listed hold.
 
 **Tests.** `offboarding_lists_a_hold_in_a_circle_that_the_person_has_left` and `offboarding_leaves_no_circle_with_members_and_without_an_admin` in `user::enrolment`.

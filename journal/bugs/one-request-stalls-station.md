@@ -16,5 +16,5 @@ and one person could remove 4,096 memberships in each of many realms at once. `R
 
 **Cost.** A person who ends over 8,192 memberships in one burst gets `overloaded` and retries. A node of an earlier build that installs a newer snapshot finds only the first two closed redactions of one post.
 
-**Open.** A dishonest station, or one of version 0.1, can commit a removal of a million memberships, which members apply in line with other realms. Refusing it would make existing logs invalid.
-A fix needs the mirror to reduce such a commit on a copy of the state, outside the ledger's locks. That was not attempted, and no case shows it yet.
+**Open at the time.** A dishonest station, or one of version 0.1, can commit a removal of a million memberships, which members apply in line with other realms. Refusing it would make existing logs invalid.
+A fix needs the mirror to reduce such a commit on a copy of the state, outside the ledger's locks. That was [built later](large-removal-stalls-member.md).

@@ -16,7 +16,7 @@ A program that signs a person's last revocation and a new grant with one basis m
 
 **A whole offboarding between the check and the basis** escaped that rule. A renewal or rotation now checks the old grant after it has fetched its basis (`persons/paused_rotation_restores_person`), which costs a rotation one more read.
 
-**Open.** A grant that 0.2.0 signs after the whole offboarding, or that the root signs, whose events have no basis, [equals a deliberate restoration](renewal-restores-revoked-person.md). It stays live if its command is killed or of 0.2.0
+**Open at the time.** A grant that 0.2.0 signs after the whole offboarding, or that the root signs, whose events have no basis, [equals a deliberate restoration](renewal-restores-revoked-person.md). It stays live if its command is killed or of 0.2.0
 (`upgrade/paused_released_renewal_restores_person`, expected to fail). The station gets the same event as for a restoration, so it could refuse one only with the other.
 
 **Tests.** The case, `offboarding/rotation_outlives_offboarding`, which forces eight orders, `offboarding/interrupted_rotation_outlives_offboarding` and `upgrade/released_renewal_outlives_offboarding`.

@@ -28,4 +28,4 @@ A recovery sends nothing to the old nodes, since it presumes them lost. They the
 The same holds for the time that a proof is in transit to a running station, for a freeze between a check and its answer, and for a paused virtual machine whose monotonic clock stands still. Peers of 0.3.0, and those that the recovery has skipped, hold no proof.
 
 Only a lease would separate the runs: the old station stops when it cannot renew it, and the successor waits for its end. Then an outage of the lease's grantors stops a healthy station for its whole duration, and a station without partners or an archive has no grantor.
-The operator has the missing fact, and applies it by stopping the old nodes. The failure is visible afterwards: the station stops at its first contact, and keeps its files. Nobody else has checked this argument.
+The operator has the missing fact, and applies it by stopping the old nodes. The failure is visible afterwards: the station stops at its first contact, and keeps its files. Another model has [checked](../limits-checked.md) this argument.

@@ -14,7 +14,7 @@
 
 **What remains.** The list is not in the archive, so a closed realm without a member elsewhere has no other copy of it.
 
-**Open.** A member of version 0.2.0 serves its mirror's list only to its siblings, so a recovery undoes a redaction that only such members hold (`upgrade/released_member_withholds_closed_redaction`, expected to fail).
+**Open at the time.** A member of version 0.2.0 serves its mirror's list only to its siblings, so a recovery undoes a redaction that only such members hold (`upgrade/released_member_withholds_closed_redaction`, expected to fail).
 
 No fix is possible while those members run 0.2.0. That version answers another organization only from its governed ledger, so the signed redaction cannot be obtained. The absence of a body at a member proves nothing, and erasing on that word would let any member destroy a message.
 Asking such a member again after its upgrade would repair the station later, and is not implemented.

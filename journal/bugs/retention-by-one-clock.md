@@ -15,4 +15,4 @@ Expiry is not a Raft command: the agreed time gives the same protection with no 
 
 **Tests.** `time_bounds.rs` of `realmlog-consensus`, `retention_frees_old_message_bodies_and_keeps_everything_else` of `realmlog-ledger`, `age_that_a_wrong_clock_recorded_restarts_and_is_never_overestimated` of `realmlog-store`, and the five cases.
 
-**Not fixed.** A commit that a recovery gets from a member comes with the bodies that the member kept, which then stay for one more period. A volume that a recovery supplements expires only after the volumes before it. A start with clocks far ahead and unequal settings were [fixed later](retention-expires-early.md).
+**Left at the time.** A commit that a recovery got from a member came with the bodies that the member had kept, which then stayed for one more period, until [expiry counted from the commit](../message-expiry.md). A volume that a recovery supplements expires only after the volumes before it. A start with clocks far ahead and unequal settings were [fixed later](retention-expires-early.md).

@@ -8,7 +8,7 @@
 
 **Fix.** Import, approval and offboarding store the id of the person who has an entry's address. That entry gives no code and enrols no other person until `enrolment remove`.
 
-**Still open.** If only version 0.2.0 or another machine has seen the person, the roster has no trace of them. After a recovery the entry looks like any unredeemed code: the revocation that peers return has a grant id, which depends on the lost key. A redemption that was pending throughout can also be approved.
+**Open at the time.** If only version 0.2.0 or another machine has seen the person, the roster has no trace of them. After a recovery the entry looks like any unredeemed code: the revocation that peers return has a grant id, which depends on the lost key. A redemption that was pending throughout can also be approved.
 
 **Cost.** One optional field in the roster.
 

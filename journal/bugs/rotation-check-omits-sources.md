@@ -10,6 +10,6 @@
 
 **Cost.** One listing of the archive and one call to each node for each rotation. While any of them is silent, a stolen retired key can make claims in a recovery.
 
-**Open.** An organization that the rolled-back directory lacks is not asked.
+An organization that the rolled-back directory lacks was not asked. That was [fixed later](rotation-hides-rollback.md).
 
 **Tests.** The two cases.

@@ -23,14 +23,14 @@ The revocations that the deferred admissions prove are restored at once. A skip 
 **Cost.** For such a realm, the deferred commits are downloaded twice, and the holder is listed as unreported. The realm stays closed while one of its restored members is down, even if the deferred commits remove that member.
 A reopening imports within its request, so with much data `recover` can time out and must be repeated.
 
-**Open.** A backup from before the first reopening does not show it, so the first history to be reported still wins, with or without a skip. Expected to fail: `forks/second_recovery_from_one_backup_adopts_abandoned_history`, `forks/skip_adopts_abandoned_history` and, with an old copy of `identity/` too, `forks/reused_key_epoch_adopts_abandoned_history`.
+**Open at the time.** A backup from before the first reopening does not show it, so the first history to be reported still wins, with or without a skip. Expected to fail: `forks/second_recovery_from_one_backup_adopts_abandoned_history`, `forks/skip_adopts_abandoned_history` and, with an old copy of `identity/` too, `forks/reused_key_epoch_adopts_abandoned_history`.
 By reading, the same holds for a realm that was reopened twice with commits in between, because its generation keeps the first position.
 Not tried: asking the members for their generations before any import, and a record of the highest counter beside the root key, which would keep `certify` from repeating an epoch.
 
 **A further regression,** found by another model. Once the station signed, the deferral also covered commits of the earlier recovery's own key, which a `--reopen` could then give up (`forks/late_deferral_loses_confirmed_post`, `forks/late_deferral_waits_for_removed_member`).
 The leader now remembers that recovery's key epoch, and defers only earlier keys. It defers nothing without that epoch: after a restart or election since the skip, or if version 0.2.0 ran the earlier recovery. The former is `forks/restart_after_skip_adopts_abandoned_history`, expected to fail, and the latter has no test.
 
-**Open regression,** found by the last promise check. An `install-key` after the skip makes the present recovery count as the earlier one, so the same commits are deferred again, and a `--reopen` while their holder is down gives them up.
+**A regression, open at the time,** found by the last promise check. An `install-key` after the skip makes the present recovery count as the earlier one, so the same commits are deferred again, and a `--reopen` while their holder is down gives them up.
 `forks/rotation_after_skip_defers_confirmed_post` is expected to fail, and passes without the deferral. The deferral stays, because the loss that it ends needs no operator's override. No fix was tried.
 
-**Since then.** `forks/restart_after_skip_adopts_abandoned_history` and `forks/rotation_after_skip_defers_confirmed_post` pass, and are no longer expected to fail.
+**Fixed later** by [collecting claims first](../collect-before-choosing.md), which has replaced the deferral. No case of this note is expected to fail any more.

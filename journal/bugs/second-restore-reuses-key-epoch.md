@@ -15,7 +15,7 @@
 **A second fix.** A peer that was itself recovered from its archive had the commit under the first key and no checkpoint of it, so the symptom returned (`forks/lost_checkpoint_hides_reused_key_epoch`).
 A recovery now also asks each peer for the certificates of its key epoch in the frontiers of the realms that the peer governs. That costs one call per report, on channel 53.
 
-**Open.** A peer of version 0.2.0 lacks that call (`upgrade/released_station_hides_reused_key_epoch`, expected to fail). Reading the frontiers from the own mirrors would cover it, and was not tried.
+**Open at the time.** A peer of version 0.2.0 lacks that call (`upgrade/released_station_hides_reused_key_epoch`, expected to fail). Reading the frontiers from the own mirrors would cover it, and was not tried.
 The halt did occur with a peer that is only a member, one that the restored directory lacks, and a skipped one once it returned. Without any peer, a cursor of the first recovery got `invalid_cursor`.
 
 **Since then.** `upgrade/released_station_hides_reused_key_epoch` passes, and is no longer expected to fail.

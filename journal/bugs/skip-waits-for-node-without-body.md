@@ -12,6 +12,6 @@
 
 **Tests.** `recovery_bodies/skip_waits_for_former_node_without_body`, and `recovery_bodies/skip_misses_former_node_before_invitation` for a node that holds a body.
 
-**Open.** `recovery_bodies/skip_waits_after_former_key_rotation` shows the wait after a retired key, and is expected to fail. No fix was attempted.
+**Open at the time.** `recovery_bodies/skip_waits_after_former_key_rotation` shows the wait after a retired key, and is expected to fail. No fix was attempted.
 
 **Since then.** `recovery_bodies/skip_waits_after_former_key_rotation` passes, and is no longer expected to fail.

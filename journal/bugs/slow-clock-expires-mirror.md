@@ -12,4 +12,4 @@
 
 **Test.** The case.
 
-**Not fixed.** By reading, bodies that arrive while a majority's clocks stay behind for longer than that limit are noted by those clocks, and expire early.
+**Left at the time.** By reading, bodies that arrived while a majority's clocks stayed behind for longer than that limit were noted by those clocks, and expired early. [Expiry now counts from the commit](../message-expiry.md). No case covers that long interval.

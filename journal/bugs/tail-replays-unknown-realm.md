@@ -1,4 +1,4 @@
-# `tail --all` replayed a realm that its node did not know (partly open)
+# `tail --all` replayed a realm that its node did not know
 
 **Found by** a model, as the cost of [unrelated-outage-blocks-tail.md](unrelated-outage-blocks-tail.md).
 
@@ -14,7 +14,7 @@ Skipping by commit time instead would lose events if the clocks differ.
 **Tests.** `reads/tail_replays_unknown_realm`, which requires the wait, and `reads/denied_station_blocks_tail`.
 The first used to require a start during the outage without a replay. No stream can meet that: a station that is only cut off keeps committing, and without its head or a common clock, old and new events look alike.
 
-**Open.** After `--skip-unreachable`, only the skipped organization may know of a realm that began after the backup. No reachable copy names it, and [waiting for every skipped organization](skipped-outsider-blocks-tail.md) was a bug too. `reads/tail_replays_skipped_members_realm` is expected to fail.
+**Open at the time.** After `--skip-unreachable`, only the skipped organization may know of a realm that began after the backup. No reachable copy names it, and [waiting for every skipped organization](skipped-outsider-blocks-tail.md) was a bug too. `reads/tail_replays_skipped_members_realm` is expected to fail.
 A fix needs a stream position that names the recovery, so that the server can start a realm that returns late after its recovered commits. That changes the API and every SDK, and was not attempted.
 
-**Since then.** `reads/tail_replays_skipped_members_realm` passes, and is no longer expected to fail.
+**Since then.** `reads/tail_replays_skipped_members_realm` passes, because the list has a start marker that names the recovery. A late realm of another station remains a [limit](../limits-checked.md).

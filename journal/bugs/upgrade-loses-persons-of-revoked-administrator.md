@@ -6,7 +6,7 @@
 
 **Cause.** Version 0.2.0 archives revocations and no grants, so the revocation is in an earlier volume than the grant. `commit_recovered_grants` needs a live issuer.
 
-**Open.** No fix was written. The state machine would have to take the revoked issuer's grant from the person's bundle, which changes `Command::RecoverGrants`. Deferring the revocations is not enough, since the administrator can be later than the backup too.
+**Open at the time.** No fix was written. The state machine would have to take the revoked issuer's grant from the person's bundle, which changes `Command::RecoverGrants`. Deferring the revocations is not enough, since the administrator can be later than the backup too.
 A second reading ended without code as well. `ArchivedGrant` has only the id of the bundle, and both `has_issuer_signature` and `add_grant` take the issuer from the live grants. A fix must check the grant against the issuer's chain,
 show that it was issued before the revocation, and exclude everybody whom a revocation covers. A mistake there restores revoked access, whereas a new grant repairs the omission.
 
