@@ -150,6 +150,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [Loosened checks and unexplained failures](loosened-checks.md)
 - [Independent promise check of 0.2](promise-check-0.2.md)
 - [Independent promise check of the archive, the disk budget and pacing](promise-check-0.3.md)
+- [Independent check of the documented limits](limits-checked.md)
 - [Promises that 0.3.0 narrowed](narrowed-promises.md)
 - [Checking recoveries that lose history](lost-history-check.md)
 - [One harness, and the time of CI](test-harness.md)
