@@ -14,4 +14,4 @@ A backup suspends erasure until it has opened its files. A mirror syncs a redact
 
 **Test.** The case, and the two `export_*` tests in the ledger's `tests/ledger/erasure.rs`. No test covers the mirror's sync.
 
-**Not fixed.** Damage that sets a body's first byte to the marker and also changes its content reads as `gone`, and passes the scrub: it looks like an interrupted erasure.
+Damage that set a body's first byte to the marker and also changed its content read as `gone`, and passed the scrub, like an interrupted erasure. That was [fixed later](damaged-body-passes-scrub.md).
