@@ -6,4 +6,6 @@
 
 **Cause.** A node answers `MirroredHeads` only once it has every commit that a sibling has announced, in any realm. The siblings had dropped the archived history, and the station serves none before that node has reported.
 
-**Fix.** Open. The station asks every node, so a node that cannot reach its siblings' heads could report its own.
+**Fix.** A sibling's claim no longer delays the report once it is stalled: consecutive rounds have failed, and the last one has applied no commit from the sibling, the station or a member. A claim that the sibling refuses with `NotFound` still counts. No commit is left out, because every release asks each node, and the sibling reports its own heads. The guard stays for a pull that is still advancing, which keeps `--reopen` from giving up commits that are on their way from an absent node.
+
+**Cost.** If the sibling is connected to this node, cannot serve it, and is absent for the station, `--reopen REALM_ID` is now accepted and gives up that sibling, as documented for absent nodes.

@@ -108,15 +108,23 @@ impl Context {
         }
     }
 
-    /// Returns whether the mirror has every commit that this node knows a sibling to have.
+    /// Returns whether the mirror has every commit that this node knows a sibling to have, apart
+    /// from stalled claims. A sibling cannot send the commits that it has dropped, and their station
+    /// serves none until this node has reported. That sibling reports its own heads.
     pub fn has_sibling_heads(&self) -> bool {
         let (heads, siblings) = (&self.initial_heads, self.list_sibling_links());
-        let has_sibling_claim =
-            |realm: &RealmId| siblings.iter().any(|sibling| self.has_unmet_claim(realm, *sibling));
+        let is_awaited = |realm: &RealmId, source: Link| {
+            is_sibling(source) && !self.catch_up.is_claim_stalled(realm, source)
+        };
+        let has_sibling_claim = |realm: &RealmId| {
+            siblings.iter().any(|it| self.has_unmet_claim(realm, *it) && is_awaited(realm, *it))
+        };
         // The end of a session drops its claims until the next listing.
         let lacks_initial_head = |(realm, listed): (&RealmId, &Vec<(Link, u64)>)| {
             let next_number = self.get_next_number(realm);
-            listed.iter().any(|(source, number)| is_sibling(*source) && *number >= next_number)
+            listed
+                .iter()
+                .any(|(source, number)| *number >= next_number && is_awaited(realm, *source))
         };
         !(siblings.iter().any(|sibling| self.is_listing_awaited(*sibling))
             || self.catch_up.list_lagging_realms().iter().any(has_sibling_claim)

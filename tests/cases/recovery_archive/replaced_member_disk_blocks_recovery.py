@@ -1,6 +1,6 @@
 """A member has dropped archived history, and one of its nodes gets a new disk while the realm's station is lost.
 
-That node reports only once it has its sibling's commits, and only the recovering station can supply the dropped ones.
+That node must report without its siblings' commits, since only the recovering station can supply the dropped ones.
 In the control the member has no disk budget, and drops nothing.
 """
 

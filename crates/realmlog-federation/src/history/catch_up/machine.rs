@@ -164,6 +164,8 @@ struct Claim {
     is_large: bool,
     /// 0 if the last round met its target, and otherwise 1 plus the later rounds without progress.
     failure_count: u32,
+    /// How the last round that has failed ended at `source`.
+    failure_kind: Option<FailureKind>,
     retry_at: Instant,
 }
 
@@ -284,6 +286,16 @@ impl CatchUpMachine {
         self.list_claims().find(|(other, _)| *other == source).map(|(_, number)| number)
     }
 
+    /// Returns whether consecutive rounds have failed to meet the claim of `source`, and the last one
+    /// has applied no commit from any route although `source` has not refused the request.
+    pub fn is_claim_stalled(&self, source: Link) -> bool {
+        self.claims.iter().any(|claim| {
+            claim.source == source
+                && claim.failure_count > 1
+                && claim.failure_kind != Some(FailureKind::Refused)
+        })
+    }
+
     pub fn list_claims(&self) -> impl Iterator<Item = (Link, u64)> {
         self.claims.iter().map(|claim| (claim.source, claim.last_number))
     }
@@ -308,7 +320,14 @@ impl CatchUpMachine {
             claim.is_large |= is_large;
             return false;
         }
-        self.claims.push(Claim { source, last_number, is_large, failure_count: 0, retry_at: now });
+        self.claims.push(Claim {
+            source,
+            last_number,
+            is_large,
+            failure_count: 0,
+            failure_kind: None,
+            retry_at: now,
+        });
         true
     }
 
@@ -518,6 +537,7 @@ impl CatchUpMachine {
                 && (matches!(round.failure_kind, FailureKind::Transient | FailureKind::Busy)
                     || claim.failure_count < MAX_UNKNOWN_REALM_FAILURES));
         claim.failure_count = if has_advanced { 1 } else { claim.failure_count.saturating_add(1) };
+        claim.failure_kind = Some(round.failure_kind);
         let delay = MIN_RETRY_DELAY * (1 << (claim.failure_count - 1).min(8));
         // The early rounds of an authoritative claim have already used the shorter delays.
         let has_asked_members =

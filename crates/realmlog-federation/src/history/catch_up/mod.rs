@@ -138,6 +138,11 @@ impl CatchUp {
         self.0.lock().realms.get(realm).is_some_and(|tracked| tracked.machine.is_lagging())
     }
 
+    /// See [`CatchUpMachine::is_claim_stalled`].
+    pub fn is_claim_stalled(&self, realm: &RealmId, source: Link) -> bool {
+        self.0.lock().realms.get(realm).is_some_and(|it| it.machine.is_claim_stalled(source))
+    }
+
     fn list_claimants(&self, realm: &RealmId) -> Vec<Link> {
         let state = self.0.lock();
         let claims = state.realms.get(realm).map(|tracked| tracked.machine.list_claims());
