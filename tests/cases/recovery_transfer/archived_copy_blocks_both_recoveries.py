@@ -1,6 +1,6 @@
 """Both stations of a transfer are lost when the new one has archived the realm's earlier commits, but not the transfer.
 
-The realm is idle since the transfer, and a third organization has every commit. Each recovery waits for the other.
+The realm is idle since the transfer, and a third organization has every commit. Neither recovery may wait for the other.
 In the control the new station has no archive.
 """
 
@@ -13,6 +13,7 @@ from harness import (
     create_archive_table,
     create_realm,
     post_message,
+    retry_cli,
     run_case,
     summarize_result,
     transfer_realm,
@@ -45,7 +46,9 @@ def run_scenario():
         organization.restore_backup(f"{organization.name}.backup")
     alpha.recover_station("--wait", 1, check=False)
     recovery = beta.recover_station("--wait", 25, check=False)
+    if recovery.returncode == 0:
+        retry_cli("post", realm, "after the recoveries", "-c", "gamma")
     return recovery.returncode == 0, f"station recover at the new station: {summarize_result(recovery)}"
 
 
-run_case(run_scenario, "station recover exits with 0, since every node runs")
+run_case(run_scenario, "station recover exits with 0 and the realm takes a post, since every node runs")

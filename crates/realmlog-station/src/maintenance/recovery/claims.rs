@@ -206,8 +206,9 @@ impl Node {
         self.add_claims(realm, [claim]).await
     }
 
-    /// Returns `false` if commit `number` is in a released log, or is the transfer from `source` to this
-    /// station. A longer local log is not enough: a shorter branch under a later key outranks it.
+    /// Returns `false` if commit `number` is in a released log, is the transfer from `source` to this
+    /// station, or is irreplaceable in the local log. A longer local log is not enough: a shorter branch
+    /// under a later key outranks it.
     async fn can_head_be_claim(&self, source: Source, number: u64) -> Result<bool, Rejection> {
         let Source { link, realm, organization, .. } = source;
         if Some(number) < self.find_released_count(&realm)? {
@@ -229,7 +230,29 @@ impl Node {
                 return Ok(false);
             }
         }
-        Ok(true)
+        Ok(!self.is_head_irreplaceable(source, number).await?)
+    }
+
+    /// Returns whether the local log has commit `number` of `source`, and that commit is final or
+    /// precedes a transfer. A conflicting claim then cannot replace it, whatever key has certified it.
+    async fn is_head_irreplaceable(&self, source: Source, number: u64) -> Result<bool, Rejection> {
+        let Source { link, realm, .. } = source;
+        let local_hash = {
+            let _guard = self.maintenance.recovery.lock_realm(realm).await;
+            let (log, _) = self.read_local_log(realm, &[]).await?;
+            let ledger = if number < log.final_count {
+                self.ledgers.governed.clone()
+            } else if Some(number) <= log.last_transfer_number {
+                // The next leader's mirror may lack the transfer.
+                self.add_mirrored_claim(realm, None).await?;
+                self.ledgers.mirror.clone()
+            } else {
+                return Ok(false);
+            };
+            self.read_ledgers(move |_| ledger.read_commit_hash(&realm, number)).await?
+        };
+        let source_hash = self.get_peers()?.fetch_commit_hash(link, realm, number).await;
+        Ok(source_hash.is_ok_and(|hash| Some(hash) == local_hash))
     }
 
     /// Returns `None` unless an own key that can have signed lost data has certified `commit`.
