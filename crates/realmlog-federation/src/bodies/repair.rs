@@ -149,6 +149,19 @@ impl Context {
         self.repair_bodies_in_scope(realm, RepairScope::InTransit, sources).await
     }
 
+    /// Fetches the bodies in transit that `source` holds, and marks no other body as gone.
+    pub async fn fetch_available_bodies(
+        self: &Arc<Self>,
+        realm: RealmId,
+        source: Link,
+    ) -> Result<()> {
+        let Some(plan) = self.plan_body_repair(&realm, RepairScope::InTransit)? else {
+            return Ok(());
+        };
+        let mut sources = BodySources::new(vec![source], None);
+        self.fetch_planned_bodies(realm, &plan, &mut sources).await.map(drop)
+    }
+
     /// Like [`Self::repair_bodies`]. With [`RepairScope::All`], the station must also deny again
     /// the bodies that are marked as gone.
     pub async fn repair_bodies_in_scope(

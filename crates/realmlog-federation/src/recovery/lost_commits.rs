@@ -51,11 +51,10 @@ impl Context {
         }
         let takeover = self.recover_takeover(realm, origin, number).await?;
         self.enforce_realm_policy(realm);
-        match self.repair_bodies(realm, vec![link]).await {
-            // Other peers hold the bodies of the circles that this one is not in.
-            Err(FederationError::BodiesUnavailable { .. }) => Ok(takeover),
-            result => result.map(|()| takeover),
-        }
+        // Other peers hold the bodies of the circles that this one is not in. A later station's denial
+        // of a body counts only at its head, which the mirror cannot reach while the realm is closed.
+        self.fetch_available_bodies(realm, link).await?;
+        Ok(takeover)
     }
 
     /// Pulls the rest of the log at `origin`, if its commit `number` is a transfer that this station
