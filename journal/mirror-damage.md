@@ -38,6 +38,7 @@ nothing. A body costs that body. In the record log, each offset needs at most on
 ## What remains
 
 - The only copy of a damaged item is lost. If it is a commit, and a later damage forces a rebuild, the realm's later commits stay in `mirror.damaged/`, and are served only to its station.
+- The offer of a gap is one unverified page (`has_commit_source`), so a dishonest member can start a rebuild and then withhold the commit. The realm then stops at the gap until an honest source returns, and its later commits stay in `mirror.damaged/`. This is from the code and has not been run. Verifying the page would not help, since that member can send the genuine one once. Trusting only the station and siblings would never repair a realm whose station is gone. A fix has to store the verified commits and evidence of each gap beside the old files before the rebuild.
 - A forced rebuild needs a source for dropped history too, since a state is computed from commit 0.
 - After a crash, a file that has lost its end since the last checkpoint cannot be told from a power loss.
 - The bodies of an unreadable record cannot be located, and stay until the directory is removed.
