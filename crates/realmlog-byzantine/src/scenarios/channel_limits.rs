@@ -20,7 +20,7 @@ const GOSSIP_BURST: u64 = 1_024;
 const GOSSIP_FRAMES_PER_SECOND: u64 = 8;
 /// The documented limits on payload bytes, with their channel numbers.
 const PAYLOAD_LIMITS: [(usize, &[u8]); 2] =
-    [(4 << 10, &[19, 21, 22, 26, 37, 38, 40, 47, 50, 55, 56]), (512 << 10, &[27, 33, 59])];
+    [(4 << 10, &[19, 21, 22, 26, 37, 40, 47, 50, 55, 56]), (512 << 10, &[27, 33, 38, 59])];
 
 pub async fn check_channel_payload_limits(harness: &Harness, seed: u64) -> Result<()> {
     let outsider = harness.start_peer(seed, "outsider").await?;
