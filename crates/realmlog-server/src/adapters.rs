@@ -356,13 +356,23 @@ impl NodeView for Node {
     }
 
     fn check_disk_share(&self, realm: &RealmId) -> Result<(), Rejection> {
-        self.federation.check_disk_share(realm)?;
-        let Some(head) = self.ledgers.get_head(realm) else { return Ok(()) };
+        let space_result = self.federation.check_disk_share(realm);
+        let Some(head) = self.ledgers.get_head(realm) else { return space_result };
+        // No valid commit is missing if the one after `head` is invalid.
+        let is_at_last_valid_commit = || {
+            matches!(
+                self.federation.get_realm_condition(realm),
+                Some(RealmCondition::Quarantined { commit_number, .. }) if commit_number == head.number + 1
+            )
+        };
+        if space_result.is_err() && !is_at_last_valid_commit() {
+            return space_result;
+        }
         self.station.check_scanned_floor(realm, head.number).or_else(|rejection| {
             // The mirror policy's refusal is the more precise one.
             let refusal = self.federation.check_realm(realm).err();
             let is_denied = refusal.is_some_and(|it| it.code == ErrorCode::Forbidden);
-            if is_denied { Ok(()) } else { Err(rejection) }
+            if is_denied || is_at_last_valid_commit() { Ok(()) } else { Err(rejection) }
         })
     }
 

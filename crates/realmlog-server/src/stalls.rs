@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use realmlog_api::NodeView;
 use realmlog_federation::RealmCondition;
 use realmlog_ledger::RealmHead;
 use realmlog_protocol::{OrganizationId, RealmId};
@@ -101,6 +102,16 @@ impl Node {
                 let name = self.get_organization_name(&head.station);
                 let cause = format!("its station {name} is unreachable");
                 waits.insert((head.realm, WaitKind::OtherStation), cause);
+            }
+            // Only a scanned floor refuses a realm that is not paused. A pause is reported as a lag.
+            if self.federation.check_disk_share(&head.realm).is_ok()
+                && let Err(rejection) = self.check_disk_share(&head.realm)
+            {
+                let cause = format!(
+                    "{} (if the station is gone, the operator runs `realmlog station accept-state`)",
+                    rejection.message
+                );
+                waits.insert((head.realm, WaitKind::ReadGate), cause);
             }
         }
         for realm in self.federation.list_lagging_realms() {

@@ -186,6 +186,7 @@ impl Context {
         if certifier == self.get_mirrored_station(&realm) {
             self.start_station_search(realm, origin);
         }
-        self.reserve_history_room(realm, byte_count).await
+        let room = self.reserve_history_room(realm, byte_count).await;
+        room.inspect_err(|_| self.record_page_refusal(realm, byte_count))
     }
 }

@@ -27,6 +27,8 @@ use crate::workers::run_by_size;
 
 /// A mirror that is dropping history refuses commits for a moment, which is an ordinary lag.
 const MAX_BUDGET_PAUSE: Duration = Duration::from_secs(10);
+/// A gateway repeats its refusal in every round of maintenance for as long as it lacks room.
+const GATEWAY_REFUSAL_TIMEOUT: Duration = Duration::from_secs(10);
 const PAGE_BYTES: u32 = 1 << 20;
 /// The most pages under a retired key that one later certificate can prove.
 const MAX_UNPROVEN_PAGE_COUNT: usize = 16_384;
@@ -58,6 +60,8 @@ struct PausedRealm {
     /// The mirror's head or the last scanned transfer, and the changes through it.
     tenure_start: (RealmHead, Arc<MissedChanges>),
     refusal: Option<Refusal>,
+    /// When a gateway last announced its refusal.
+    gateway_refused_at: Option<Instant>,
     /// The last scanned commit with a redaction whose value a skipped record write may have replaced.
     rescan_end: u64,
     rescan: Option<Rescan>,
@@ -83,6 +87,10 @@ struct Rescan {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Refusal {
     Gateway,
+    /// A page of history, which has a lower disk limit than live commits.
+    Page {
+        byte_count: u64,
+    },
     Memory,
 }
 
@@ -97,6 +105,7 @@ impl PausedRealm {
             scanned_head: head,
             changes: Arc::default(),
             refusal: None,
+            gateway_refused_at: None,
             certifier: None,
             tenure_start: (head, Arc::default()),
             rescan_end: head.number,
@@ -179,8 +188,17 @@ impl Context {
 
     /// Notes that the state of `realm` has no memory for the commit after its head.
     pub fn record_memory_refusal(&self, realm: RealmId) {
+        self.record_own_refusal(realm, Refusal::Memory);
+    }
+
+    /// Notes that the wait for room for `byte_count` bytes of the missing commits of `realm` has timed out.
+    pub fn record_page_refusal(&self, realm: RealmId, byte_count: u64) {
+        self.record_own_refusal(realm, Refusal::Page { byte_count });
+    }
+
+    fn record_own_refusal(&self, realm: RealmId, refusal: Refusal) {
         if let Some(head) = self.ledgers.mirror.get_head(&realm) {
-            self.update_paused_realm(head, |paused| paused.refusal = Some(Refusal::Memory));
+            self.update_paused_realm(head, |it| it.refusal = it.refusal.max(Some(refusal)));
             for (source, number) in self.catch_up.list_claims(&realm) {
                 self.record_refused_claim(realm, source, number);
             }
@@ -195,10 +213,31 @@ impl Context {
                 paused.claimed_number = paused.claimed_number.max(number);
                 paused.record_claim(Link::Organization(station), number);
                 paused.refusal = paused.refusal.max(Some(Refusal::Gateway));
+                paused.gateway_refused_at = Some(Instant::now());
                 if is_effective {
                     paused.effective_at = Instant::now();
                 }
             });
+        }
+    }
+
+    /// Ends a refusal whose cause is gone, since the claimed commit may not exist. The scanned floor stays.
+    fn expire_refusal(&self, realm: &RealmId) {
+        let realms = &self.erasures.missed_commits.realms;
+        let refusal = realms.lock().get(realm).and_then(|it| it.refusal);
+        let has_room = match refusal {
+            Some(Refusal::Gateway) => true,
+            Some(Refusal::Page { byte_count }) => {
+                self.try_reserve_history_room(byte_count).is_some()
+            }
+            Some(Refusal::Memory) | None => false,
+        };
+        if has_room
+            && let Some(paused) = realms.lock().get_mut(realm).filter(|it| it.refusal == refusal)
+        {
+            let is_recent = |time: Instant| time.elapsed() < GATEWAY_REFUSAL_TIMEOUT;
+            paused.refusal =
+                paused.gateway_refused_at.is_some_and(is_recent).then_some(Refusal::Gateway);
         }
     }
 
@@ -308,6 +347,7 @@ impl Context {
         let paused_realms = Vec::from_iter(realms.lock().keys().copied());
         let mut unscanned_realms = HashMap::<_, Vec<_>>::default();
         for realm in paused_realms {
+            self.expire_refusal(&realm);
             match self.ledgers.mirror.get_head(&realm).filter(|head| self.lacks_space(head)) {
                 Some(head) => (self.follow_paused_realm(head).into_iter())
                     .for_each(|source| unscanned_realms.entry(source).or_default().push(realm)),
@@ -331,16 +371,17 @@ impl Context {
         let is_effective =
             self.get_space_condition(&realm).is_some() || self.is_paused_for_quota(&head);
         let has_rescan = self.find_rescan_range(&realm).is_some();
-        let (sources, scanned_head, number) = self.update_paused_realm(head, |paused| {
+        let (sources, scanned_head, number, refusal) = self.update_paused_realm(head, |paused| {
             paused.discard_retired_scan(self);
             paused.claims.retain(|_, number| *number > head.number);
             let is_due = !is_unused && (is_effective || Instant::now() >= paused.effective_at);
             let sources = if is_due { paused.select_sources(has_rescan) } else { Vec::new() };
-            (sources, paused.scanned_head, paused.claimed_number)
+            (sources, paused.scanned_head, paused.claimed_number, paused.refusal)
         });
         // The siblings learn of commits only from their gateway. Each keeps its own delay, which
-        // therefore outlasts a change of leader.
-        if self.is_gateway() && !is_unused && number > head.number {
+        // therefore outlasts a change of leader. A former gateway's refusal is not repeated, so that it expires.
+        let lacks_room = || refusal > Some(Refusal::Gateway) || self.lacks_disk_space(&head);
+        if self.is_gateway() && !is_unused && number > head.number && lacks_room() {
             let refused =
                 RefusedHead { realm, number, station: scanned_head.station, is_effective };
             let has_scanned = scanned_head.number > head.number;
