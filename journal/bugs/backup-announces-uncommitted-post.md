@@ -12,6 +12,6 @@ The same time was too late if the clocks were ahead during a backup of an idle s
 
 **Cost.** One more annotation for most backups. A released member keeps that millisecond's commits until the next backup.
 
-**What remains,** by reading. An archive round also starts from the barrier's time, less the age at which it archives, so only a commit that is in flight for that long can be missed.
+Archive rounds had [the same mistake](round-announces-clock-time.md).
 
 **Tests.** `recovery_archive/backup_announces_uncommitted_post`, `recovery_archive/backup_with_fast_clock_releases_later_post`.

@@ -53,7 +53,7 @@ pub struct Archive {
     pub(crate) unlisted_groups: Mutex<UnlistedGroups>,
     /// By number, the volumes in which this node has met damage: when to check each again, and the error.
     pub(crate) damaged_volumes: Mutex<BTreeMap<u64, (Instant, String)>>,
-    /// The cutoff time of the last round in which this node has archived all commits, or zero.
+    /// The time through which this node's last complete round has archived every commit, or zero.
     pub(crate) archived_time: AtomicU64,
     /// The control commits before this number have their grants in a volume that this node has written.
     pub archived_grant_end: AtomicU64,

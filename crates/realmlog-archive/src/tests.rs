@@ -120,7 +120,7 @@ impl Fixture {
             secret: SECRET,
             read_generation: |_, _| Default::default(),
         };
-        Round::new(self.realm.time, signer)
+        Round::new(self.realm.time, self.realm.time, signer)
     }
 
     async fn write_round(&self) {

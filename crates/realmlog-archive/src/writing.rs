@@ -36,6 +36,8 @@ const MAX_CLOCK_SKEW_MILLISECONDS: u64 = 60_000;
 #[derive(Clone)]
 pub struct Round {
     pub(crate) time: Timestamp,
+    /// The applied station time before the round. No later commit precedes it, unlike `time`.
+    applied_time: Timestamp,
     start_time: Instant,
     pub(crate) signer: VolumeSigner,
     pub(crate) moved_realms: BTreeMap<RealmId, u64>,
@@ -62,11 +64,12 @@ pub struct Round {
 }
 
 impl Round {
-    /// Starts a round at station time `time`.
-    pub fn new(time: Timestamp, signer: VolumeSigner) -> Self {
+    /// Starts a round at the time of a read barrier, after which the station has applied `applied_time`.
+    pub fn new(time: Timestamp, applied_time: Timestamp, signer: VolumeSigner) -> Self {
         let (moved_realms, grants, remaining_realms, failed_tasks) = Default::default();
         Self {
             time,
+            applied_time,
             start_time: Instant::now(),
             signer,
             moved_realms,
@@ -232,7 +235,8 @@ impl Session {
                 if self.needs_empty_volume(&builder.volume).await? {
                     return builder.write_volume().await.map(Some);
                 }
-                self.archive.archived_time.store(cutoff_time, Ordering::Relaxed);
+                let archived_time = cutoff_time.min(round.applied_time.saturating_sub(1));
+                self.archive.archived_time.store(archived_time, Ordering::Relaxed);
                 return Ok(None);
             }
             round.remaining_realms = None;

@@ -227,7 +227,7 @@ impl Node {
         };
         let read_generation = read_assumed_generation;
         let signer = VolumeSigner { signing_key, identity, checkpoint, secret, read_generation };
-        let mut round = Round::new(barrier.time_ms, signer);
+        let mut round = Round::new(barrier.time_ms, self.consensus.get_status().time_ms, signer);
         if self.is_history_provisional()? {
             round.mark_as_adoption();
         }
