@@ -1,7 +1,7 @@
 //! The handle of an archive on one node, and its threads.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -135,6 +135,11 @@ impl Archive {
             true => message,
             false => format!("{message}; also, {error}"),
         })
+    }
+
+    /// Withdraws the time through which every commit is archived, until the next complete round.
+    pub fn clear_archived_time(&self) {
+        self.archived_time.store(0, Ordering::Relaxed);
     }
 
     /// Records the outcome of [`Self::erase_unlisted_bodies`].

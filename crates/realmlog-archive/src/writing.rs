@@ -36,7 +36,7 @@ const MAX_CLOCK_SKEW_MILLISECONDS: u64 = 60_000;
 #[derive(Clone)]
 pub struct Round {
     pub(crate) time: Timestamp,
-    /// The applied station time before the round. No later commit precedes it, unlike `time`.
+    /// The applied station time before the round, or zero in a recovery. No later commit precedes it.
     applied_time: Timestamp,
     start_time: Instant,
     pub(crate) signer: VolumeSigner,

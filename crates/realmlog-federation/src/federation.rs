@@ -60,8 +60,8 @@ pub trait StationLink: Send + Sync + 'static {
         0
     }
 
-    /// Returns a lower bound of the commits in the last backup, for the realms whose commit times may not
-    /// show what it has.
+    /// Returns a lower bound of the commits in the last backup or the archive, for the realms whose commit
+    /// times may not show what it has.
     fn list_backup_commit_counts(&self) -> BTreeMap<RealmId, u64> {
         BTreeMap::new()
     }

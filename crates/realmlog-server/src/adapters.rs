@@ -82,7 +82,8 @@ impl StationLink for StationAdapter {
 
     fn list_backup_commit_counts(&self) -> BTreeMap<RealmId, u64> {
         let node = self.1.upgrade();
-        node.map(|node| crate::backup_time::list_backup_commit_counts(&node)).unwrap_or_default()
+        let counts = node.map(|node| crate::backup_time::list_backup_commit_counts(&node));
+        counts.into_iter().flatten().chain(self.0.list_archived_commit_counts()).collect()
     }
 
     fn has_succession_support(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Drives the station's archive: every node confirms new volumes, and the leader writes them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -56,6 +56,19 @@ impl Station {
         let mut realms = self.node.list_moved_realms();
         realms.retain(|realm, _| self.node.ledgers.governed.get_head(realm).is_none());
         realms
+    }
+
+    /// Returns the archived commit count of each open realm, while the archive announces no time because
+    /// lost commits may return.
+    pub fn list_archived_commit_counts(&self) -> BTreeMap<RealmId, u64> {
+        if self.node.maintenance.archive.get().is_none() || !self.node.awaits_lost_commits() {
+            return BTreeMap::new();
+        }
+        let governed = &self.node.ledgers.governed;
+        let closed_realms = BTreeSet::from_iter(self.node.list_closed_realms());
+        let realms = governed.list_heads().into_iter().map(|head| head.realm);
+        let open_realms = realms.filter(|realm| !closed_realms.contains(realm));
+        open_realms.map(|realm| (realm, governed.count_remote_commits(&realm))).collect()
     }
 
     /// See [`Archive::erase_unlisted_bodies`].
@@ -136,8 +149,15 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
     let (ledger, options) = (&node.ledgers.governed, archive.get_options());
     let (mut last_round, mut last_failure) = (None::<(Instant, u64)>, None);
     let (mut archived_revocation_count, mut archived_closed_redaction_count) = (0, 0);
+    let mut has_awaited_commits = false;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
+        if node.awaits_lost_commits() {
+            has_awaited_commits = true;
+            archive.clear_archived_time();
+        } else if std::mem::take(&mut has_awaited_commits) {
+            last_round = None;
+        }
         if !node.is_leader() || node.require_adopted_archive().is_err() {
             (last_round, last_failure) = (None, None);
             archive.set_write_error(None);
@@ -185,6 +205,15 @@ async fn write_rounds(node: &Node, archive: &Arc<Archive>) {
 }
 
 impl Node {
+    /// Returns whether a recovery may still add commits, which keep their earlier times.
+    fn awaits_lost_commits(&self) -> bool {
+        let is_recovering = {
+            let state = self.read_state();
+            state.is_halted || state.recovery.is_some()
+        };
+        is_recovering || !self.list_closed_realms().is_empty()
+    }
+
     pub fn read_archive_secret(&self) -> Result<Hash, Rejection> {
         let value = RecordKey::ArchiveSecret
             .read_value(&self.ledgers.governed)
@@ -227,7 +256,9 @@ impl Node {
         };
         let read_generation = read_assumed_generation;
         let signer = VolumeSigner { signing_key, identity, checkpoint, secret, read_generation };
-        let mut round = Round::new(barrier.time_ms, self.consensus.get_status().time_ms, signer);
+        let applied_time =
+            if self.awaits_lost_commits() { 0 } else { self.consensus.get_status().time_ms };
+        let mut round = Round::new(barrier.time_ms, applied_time, signer);
         if self.is_history_provisional()? {
             round.mark_as_adoption();
         }
