@@ -25,7 +25,7 @@ One must expire nothing, and the other must expire messages, so no rule on the s
 A second check accepts it only for a station without peers and without an object store. Otherwise such a time exists: a gap could count once a connected peer's or the store's clock agrees, and a liar could only bring back today's rule.
 
 **A peer's clock** is now used (`retention/reboots_with_clocks_ahead_expire_early`). After a reboot, a node asks other organizations for up to 3 s. If all that answer are a minute or more behind, the highest of their times takes the place of the saved reading, so the lead counts as a step.
-Silence leaves the earlier rule, since otherwise a station whose partners are down at the same weekends would never expire anything. The store's clock is not asked: a directory has none, and S3 shows it only for a new object.
+Silence leaves the earlier rule, since otherwise a station whose partners are down at the same weekends would never expire anything (`retention/reboots_without_peer_expire_early`). The store's clock is not asked: a directory has none, and S3 shows it only for a new object.
 **Cost.** If only peers with slow clocks answer, each boot postpones expiry by its downtime and the time since the last renewal.
 
 A snapshot of a majority that is started without `--restored` still counts as original.
