@@ -21,4 +21,4 @@ A refusal would be taken as final, and sets no fence. Dating the key by the cloc
 
 **Cost.** New keys wait for the operator, as new holds do. Transactions without a key go on.
 
-**No fix.** If the clocks are still two days behind when the machine resumes, and step later, a key that is used in between looks two days old. Until that step, the station has no evidence of the pause.
+**No fix.** If the clocks are still two days behind when the machine resumes, and step later, a key that is used in between looks two days old (`writes/late_clock_step_ends_new_key`). Until that step, the station has no evidence of the pause.
