@@ -16,4 +16,4 @@ The first two came with those fixes. The third is older, and was found because t
 Two versions that also ended this after a successful pull failed 1 in 9 starved runs, each with the mirror at the end of the first page. By reading, that refused page counts as a claim, whose pull succeeds within the denied tenure.
 A source whose statement is false keeps lists incomplete until a restart, as one whose replay never ends could before.
 
-**What remains,** from reading. That fact is in memory, so after a restart a list is complete until a source offers the realm again. The mirror alone cannot tell an interrupted replay from a realm whose station was denied during its first replay, for which lists would stay incomplete for ever.
+**What remains,** from reading. That fact is in memory, so after a restart a list is complete until a source offers the realm again (`transfer/list_omits_realm_after_restart_in_replay`). The mirror alone cannot tell an interrupted replay from a realm whose station was denied during its first replay, for which lists would stay incomplete for ever.
