@@ -10,5 +10,5 @@
 
 **Cost.** Partners refuse the leader until it has the key, and `doctor` says so.
 
-**What remains.** If the leader fails or stops meanwhile, that follower can be elected, and the station waits until a second node has the key.
+**What remains.** If the leader fails or stops meanwhile, that follower can be elected, and the station waits until a second node has the key (`operations/elected_follower_with_local_key_stops_station`).
 Committing only a key that a majority has would close that. It was not built: it needs a new query of the siblings, which released ones do not answer, and would let a thief's node delay the rotation that evicts it.
