@@ -40,7 +40,7 @@ A former station without room for two copies keeps the governed one and a part o
 
 - Commits that were dropped before a transfer have no copy but the new station's until its next backup (`recovery_archive/transfer_leaves_dropped_commits_without_copy`). The same holds for the bodies that a former station without a member must delete. Only a transfer that waits for a backup of its copy could prevent that.
 - A full node goes by the earlier announcement while a summary is in flight, like one that dropped just before the transfer or the backup. A transfer and a confirmation send it at once, since two cases failed within the interval of 1 s. A gateway's relay, a confirmation at a follower and an invitation to a realm that has returned to a station still take that interval.
-- A replay goes by the former station's time if that station or the node's gateway runs a released version, or beyond 4,096 announced realms.
+- A replay goes by the former station's time if that station or the node's gateway runs a released version, or beyond 4,096 announced realms (`recovery_archive/released_former_station_releases_replay`).
 
 ## `older_backup` and `kept_commits` stay open
 
