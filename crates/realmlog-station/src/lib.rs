@@ -29,6 +29,7 @@ mod leader_requests;
 mod machine;
 mod maintenance;
 mod node;
+mod peer_queries;
 mod peers;
 mod pipeline;
 mod preserved_files;
@@ -48,6 +49,7 @@ pub use control::{AuthorityView, ControlReceipt, MAX_CONTROL_EVENTS, RevocationR
 pub use counters::StationCounters;
 pub use keys::StationKeys;
 pub use maintenance::{Reopening, TransferFault};
+pub use peer_queries::run_peer_queries;
 pub use peers::{PeerCall, PeerServices};
 pub use pipeline::encode_outcomes;
 pub use realmlog_archive::Annotation;

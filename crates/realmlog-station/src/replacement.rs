@@ -4,10 +4,11 @@
 //! a peer's proof, so that it reaches the followers and outlasts elections and restarts.
 //! `journal/bugs/replaced-station-serves-clients.md` shows what no check can close.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use rand::seq::SliceRandom;
 use realmlog_consensus::Priority;
 use realmlog_protocol::{KeyEpoch, Rejection, encode, reject};
@@ -19,6 +20,7 @@ use crate::errors::convert_ledger_error;
 use crate::leader_requests::LeaderRequest;
 use crate::machine::{Command, RecordKey, StationState};
 use crate::node::Node;
+use crate::peer_queries::run_peer_queries;
 
 /// The longest that silent peers or a silent archive delay a node's answers.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -30,7 +32,6 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The peers whose acceptance ends a check. A recovery informs every node that its operator does not skip.
 const ACCEPTANCE_COUNT: usize = 3;
-const MAX_CONCURRENT_PROBES: usize = 6;
 
 /// The time until which the last check holds, or `None` if this node makes no checks.
 #[derive(Default)]
@@ -84,8 +85,8 @@ async fn probe_peers(node: &Node) {
     let others = records.iter().filter(|it| it.id != node.organization && !it.is_withdrawn());
     let mut peers = Vec::from_iter(others.flat_map(|record| directory.list_nodes(&record.id)));
     peers.shuffle(&mut rand::rng());
-    let probes = stream::iter(peers).map(|peer| node.transport.probe_acceptance(peer));
-    let (mut results, mut acceptance_count) = (probes.buffer_unordered(MAX_CONCURRENT_PROBES), 0);
+    let probes = peers.into_iter().map(|peer| node.transport.probe_acceptance(peer));
+    let (mut results, mut acceptance_count) = (pin!(run_peer_queries(probes.collect())), 0);
     while acceptance_count < ACCEPTANCE_COUNT
         && node.transport.find_unknown_own_epoch(KeyEpoch::default()).is_none()
         && let Some(is_accepted) = results.next().await
@@ -136,6 +137,12 @@ async fn replicate_retirement(node: &Arc<Node>) {
 }
 
 impl Node {
+    /// Calls [`Self::check_key_not_replaced`] once the check after a start or a pause has ended.
+    pub async fn wait_for_replacement_check(&self) -> Result<(), Rejection> {
+        self.replacement_check.wait_until_current().await;
+        self.check_key_not_replaced(&self.read_state())
+    }
+
     /// Fails if a peer has shown a later key of this organization that no node of this station has.
     pub fn check_key_not_replaced(&self, state: &StationState) -> Result<(), Rejection> {
         let retirement = state.read_retirement(&self.ledgers.governed);

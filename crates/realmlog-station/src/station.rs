@@ -208,7 +208,9 @@ impl Station {
     /// Replicates values of up to 1 KiB. The first value of a key stays. On return this node has
     /// applied them.
     pub async fn write_annotations(&self, annotations: Vec<Annotation>) -> Result<(), Rejection> {
-        self.node.write_annotations(annotations).await
+        self.node.wait_for_replacement_check().await?;
+        self.node.write_annotations(annotations).await?;
+        self.node.wait_for_replacement_check().await
     }
 
     /// Has the station of each partner organization store every revocation committed so far, and

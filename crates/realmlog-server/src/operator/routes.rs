@@ -28,6 +28,7 @@ pub(super) type RouteResult<T> = Result<Json<T>, RouteError>;
 pub(crate) fn build_router(node: &Arc<Node>, operator_token: &str) -> Router {
     let invitations = axum::Extension(Arc::new(membership::Invitations::new(operator_token)));
     diagnostics::register_clock_handler(node);
+    crate::retention::register_expected_time_handler(node);
     super::transfer_retention::register_retention_handler(node);
     let operator_routes = Router::new()
         .route("/status", get(get_status))

@@ -16,6 +16,7 @@ use realmlog_station::AnnotationLog;
 use realmlog_transport::NodeIndex;
 use tokio::time::Instant;
 
+pub(crate) use self::peer_clocks::register_expected_time_handler;
 use self::record::{Decision, NodeInput, Origin};
 pub(crate) use self::record::{Proposal, RetentionRecord};
 use self::saved_boot_time::SavedBootTime;
@@ -87,7 +88,7 @@ pub(crate) async fn follow_retention(node: Arc<Node>) {
     let boot_time = SavedBootTime::read(node.config.identity().get_boot_time_path());
     let has_period = saved.as_ref().is_some_and(|(decision, _)| decision.period_ms.is_some());
     let expected_time = match boot_time.compute_expected_time() {
-        None if has_period => peer_clocks::find_earlier_peer_time(&node).await,
+        None if has_period => peer_clocks::find_expected_time(&node).await,
         expected_time => expected_time,
     };
     let last_reading = expected_time.map(|time| (time, Instant::now()));

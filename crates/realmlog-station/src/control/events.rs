@@ -88,6 +88,7 @@ impl Node {
             self.wait_for_authority().await?;
             self.require_person_revocations().await?;
         }
+        self.wait_for_replacement_check().await?;
         let request = LeaderRequest::SubmitControl(client, events.clone());
         let results: Vec<Result<ControlReceipt, Rejection>> =
             self.call_leader_and_apply(request).await.map_err(make_retryable)?;
@@ -138,7 +139,10 @@ impl Node {
         };
         let batches = events.chunk_by(can_share).flat_map(|it| it.chunks(MAX_EVENTS_PER_COMMIT));
         for events in Vec::from_iter(batches) {
+            // A revocation needs neither a read barrier nor a signature, which would make this check.
+            self.wait_for_replacement_check().await?;
             let verdicts = self.decide_control_events(events, is_full).await?;
+            self.wait_for_replacement_check().await?;
             let explain = |(event, verdict): (&SignedControlEvent, Result<_, _>)| {
                 verdict.map_err(|rejection| self.explain_unknown_signer(event, rejection, time))
             };
