@@ -25,7 +25,13 @@ A station that has lost a rotation, or whose trial restore has reached a partner
 `recovery/isolated_replaced_station_confirms_commits` is expected to fail. Compare two runs in which the old nodes reach their clients and each other, and nobody else. In the first, an operator has recovered the station elsewhere. In the second, the partners and the store are merely down.
 A recovery sends nothing to the old nodes, since it presumes them lost. They therefore read the same bytes and get the same messages in both runs, and act alike. In the second they must commit, because a station's own realms do not depend on others. So they commit in the first.
 
-The same holds for the time that a proof is in transit to a running station, for a freeze between a check and its answer, and for a paused virtual machine whose monotonic clock stands still. Peers of 0.3.0, and those that the recovery has skipped, hold no proof.
+The same holds for the time that a proof is in transit to a running station, and for a freeze between a check and its answer. Peers of 0.3.0, and those that the recovery has skipped, hold no proof.
 
 Only a lease would separate the runs: the old station stops when it cannot renew it, and the successor waits for its end. Then an outage of the lease's grantors stops a healthy station for its whole duration, and a station without partners or an archive has no grantor.
 The operator has the missing fact, and applies it by stopping the old nodes. The failure is visible afterwards: the station stops at its first contact, and keeps its files. Another model has [checked](../limits-checked.md) this argument.
+A model that tested the fix independently confirmed it for an isolated station and for a proof in transit.
+
+## Open: a paused virtual machine
+
+That tester found that the argument had overclaimed for a paused virtual machine. Its monotonic clock stands still, so the node notices no pause, makes no check, and answers until a proof reaches it.
+But the wall clock usually steps at the resume, and that step could trigger the check. This is not built. Only a resume without such a step, or the time before it, leaves the node without evidence.
