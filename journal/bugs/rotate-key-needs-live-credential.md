@@ -6,6 +6,6 @@
 
 **Cause.** The command lists the person's grants with that credential, to find a rename. This form had sent only a request that the root key signs.
 
-**Fix.** None yet.
+**Fix.** It omits the listing. It revokes no live grant, so a renamed one keeps its name.
 
 **Test.** `persons/rotate_key_needs_live_credential`.

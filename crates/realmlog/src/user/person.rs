@@ -213,11 +213,13 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
         None => select_current_grant(&list_person_grants(client, &arguments.person).await?)?,
     };
     let mut request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;
-    // A rename ends with its grant, and `current` has the hash of an earlier name.
-    let views = client.list_person_grants(Some(current.person)).await?;
-    if let Some(name) = views.into_iter().filter(|view| view.is_renamed).find_map(|view| view.name)
-    {
-        request = request.with_name(name);
+    // A rename ends with its grant, and `current` has the hash of an earlier name. A key that is
+    // added from `previous_bundle` ends no grant, and with `root_key` needs no live credential.
+    if arguments.previous_bundle.is_none() || !arguments.keep_old_keys {
+        let views = client.list_person_grants(Some(current.person)).await?;
+        if let Some(name) = views.into_iter().filter(|it| it.is_renamed).find_map(|it| it.name) {
+            request = request.with_name(name);
+        }
     }
     if let Some(lifetime) = arguments.lifetime {
         request = request.with_lifetime(lifetime);
