@@ -1,4 +1,4 @@
-# Open: `person rotate-key` gives a renamed SCIM user an arbitrary former name
+# `person rotate-key` gives a renamed SCIM user an arbitrary former name
 
 **Found by** a model acting as tester. No fix caused it. [The fix for linked persons](rotate-key-undoes-rename.md) does not cover it.
 
@@ -8,6 +8,6 @@
 
 **Cause.** For a person whom the access server has enrolled, a rename issues another grant, so `is_renamed` is false. None of these grants expires. `select_current_grant` takes an arbitrary one of those that last longest, and the command revokes the others.
 
-**Possible fix.** If the names differ, take that of `find_last_person_grant`, as the deactivation of a lost account does.
+**Fix.** If their names differ, the command takes that of `find_last_person_grant`, as the deactivation of a lost account does.
 
 **Test.** `persons/rotate_key_selects_former_name`.

@@ -205,6 +205,24 @@ pub fn create_renewal(
     })
 }
 
+/// Returns the name of the person of `current`, if a SCIM rename may have replaced that grant's.
+async fn find_latest_name(client: &Client, current: &Grant) -> Result<Option<String>> {
+    let views = client.list_person_grants(Some(current.person)).await?;
+    if let Some(name) = views.iter().filter(|it| it.is_renamed).find_map(|it| it.name.clone()) {
+        return Ok(Some(name));
+    }
+    // For a person whom the access server has enrolled, each rename issues another lasting grant.
+    let lasting_views = views.iter().filter(|it| it.grant.expires_at == current.expires_at);
+    if BTreeSet::from_iter(lasting_views.filter_map(|it| it.name.as_ref())).len() < 2 {
+        return Ok(None);
+    }
+    match client.find_last_person_grant(current.person).await {
+        // Only an administrator at an upgraded node can ask.
+        Err(error) if !error.is_retryable() => Ok(None),
+        view => Ok(view?.and_then(|it| it.name)),
+    }
+}
+
 async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Session) -> Result<()> {
     check_new_file(&arguments.output)?;
     let root_key = load_root_key(arguments.root_key.as_deref())?;
@@ -215,11 +233,10 @@ async fn rotate_key(arguments: RotateArguments, client: &Client, session: &Sessi
     let mut request = create_renewal(client, &current, arguments.public_key, root_key.as_ref())?;
     // A rename ends with its grant, and `current` has the hash of an earlier name. A key that is
     // added from `previous_bundle` ends no grant, and with `root_key` needs no live credential.
-    if arguments.previous_bundle.is_none() || !arguments.keep_old_keys {
-        let views = client.list_person_grants(Some(current.person)).await?;
-        if let Some(name) = views.into_iter().filter(|it| it.is_renamed).find_map(|it| it.name) {
-            request = request.with_name(name);
-        }
+    if (arguments.previous_bundle.is_none() || !arguments.keep_old_keys)
+        && let Some(name) = find_latest_name(client, &current).await?
+    {
+        request = request.with_name(name);
     }
     if let Some(lifetime) = arguments.lifetime {
         request = request.with_lifetime(lifetime);
