@@ -33,7 +33,7 @@ This deletes `awaits_archive` per policy, the infinite time of the own station, 
 **A wrong first version** stalled the joiner for good. After its pause the former station's listing lacked the realm, which counts as lost commits, and a paused realm gets no page that starts the search for the later station. An announced transfer now lifts that, and a departure without a known station starts the search before the pause.
 That version also let the new station tell joiners of its tenure, since a former station without a member does not know them. It failed while the new station was down, and let any organization pause a joiner. The former station now tells every peer a hash of the realm's id.
 
-**Cost.** Every peer learns how many realms a station has transferred away, and one that knows a realm's id can recognize it. A station reads the tenures of its realms once per second. A replay of a tenure that exceeds the budget waits for the new station's next backup or round, and for its upgrade if it runs a released version with an archive. If the node restarts between a backup and its confirmation, the backup is not announced.
+**Cost.** Every peer learns how many realms a station has transferred away, and one that knows a realm's id can recognize it. A station reads the tenures of its realms once per second. A replay of a tenure that exceeds the budget waits for the new station's next backup or round, and for its upgrade if it runs a released version with an archive. If the node restarts between a backup and its confirmation, the backup covers no commit.
 A former station without room for two copies keeps the governed one and a part of the mirror until then, and later redactions do not reach the governed one. Releasing it earlier deletes the only copy outside the new station. Moving the files instead of copying them would remove that cost (`full_former_station`).
 
 ## What remains, by reading
@@ -41,6 +41,9 @@ A former station without room for two copies keeps the governed one and a part o
 - Commits that were dropped before a transfer have no copy but the new station's until its next backup (`recovery_archive/transfer_leaves_dropped_commits_without_copy`). The same holds for the bodies that a former station without a member must delete. Only a transfer that waits for a backup of its copy could prevent that.
 - A full node goes by the earlier announcement while a summary is in flight, like one that dropped just before the transfer or the backup. A transfer and a confirmation send it at once, since two cases failed within the interval of 1 s. A gateway's relay, a confirmation at a follower and an invitation to a realm that has returned to a station still take that interval.
 - A replay goes by the former station's time if that station or the node's gateway runs a released version, or beyond 4,096 announced realms (`recovery_archive/released_former_station_releases_replay`).
+- While a realm is copied for a return transfer, its former station announces no departure, so a replay goes by that station's time. The departure should come from `list_moved_realms` while the copy exists.
+- Beyond 65,536 relayed entries, a gateway omits stations from its summary, and its followers stop dropping their realms.
+- After `recover --reopen`, a backup's counts may cover commits whose private bodies the station lacks.
 
 ## `older_backup` and `kept_commits` stay open
 

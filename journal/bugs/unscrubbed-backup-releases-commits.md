@@ -6,8 +6,8 @@
 
 **Cause.** The command confirmed every backup that it had stored.
 
-**Fix.** It confirms none that it has not scrubbed, and says so.
+**Fix.** A backup without the scrub covers no commit, and the command says so.
 
-**Cost.** Full members pause until a backup that passes the scrub. If it is the station's only backup, they act as if it had none.
+**Cost.** Full members pause until a backup that passes the scrub. The first version did not confirm it at all, which [lost commits](only-unscrubbed-backup-loses-later-commits.md).
 
 **Test.** `recovery_archive/unscrubbed_backup_releases_commits`.

@@ -56,6 +56,15 @@ impl Ledger {
         })?
     }
 
+    /// Lists the organizations that no longer receive `realm`, each with its last visible commit number.
+    pub fn list_former_organizations(&self, realm: &RealmId) -> Vec<(OrganizationId, u64)> {
+        let organizations = self.read_summary(realm, |summary| {
+            let organizations = summary.organizations.iter();
+            organizations.filter_map(|(id, removal)| Some((*id, (*removal)?))).collect()
+        });
+        organizations.unwrap_or_default()
+    }
+
     /// Returns whether the log of `realm` holds a `realm.close`. It reads the state only if 0.3.0
     /// or an earlier release has saved the summary.
     pub fn is_closed(&self, realm: &RealmId) -> Option<bool> {

@@ -26,17 +26,19 @@ const EARLIEST_TIME: Timestamp = 1;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 type CommitCounts = Vec<(RealmId, u64)>;
+/// A backup's station time, which can be constant, and the random id that its client has chosen.
+pub(crate) type BackupKey = (Timestamp, Option<u64>);
 
 /// What a node keeps in memory about backups.
 #[derive(Default)]
 pub(crate) struct Backups {
-    /// The last backups that have begun on this node, oldest first, with their station times.
-    unconfirmed: Mutex<VecDeque<(Timestamp, BackupContents)>>,
+    /// The last backups that have begun on this node, oldest first.
+    unconfirmed: Mutex<VecDeque<(BackupKey, BackupContents)>>,
     recorded: Mutex<RecordedCounts>,
 }
 
-/// What a backup has at least.
-#[derive(Clone)]
+/// What a backup has at least. The default covers no commit.
+#[derive(Clone, Default)]
 struct BackupContents {
     /// It has every commit through this time. `None` in a recovery, since the commits that return later
     /// keep their earlier times.
@@ -130,17 +132,18 @@ fn announces_backups(node: &Node) -> bool {
     !is_hidden && node.config.archive.is_none()
 }
 
-/// Call it before the checkpoint of a backup, after the read barrier of `station_time`.
-pub(crate) async fn record_backup_start(node: &Node, station_time: Timestamp) {
+/// Call it before the checkpoint of a backup, after the read barrier of the time in `key`. With `skip_scrub`
+/// it covers no commit, since the members may have the only intact copies.
+pub(crate) async fn record_backup_start(node: &Node, key: BackupKey, skip_scrub: bool) {
     let station = &node.station;
     if !announces_backups(node) {
         return;
     }
-    let contents = read_backup_contents(node);
+    let contents = if skip_scrub { BackupContents::default() } else { read_backup_contents(node) };
     let time = contents.covered_time.unwrap_or(EARLIEST_TIME);
     {
         let mut unconfirmed = node.backups.unconfirmed.lock();
-        unconfirmed.push_back((station_time, contents));
+        unconfirmed.push_back((key, contents));
         if unconfirmed.len() > MAX_UNCONFIRMED_BACKUPS {
             unconfirmed.pop_front();
         }
@@ -158,19 +161,16 @@ pub(crate) async fn record_backup_start(node: &Node, station_time: Timestamp) {
     }
 }
 
-/// Records that the backup that [`record_backup_start`] has begun at `station_time` is durable.
-pub(crate) async fn record_backup_time(
-    node: &Node,
-    station_time: Timestamp,
-) -> Result<(), Rejection> {
+/// Records that the backup that [`record_backup_start`] has begun with `key` is durable. For an unknown `key`
+/// it records that the station has a backup, so that members keep their commits, and then fails.
+pub(crate) async fn record_backup_time(node: &Node, key: BackupKey) -> Result<(), Rejection> {
     if !announces_backups(node) {
         return Ok(());
     }
-    let station = &node.station;
-    let contents = node.backups.unconfirmed.lock().iter().find(|it| it.0 == station_time).cloned();
-    let (_, BackupContents { covered_time, commit_counts }) = contents.ok_or_else(|| {
-        reject!(NotFound, "this node has begun no backup at time {station_time} since its start")
-    })?;
+    let (station, station_time) = (&node.station, key.0);
+    let entry = node.backups.unconfirmed.lock().iter().find(|it| it.0 == key).cloned();
+    let is_known = entry.is_some();
+    let (_, BackupContents { covered_time, commit_counts }) = entry.unwrap_or_default();
     for counts in commit_counts.chunks(MAX_COUNTS_PER_VALUE) {
         let value = encode(&(station_time, counts));
         let is_recorded = || {
@@ -182,7 +182,11 @@ pub(crate) async fn record_backup_time(
         append_until(station, COMMIT_COUNT_LOG, value, |_| is_recorded()).await?;
     }
     let time = covered_time.unwrap_or_else(|| read_backup_time(station).max(EARLIEST_TIME));
-    append_until(station, BACKUP_TIME_LOG, encode(&time), |end| Ok(decode_time(end)? >= time)).await
+    append_until(station, BACKUP_TIME_LOG, encode(&time), |end| Ok(decode_time(end)? >= time))
+        .await?;
+    is_known.then_some(()).ok_or_else(|| {
+        reject!(NotFound, "this node has begun no backup at time {station_time} since its start")
+    })
 }
 
 /// A released leader cannot decode the request of [`Station::append_without_time`].

@@ -53,7 +53,7 @@ impl Context {
         if known_station == self.organization {
             return Some(Coverage::from_commit_count(governed_count));
         }
-        let (station, time, entry) = self.follow_transfers(known_station, &head.realm)?;
+        let (station, time, entry) = self.follow_transfers(known_station, head)?;
         if time == 0 {
             return Some(Coverage::NoBackup);
         }
@@ -70,22 +70,49 @@ impl Context {
 
     /// Returns whether the station of `head` has announced a transfer to one that governs the realm now.
     pub(super) fn has_announced_successor(&self, head: &RealmHead) -> bool {
-        self.follow_transfers(head.station, &head.realm)
+        self.follow_transfers(head.station, head)
             .is_some_and(|(station, _, entry)| station != head.station && entry.is_some())
     }
 
-    /// Returns the last station of `realm` in the chain of announcements from `first_station`, and its
-    /// announcement. If that is the own station, it is recovering the realm from the former ones' mirrors.
+    /// Returns the station whose disk share the mirror of `head` uses. In the replay of another
+    /// organization's tenure that is a later one, once it has itself confirmed that it governs the realm.
+    /// Between the announcement of the departure and that confirmation it is the zero id.
+    pub(super) fn find_present_station(&self, head: &RealmHead) -> OrganizationId {
+        if head.station == self.organization {
+            return head.station;
+        }
+        let known_station = self.find_later_station(head).unwrap_or(head.station);
+        match self.follow_transfers(known_station, head) {
+            Some((station, _, entry)) if station == known_station || entry.is_some() => station,
+            _ if self.find_announcement(&known_station, &head.realm).is_some() => {
+                OrganizationId::ZERO
+            }
+            _ => known_station,
+        }
+    }
+
+    /// Returns whether the own station may have released the realm after a tenure that ends after `head`.
+    pub(super) fn precedes_own_release(&self, head: &RealmHead) -> bool {
+        let released_realms = self.dropping.released_realms.lock();
+        released_realms.as_ref().is_none_or(|realms| realms.get(&head.realm) > Some(&head.number))
+    }
+
+    /// Returns the last station of `head.realm` in the chain of announcements from `first_station`, and its
+    /// announcement. If that is the own station, it is recovering the realm from the former ones' mirrors,
+    /// unless it has transferred and released the realm, so that the rest of the chain is unknown.
     fn follow_transfers(
         &self,
         first_station: OrganizationId,
-        realm: &RealmId,
+        head: &RealmHead,
     ) -> Option<(OrganizationId, Timestamp, Option<RealmCoverage>)> {
         let mut station = first_station;
         for _ in 0..MAX_FOLLOWED_TRANSFERS {
-            let (time, entry) = self.find_announcement(&station, realm)?;
+            let (time, entry) = self.find_announcement(&station, &head.realm)?;
             match entry.map_or(station, |entry| entry.station) {
                 next if next == station => return Some((station, time, entry)),
+                next if next == self.organization && self.precedes_own_release(head) => {
+                    return None;
+                }
                 next if next == self.organization => {
                     return Some((first_station, self.find_archived_time(&first_station)?, None));
                 }
@@ -108,13 +135,19 @@ impl Context {
         let released_realms = station.list_released_realms().into_keys();
         for realm in other_heads.iter().map(|head| head.realm).chain(released_realms) {
             coverage.public_entries.push(RealmCoverage::for_departure(&realm, sender));
-            let ledger = self.ledgers.select_ledger(&realm);
             // The mirror of a released realm may not have reached the transfer.
-            if let Some(receivers) = ledger.and_then(|ledger| ledger.get_organizations(&realm))
+            if let Some(ledger) = self.ledgers.select_ledger(&realm)
+                && let Some(receivers) = ledger.get_organizations(&realm)
                 && receivers.station != sender
             {
                 let entry = RealmCoverage::for_station(realm, sender, receivers.station);
                 coverage.add_entry(&receivers.organizations, entry);
+                // A former member may be replaying the realm. It learns only of a transfer in its log.
+                for (former, number) in ledger.list_former_organizations(&realm) {
+                    if number.saturating_add(1) >= receivers.tenure_start {
+                        coverage.add_entry(&[former], entry);
+                    }
+                }
             }
         }
         for RealmHead { realm, .. } in own_heads {
@@ -135,14 +168,18 @@ impl Context {
                     if commit_count >= entry.tenure_start { commit_count } else { 0 };
             }
             coverage.add_entry(&receivers.organizations, entry);
-            // A former station without a member learns nothing of the commits after its last one.
-            for (_, former) in
-                tenures.iter().filter(|(_, id)| !receivers.organizations.contains(id))
-            {
-                if let Some(number) = governed.get_last_visible_commit(&realm, former) {
-                    let commit_count = entry.commit_count.min(number.saturating_add(1));
-                    let entry = RealmCoverage { tenure_start: u64::MAX, commit_count, ..entry };
-                    coverage.add_entry(&[*former], entry);
+            // A former station or member learns nothing of the commits after its last one.
+            for (former, number) in governed.list_former_organizations(&realm) {
+                let visible_count = number.saturating_add(1);
+                let has_transfer = tenures.len() > 1 && visible_count >= receivers.tenure_start;
+                if has_transfer || tenures.iter().any(|(_, id)| *id == former) {
+                    let commit_count = entry.commit_count.min(visible_count);
+                    let tenure_start =
+                        if number >= entry.tenure_start { entry.tenure_start } else { u64::MAX };
+                    coverage.add_entry(
+                        &[former],
+                        RealmCoverage { tenure_start, commit_count, ..entry },
+                    );
                 }
             }
         }

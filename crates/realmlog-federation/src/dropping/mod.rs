@@ -9,6 +9,7 @@ mod room;
 mod station_shares;
 mod summaries;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -38,6 +39,9 @@ pub(crate) struct Dropping {
     has_paused: AtomicBool,
     /// The heads that each station's last listing lacked. It may need their logs for a recovery.
     heads_ahead: Mutex<HashMap<OrganizationId, HashMap<RealmId, u64>>>,
+    /// The realms that the own station has released, each with the last commit number of its tenure. It is
+    /// a copy, since its reader holds the mirror's lock, and `None` until the first one is made.
+    released_realms: Mutex<Option<BTreeMap<RealmId, u64>>>,
     summaries: summaries::Summaries,
     later_stations: later_stations::LaterStations,
 }

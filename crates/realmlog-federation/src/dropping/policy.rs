@@ -96,6 +96,7 @@ impl Context {
     pub(super) fn can_fetch_from_former_station(&self, head: &RealmHead) -> bool {
         let find_station = |state: &RealmState| state.find_station_at(head.number);
         head.station == self.organization
+            && !self.precedes_own_release(head)
             && self
                 .ledgers
                 .mirror

@@ -54,18 +54,22 @@ impl Context {
         }
     }
 
-    /// Counts `byte_count` stored bytes against the station of `realm`.
+    /// Counts `byte_count` stored bytes against the present station of `realm`.
     pub fn record_realm_growth(&self, realm: &RealmId, byte_count: u64) {
         let shares = &self.station_shares.shares;
         let Some(head) = self.ledgers.mirror.get_head(realm) else { return };
+        if !shares.is_enforced() {
+            return;
+        }
+        let station = self.find_present_station(&head);
         // In a replay, the announcement of the head's station does not show that the commits stay.
-        if shares.is_enforced()
-            && self.find_archived_time(&head.station).is_none_or(|time| time == 0)
-            && self.find_coverage(&head) == Some(Coverage::EMPTY)
+        if station == OrganizationId::ZERO
+            || (self.find_archived_time(&station).is_none_or(|time| time == 0)
+                && self.find_coverage(&head) == Some(Coverage::EMPTY))
         {
-            shares.record_unarchived_growth(self.get_quota_account(&head.station), byte_count, 0);
+            shares.record_unarchived_growth(self.get_quota_account(&station), byte_count, 0);
         } else {
-            self.record_station_growth(&head.station, byte_count);
+            self.record_station_growth(&station, byte_count);
         }
     }
 
@@ -122,10 +126,14 @@ impl Context {
         Ok(())
     }
 
-    /// Returns whether `realm` is mirrored and its station has used its share of the disk budget.
+    /// Returns whether `realm` is mirrored and its present station has used its share of the disk budget.
     pub fn is_share_exhausted(&self, realm: &RealmId) -> bool {
         self.station_shares.shares.is_enforced()
-            && self.get_mirrored_station(realm).is_some_and(|id| !self.has_station_share(&id))
+            && self
+                .ledgers
+                .mirror
+                .get_head(realm)
+                .is_some_and(|head| !self.has_station_share(&self.find_present_station(&head)))
     }
 
     /// Returns whether the mirror keeps the commits of `realm` until its station's archive or backup has them.
@@ -145,7 +153,7 @@ impl Context {
         // No share limits the own station. The replay of a realm that it has released is its successor's.
         let station = self.ledgers.mirror.get_head(realm).and_then(|head| {
             if head.station != self.organization {
-                return Some(head.station);
+                return Some(self.find_present_station(&head));
             }
             self.find_later_station(&head)
                 .filter(|_| self.ledgers.governed.get_head(realm).is_none())

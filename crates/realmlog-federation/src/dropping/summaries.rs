@@ -81,6 +81,8 @@ impl Context {
                 let request = context.dropping.summaries.send_request.notified();
                 let _ = tokio::time::timeout(ANNOUNCEMENT_INTERVAL, request).await;
                 context.forget_finished_replays();
+                let released_realms = context.station.get().map(|it| it.list_released_realms());
+                *context.dropping.released_realms.lock() = released_realms;
                 context.send_dropping_summaries(&context.transport.list_sessions());
             }
         });

@@ -207,6 +207,8 @@ async fn reopen_realms(
 
 #[derive(Deserialize)]
 struct BackupQuery {
+    /// Distinguishes backups with the same station time. The confirmation repeats it.
+    id: Option<u64>,
     #[serde(default)]
     skip_scrub: bool,
 }
@@ -219,7 +221,7 @@ async fn stream_backup(
     let erasure_suspension = node.ledgers.governed.suspend_erasure();
     let write_checkpoint = async {
         let barrier = consensus.wait_for_read_barrier().await?;
-        record_backup_start(&node, barrier.time_ms).await;
+        record_backup_start(&node, (barrier.time_ms, query.id), query.skip_scrub).await;
         consensus.compact_log().await.map(|()| barrier.time_ms)
     };
     let hint =
@@ -251,11 +253,12 @@ async fn stream_backup(
 /// `time` is that of a backup that the client has stored and verified.
 async fn confirm_backup(
     State(node): NodeState,
+    Query(query): Query<BackupQuery>,
     Json(time): Json<realmlog_protocol::Timestamp>,
 ) -> RouteResult<()> {
-    record_backup_time(&node, time).await?;
+    let result = record_backup_time(&node, (time, query.id)).await;
     node.federation.announce_backup();
-    Ok(Json(()))
+    Ok(Json(result?))
 }
 
 /// Sends what a blocking thread writes to a response body.

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use realmlog_protocol::Timestamp;
@@ -54,7 +54,8 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
     check_path_is_unused(&path)?;
     let partial_file = create_partial_file(&path)?;
     let node = config.connect()?;
-    download_backup(&node, partial_file.as_file(), skip_scrub).await?;
+    let id = rand::random();
+    download_backup(&node, partial_file.as_file(), id, skip_scrub).await?;
     let header = verify_backup(partial_file.path())?;
     partial_file
         .persist_noclobber(&path)
@@ -62,9 +63,13 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
         .with_context(|| format!("cannot create {}", path.display()))?;
     File::open(std::path::absolute(&path)?.with_file_name(""))?.sync_all()?;
     let byte_count = fs::metadata(&path)?.len();
-    if let Err(error) = confirm_backup(&node, header.time, skip_scrub).await {
+    if let Err(error) = confirm_backup(&node, header.time, id).await {
         eprintln!(
-            "the station has not recorded this backup, so full members may pause its realms until the next: {error:#}"
+            "the station has not recorded this backup, so take another. Until then full members may pause its realms or, if it has recorded none, drop later commits: {error:#}"
+        );
+    } else if skip_scrub {
+        eprintln!(
+            "a backup with --skip-scrub can have damaged commits, so members keep theirs, and full ones may pause the station's realms until a backup without it"
         );
     }
     output.print(
@@ -75,15 +80,11 @@ pub async fn create_backup(arguments: BackupArguments, output: Output) -> Result
 
 /// Lets the station's members drop the commits that the backup of `time` has. A node of release 0.3.0
 /// tells them of no backup.
-async fn confirm_backup(node: &OperatorClient, time: Timestamp, skip_scrub: bool) -> Result<()> {
+async fn confirm_backup(node: &OperatorClient, time: Timestamp, id: u64) -> Result<()> {
     if get_station_status(node).await?.max_machine_version.is_none() {
         return Ok(());
     }
-    ensure!(
-        !skip_scrub,
-        "with --skip-scrub, it can have damaged commits that only members hold intact"
-    );
-    post_to_leader(node, "/operator/station/backup-confirmation", &time).await
+    post_to_leader(node, &format!("/operator/station/backup-confirmation?id={id}"), &time).await
 }
 
 /// Creates a file of mode 0600 beside `path`, with a name that no overlapping command uses.
@@ -94,10 +95,15 @@ fn create_partial_file(path: &Path) -> Result<NamedTempFile> {
     file.with_context(|| format!("cannot create a file beside {}", path.display()))
 }
 
-async fn download_backup(node: &OperatorClient, file: &File, skip_scrub: bool) -> Result<()> {
+async fn download_backup(
+    node: &OperatorClient,
+    file: &File,
+    id: u64,
+    skip_scrub: bool,
+) -> Result<()> {
     let progress = ProgressBar::new_spinner().with_message("preparing the node's checkpoint");
     progress.enable_steady_tick(Duration::from_millis(200));
-    let route = format!("/operator/station/backup?skip_scrub={skip_scrub}");
+    let route = format!("/operator/station/backup?id={id}&skip_scrub={skip_scrub}");
     let mut response = node.with_timeout(RESPONSE_TIMEOUT).open_stream(&route).await?;
     progress.set_style(ProgressStyle::with_template("{spinner} {bytes} at {bytes_per_sec}")?);
     progress.reset();
