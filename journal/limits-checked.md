@@ -32,6 +32,20 @@ Of 24 rows, 13 are limits, 5 are limits only in part, and 6 are open bugs. The o
 | [UTF-16 without a mark](bugs/lines-accept-utf16-without-mark.md) | The same bytes are valid in both encodings | **Limit** |
 | [A bare key as an id](secrets-in-errors.md) | It looks like an id, and remedies need whole ids | **Open bug.** No remedy needs an id that did not resolve, and new keys could have a prefix |
 
+## Cases of the open bugs
+
+| Bug | Case |
+|---|---|
+| Enrolments without an archive | `persons/recovery_without_archive_forgets_enrolment` |
+| A backup from before the first grant | `upgrade/first_backup_of_0_3_0_frees_idempotency_keys` |
+| Retention after a downtime | `retention/confirmed_downtime_postpones_expiry` |
+| A damaged or overloaded holder | `recovery/damaged_commit_counts_as_overload` |
+| One rolled-back node | `replication/rejoining_holder_discards_lost_commit` |
+| A damaged only copy | `damage/flipped_bit_destroys_only_body` |
+| The only manifest | `recovery_evidence/lost_manifest_of_0_2_0_loses_commits` |
+| `unverified_absence` | `reads/member_cannot_verify_absent_event` |
+| A bare key as an id | `privacy/error_quotes_bare_key_as_id` |
+
 ## A further argument
 
 [An isolated replaced station](bugs/replaced-station-serves-clients.md#what-has-no-fix), the known issue `replaced_station`, is a **limit**. Its nodes get the same messages as during an outage of all partners and the store, in which they must commit.

@@ -23,5 +23,5 @@ If the names differ, it now takes that of the last grant (`recovery_archive/lost
 ## Open
 
 - A provider that creates a renamed user again, and has not sent the lost id first, gets a new person (`recovery/user_recreated_without_lost_id_is_other_person`). The marker of [the ids of 6391ee76](lost-account-of-enrolled-person.md), keyed by the `externalId`, would fix that where a partner or an archive exists.
-- By the code, not reproduced: `AddressPerson` is write-once, so an address that a thief of `keys.json` gives to a person outlives `replace-key`, by a rename or by a new grant. While that person has a key, the station refuses an enrolment of the address. If they have no account, a SCIM user with the address gets their person, though no key before `link`.
+- `AddressPerson` is write-once, so an address that a thief of `keys.json` gives to a person outlives `replace-key`, by a rename (`persons/stolen_key_keeps_address_after_replacement`) or, by the code, by a new grant. While that person has a key, the station refuses an enrolment of the address. If they have no account, a SCIM user with the address gets their person, though no key before `link`.
   Requiring a live grant with that name would also drop the address of a real rename whose account `replace-key` has discarded, and that user's deactivation would then miss the person. A fix needs a log per address, whose entries name the grant of their writer.

@@ -27,6 +27,5 @@ The head of that scan is a valid basis for any length of pause. The gateway anno
 **Cost.** Each paused node downloads the realm's traffic without storing it, and again from its head after a restart.
 The scan [verifies each redaction](forged-redaction-erases-paused-mirror.md).
 
-**Open.** See [the rule for paused realms](paused-mirror-forgets-its-pause.md), and, without a test:
-
-- Beyond 32,768 such bodies, the others read as `gone` and the scrub names them, until the realm has caught up.
+**Open.** See [the rule for paused realms](paused-mirror-forgets-its-pause.md). Beyond 32,768 such bodies, the scrub names the others as erased without a redaction (`deletion/paused_mirror_scrub_names_redacted_bodies`).
+They do not read as `gone` during the pause: under `max_bytes_per_station` the read gave `forbidden`.

@@ -13,4 +13,4 @@ unverified commit, and that volume covers all its other realms, so there is one 
 
 **Test.** `archive::node_keeps_history_whose_object_was_altered_after_it_was_archived`, which fails on the release.
 
-**What remains.** No command writes a lost object again from the nodes' copies.
+**What remains.** No command writes a lost object again from the nodes' copies (`archive/lost_object_is_not_written_again`).

@@ -10,4 +10,4 @@
 
 **Test.** The two cases, and `status_lists_name_only_visible_realms`.
 
-**What remains.** The text of an error in the status, such as the reason for a halt, is not filtered.
+**What remains.** The text of an error in the status is not filtered, but no leak is known. The reason for a halt after a rollback names no realm, and that station answered a person `authority_unavailable`.

@@ -20,4 +20,4 @@ transactions, it found a command's repetition that reported `version_conflict` a
 
 **Cost:** a remote read takes one more request, and a round trip to a partner's station. It fails while that station is unreachable.
 
-**Open:** the pre-grant backup of an organization that an earlier release has set up holds nothing from which its secret derives.
+**Open:** the pre-grant backup of an organization that an earlier release has set up holds nothing from which its secret derives (`upgrade/first_backup_of_0_3_0_frees_idempotency_keys`).

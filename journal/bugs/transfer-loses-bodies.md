@@ -35,5 +35,5 @@ one slow read of the import lost 15 of 200 messages. A lagging member also read 
 
 ## What remains
 
-A stopped realm gets no more commits, so it cannot learn of a later redaction or removal and reads such a body as `gone`. Waiting instead would make every page with an
+A stopped realm gets no more commits, so it cannot learn of a later redaction or removal and reads such a body as `gone` (`forks/diverged_member_reads_redacted_body_as_gone`). Waiting instead would make every page with an
 expired body unreadable in a quarantined realm. Bodies that an earlier version has already lost in a transfer do not come back.

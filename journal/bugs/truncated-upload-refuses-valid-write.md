@@ -6,6 +6,6 @@
 
 **Cause.** `realmlog-api/src/request_limits.rs` reports an I/O error in a body as `InvalidRequest`, whereas a paused body gets the retryable `Timeout`.
 
-**Fix.** The node answers `timeout`, unless the chunked encoding is malformed. The access server answered 413 `invalid_request` to a truncated or late upload of the console or MCP, which the page showed as "Not saved". It now answers 503. Its small OAuth, SCIM and `/access` bodies still get axum's 400.
+**Fix.** The node answers `timeout`, unless the chunked encoding is malformed. The access server answered 413 `invalid_request` to a truncated or late upload of the console or MCP, which the page showed as "Not saved". It now answers 503. Its small OAuth, SCIM and `/access` bodies still get axum's 400 (`clients/access_server_refuses_truncated_request`).
 
 **Test.** `clients/truncated_upload_refuses_valid_write`. Also `truncated_body_is_retryable` in `realmlog-access/src/uploads.rs`.

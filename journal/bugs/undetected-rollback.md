@@ -23,6 +23,6 @@ What can be done is done afterwards: A halts when it returns, names the cause an
 
 ## What still goes unreported
 
-- A returns with a fault of its own that makes it rejoin, or the commit that replaced its own has been released to the archive.
+- A returns with a fault of its own that makes it rejoin, and then also discards the commit (`replication/rejoining_holder_discards_lost_commit`), or the commit that replaced its own has been released to the archive.
 - B led when A committed, and after the rollback leads again in the same term. The two histories then have equal log ids.
 - A former sole voter forks, is restarted, and only then meets siblings whose last change of membership has a later term and index than its own last entry. It rejoins as stale.

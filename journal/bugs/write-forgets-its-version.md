@@ -22,4 +22,4 @@ They have a list of their own that forgets the oldest.
 
 **Cost:** a task command or a failed claim writes one version file. The first login after the upgrade still gets a new agent.
 
-**Open:** jobs that share a worker name, a read under another `REALMLOG_HOME` (both in `records/shared_worker_state_loses_update`), and version files that a power loss discards.
+**Open:** jobs that share a worker name, a read under another `REALMLOG_HOME` (both in `records/shared_worker_state_loses_update`), and version files that a power loss discards (`records/power_loss_discards_read_version`).
