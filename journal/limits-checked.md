@@ -26,7 +26,7 @@ Of 24 rows, 13 are limits, 5 are limits only in part, and 6 are open bugs. The o
 | [An export alone](audit-head.md) | It equals, byte for byte, a genuine export of a station that has not rotated | **Limit.** The report says `unconfirmed` |
 | [`unverified_absence`](refusals-of-a-mirror.md) | No digest covers the set of event ids | **Open bug.** The note names the fix, a new `rules_version` |
 | [An invitation in transit](refusals-of-a-mirror.md) | The node has no station to ask, and one silent organization would keep every refusal from becoming final | **Limit** |
-| [An idempotency key after 24 hours](transactions.md) | The journal has none | **Open bug,** although it is the documented lifetime. A station could keep keys within its disk budget. A key that a recovery has lost falls under the first row |
+| [An idempotency key after 24 hours](transactions.md) | The journal has none | **Open bug,** although it is the documented lifetime. A station could keep keys within its disk budget. A key that a recovery has lost falls under the first row. The README does not list it, since the 24 hours are the key's contract |
 | [An access server's key](access-server.md) | A person without a key of their own gets grants from the server, so whoever controls it can issue one | **Limit.** A key service would protect the file, but not the server. The row now says so |
 | [The duration of a first search](refusals-of-a-mirror.md#hidden-and-absent-events) | It shows only the count of hidden events, which `skipped_count` states | **Limit** of P6, which hides no count. A faster index would conceal nothing |
 | [UTF-16 without a mark](bugs/lines-accept-utf16-without-mark.md) | The same bytes are valid in both encodings | **Limit** |
