@@ -83,10 +83,15 @@ impl Node {
     /// Returns the key epoch of the station's current or last recovery, or zero without one.
     pub fn read_recovery_epoch(&self) -> Result<KeyEpoch, Rejection> {
         let state = self.read_state();
-        let recovery_epoch = state.recovery.as_ref().and(state.get_key_epoch());
+        let recovering_epoch = state.recovery.as_ref().and(state.get_key_epoch());
+        let is_signing = state.check_operational().is_ok();
         drop(state);
         let last = read_last_recovery(&self.ledgers.governed).map_err(convert_ledger_error)?;
-        Ok(recovery_epoch.or(last.map(|(key_epoch, _)| key_epoch)).unwrap_or_default())
+        let last_epoch = last.map(|(key_epoch, _)| key_epoch).unwrap_or_default();
+        let Some(recovering_epoch) = recovering_epoch else { return Ok(last_epoch) };
+        // A recovery is recorded once the station signs. A key rotation before its end changes nothing.
+        let is_recorded = is_signing && last_epoch > self.read_halt_key_epoch()?;
+        Ok(if is_recorded { last_epoch } else { recovering_epoch })
     }
 
     pub fn read_adopted_recovery_epoch(&self) -> Result<KeyEpoch, Rejection> {
