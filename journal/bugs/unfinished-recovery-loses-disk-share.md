@@ -6,4 +6,6 @@
 
 **Cause.** A member counts growth as releasable once its station's announced time advances. During the recovery that time stays 1, so the paused station got credit for the releases, as in [an earlier bug](unarchived-commits-take-other-shares.md).
 
+**Fix.** While a station announces counts instead of a time, their sum stands for its archive's progress. Any change of that value, except to 0 or 1, makes the growth releasable.
+
 **Test.** `recovery_archive/unfinished_recovery_loses_disk_share`.

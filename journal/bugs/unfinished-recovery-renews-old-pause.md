@@ -6,4 +6,8 @@
 
 **Cause.** The stored time of a pause is never deleted, and the pause applied to every announced time up to it. During a recovery the station announces 1.
 
+**Fix.** A stored pause applies only while [the archive's progress](unfinished-recovery-loses-disk-share.md) equals the stored value, or is 1 or unknown.
+
+**Cost.** A lower time from a former leader can renew the share once after a restart.
+
 **Test.** `recovery_archive/unfinished_recovery_renews_old_pause`.

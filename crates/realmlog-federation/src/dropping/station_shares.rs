@@ -75,7 +75,7 @@ impl Context {
 
     pub fn record_station_growth(&self, station: &OrganizationId, byte_count: u64) {
         let (shares, account) = (&self.station_shares.shares, self.get_quota_account(station));
-        match self.find_archived_time(station) {
+        match self.find_archive_progress(station) {
             None | Some(0) => shares.record_growth(account, byte_count),
             Some(time) => shares.record_unarchived_growth(account, byte_count, time),
         }
@@ -85,7 +85,7 @@ impl Context {
     pub(super) fn update_archived_shares(&self) {
         self.station_shares
             .shares
-            .update_archived_times(|account| self.find_archived_time(account));
+            .update_archived_times(|account| self.find_archive_progress(account));
     }
 
     /// Returns whether the mirror may store more for the realms of `station`.
@@ -103,7 +103,7 @@ impl Context {
         let StationShares { shares, earlier_pauses, .. } = &self.station_shares;
         let is_still_paused = |pause_time: &Timestamp| {
             shares.is_enforced()
-                && self.find_archived_time(account).is_none_or(|it| (1..=*pause_time).contains(&it))
+                && self.find_archive_progress(account).is_none_or(|it| it == 1 || it == *pause_time)
         };
         !earlier_pauses.get(account).is_some_and(is_still_paused)
             && shares.has_share(account, Instant::now())
@@ -114,9 +114,11 @@ impl Context {
         let (mirror, accounts) =
             (&self.ledgers.mirror, self.station_shares.paused_accounts.lock().clone());
         for account in accounts {
-            let (id, time) = (RealmId(account.0), self.find_archived_time(&account).unwrap_or(0));
+            let (id, time) =
+                (RealmId(account.0), self.find_archive_progress(&account).unwrap_or(0));
             let saved = mirror.get_realm_metadata(&id, PAUSE_METADATA_NAME);
-            if time > saved.and_then(|value| decode(&value).ok()).unwrap_or(0) {
+            let saved = saved.and_then(|value| decode(&value).ok()).unwrap_or(0);
+            if time > saved || (time > 1 && time != saved) {
                 let mut batch = mirror.begin_batch();
                 batch.set_realm_metadata(&id, PAUSE_METADATA_NAME, Some(encode(&time).into()))?;
                 batch.finish()?;

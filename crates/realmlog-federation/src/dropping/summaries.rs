@@ -101,6 +101,19 @@ impl Context {
         self.find_current_summary(station)?.find_time(station)
     }
 
+    /// Like [`Self::find_archived_time`], but only to be compared for equality. While `station` announces
+    /// counts instead of a time, it grows with them.
+    pub(super) fn find_archive_progress(&self, station: &OrganizationId) -> Option<u64> {
+        let summary = self.find_current_summary(station)?;
+        let time = summary.find_time(station)?;
+        if time != 1 {
+            return Some(time);
+        }
+        let entries =
+            summary.realms.iter().filter(|it| it.sender == *station && it.tenure_start == 0);
+        Some(entries.fold(time, |sum, entry| sum.saturating_add(entry.commit_count)))
+    }
+
     /// Like [`Self::find_archived_time`], with the entry that `station` has announced for `realm`.
     pub(super) fn find_announcement(
         &self,

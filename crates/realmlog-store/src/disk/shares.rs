@@ -151,7 +151,8 @@ impl Growth {
     }
 
     fn advance_archived_time(&mut self, archived_time: u64) {
-        if archived_time > self.archived_time {
+        // A new leader announces 1 until its first round. A recovery's counts are below any time.
+        if archived_time > self.archived_time || (2..self.archived_time).contains(&archived_time) {
             self.releasable_bytes += std::mem::take(&mut self.unarchived_bytes);
             self.archived_time = archived_time;
         }
