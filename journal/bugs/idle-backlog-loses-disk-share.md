@@ -6,4 +6,8 @@
 
 **Cause.** A member counted all growth as unarchived until the announced time advanced, also commits that the time already covered. The paused station thus got credit for their release, as in [an earlier bug](unarchived-commits-take-other-shares.md). An idle station's time no longer advances. Before that change it advanced with each round, and the case failed in some runs.
 
+**Fix.** A commit that the archive or backup already covers counts as releasable when it is stored.
+
+**What remains.** A burst that arrives before its round still gives the paused station credit, and can pause its own station until then or longer.
+
 **Test.** `recovery_archive/idle_backlog_loses_disk_share`.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use realmlog_ledger::{AppliedBatch, Coverage, Ledgers};
+use realmlog_ledger::{AppliedBatch, Coverage, Ledgers, RealmHead};
 use realmlog_protocol::{OrganizationId, RealmId, Timestamp, decode, encode};
 use realmlog_store::disk::DiskShares;
 
@@ -50,8 +50,21 @@ impl Context {
         for run in batch.runs.iter().filter(|run| realms.insert(run.head.realm)) {
             let usage = self.ledgers.mirror.get_realm_usage(&run.head.realm).unwrap_or_default();
             let byte_count = usage.get_total_bytes().saturating_sub(run.previous_total_bytes);
-            self.record_realm_growth(&run.head.realm, byte_count);
+            let head = self.ledgers.mirror.get_head(&run.head.realm);
+            // An idle station announces no later time that would make these bytes releasable.
+            if let Some(head) = head.filter(|head| self.is_head_covered(head)) {
+                let account = self.get_quota_account(&self.find_present_station(&head));
+                self.station_shares.shares.record_growth(account, byte_count);
+            } else {
+                self.record_realm_growth(&run.head.realm, byte_count);
+            }
         }
+    }
+
+    /// Returns whether the station's archive or backup already has the commit `head`.
+    fn is_head_covered(&self, head: &RealmHead) -> bool {
+        matches!(self.find_coverage(head), Some(Coverage::Prefix { commit_count, time })
+            if head.number < commit_count || head.timestamp <= time)
     }
 
     /// Counts `byte_count` stored bytes against the present station of `realm`.
