@@ -22,6 +22,7 @@ from harness import (
     transfer_realm,
     wait_for_head,
     wait_for_manifest,
+    wait_until,
 )
 
 MARKER = "ARCHIVED-PRIVATE-MARKER"
@@ -58,10 +59,14 @@ def run_scenario():
     wait_for_head(realm, gamma.nodes[0], beta.nodes[0])
     recovery = alpha.recover_station("--wait", 25, check=False)
     body_status = read_body_status(realm, event_id, "alpha")
+    if body_status == "available" and not IS_CONTROL:
+        count_releases = lambda: beta.nodes[0].get_operator_json("/counters")["station_realms_released"]
+        if not wait_until(count_releases, 60):
+            return False, "the new station keeps its copy although the former station has recovered"
     return body_status == "available", (
         f"station recover at the former station: {summarize_result(recovery, 600)}; the post is {body_status}; "
         f"{len(find_files_with('archive', MARKER))} objects of the archive have its text"
     )
 
 
-run_case(run_scenario, "the private post is available")
+run_case(run_scenario, "the private post is available, and the copy of the lost transfer is deleted afterwards")

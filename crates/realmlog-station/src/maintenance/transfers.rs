@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use realmlog_consensus::Priority;
 use realmlog_core::RealmState;
 use realmlog_ledger::{AppliedBatch, RealmHead};
-use realmlog_protocol::{ErrorCode, OrganizationId, RealmId, Rejection, Transfer, reject};
+use realmlog_protocol::{ErrorCode, OrganizationId, RealmId, Rejection, Transfer, reject, require};
 use realmlog_transport::Link;
 
 use super::archive_adoption::ArchiveSkip;
@@ -121,13 +121,13 @@ async fn complete_transfers(node: Arc<Node>, jobs: &JobSet<RealmId>) -> Result<(
     first_failure.map_or(Ok(()), |(_, rejection)| Err(rejection))
 }
 
-async fn complete_transfer(node: &Node, mirror_head: RealmHead) -> Result<(), Rejection> {
+async fn complete_transfer(node: &Arc<Node>, mirror_head: RealmHead) -> Result<(), Rejection> {
     let realm = mirror_head.realm;
     if node.read_state().check_recovery_allows(&node.ledgers.governed, &realm).is_err() {
         return Ok(());
     }
     if mirror_head.station != node.organization {
-        // The next station has certified a commit, so it holds the log and the unexpired bodies.
+        node.confirm_release(&mirror_head).await?;
         if let Some(peers) = node.peers.get() {
             peers.copy_governed_bodies(realm).await.map_err(|error| {
                 reject!(
@@ -172,6 +172,29 @@ impl Station {
 }
 
 impl Node {
+    /// Succeeds if the station of `mirror_head`, which is beyond the governed copy, holds the log and
+    /// the unexpired bodies. After an own commit, the next station's first commit proves that.
+    ///
+    /// A copy that ends in another station's tenure comes from a recovery, such as the archived part of
+    /// a lost transfer. That station may have lost data too, and its recovery needs the copy's bodies.
+    async fn confirm_release(self: &Arc<Self>, mirror_head: &RealmHead) -> Result<(), Rejection> {
+        let RealmHead { realm, number, station, .. } = *mirror_head;
+        let governed = &self.ledgers.governed;
+        let last_station =
+            governed.get_head(&realm).and_then(|it| governed.find_station_at(&realm, it.number));
+        if last_station.is_none_or(|last_station| last_station == self.organization) {
+            return Ok(());
+        }
+        let has_head = |(id, count): &(RealmId, u64)| *id == realm && *count > number;
+        let heads = self.fetch_station_heads(station).await;
+        require!(
+            heads.is_ok_and(|heads| heads.is_complete && heads.commit_counts.iter().any(has_head)),
+            StationUnavailable,
+            "realm {realm} is kept until station {station} reports that it holds the realm and is not recovering"
+        );
+        Ok(())
+    }
+
     /// Deletes the governed copy of `realm`.
     async fn release_realm(&self, realm: RealmId) -> Result<(), Rejection> {
         self.prepare_deletion(&realm).await?;
