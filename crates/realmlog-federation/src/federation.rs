@@ -204,6 +204,7 @@ impl Federation {
     pub fn shutdown(&self) {
         self.0.shutdown.cancel();
         self.0.close_intake();
+        self.0.store_pauses();
     }
 
     /// Returns once the mirror holds every commit that the gateway has copied to this node. A busy

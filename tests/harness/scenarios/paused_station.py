@@ -1,6 +1,7 @@
 """The scenario in which a full member pauses a station whose store is unmounted, and follows another one."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import (
@@ -20,7 +21,7 @@ STATION_TABLES = '[storage]\nmin_local_history = "1s"\n' + create_archive_table(
 MEMBER_TABLE = '[storage]\ndisk_budget = "128 MiB"\nmin_local_history = "2s"\ncheckpoint_interval_seconds = 1\n'
 
 
-def run_paused_station_case(has_outage, restart_count):
+def run_paused_station_case(has_outage, restart_count, restarts_at_pause=False):
     def run_scenario():
         create_organization("alpha", tables=STATION_TABLES)
         (member,) = create_organization("beta", tables=MEMBER_TABLE)
@@ -30,7 +31,13 @@ def run_paused_station_case(has_outage, restart_count):
         wait_for_manifest("ARCHIVED")
         if has_outage:
             Path("archive").rename("unmounted")
-        post_filler(paused_realm, "alpha", 130 << 20)
+        with ThreadPoolExecutor(1) as pool:
+            posts = pool.submit(post_filler, paused_realm, "alpha", 130 << 20)
+            if restarts_at_pause:
+                wait_until(lambda: "has used its share" in member.read_log(), 300, "the pause", 0.01)
+                member.restart_server()
+                time.sleep(16)
+            posts.result()
         for _ in range(restart_count):
             member.restart_server()
             # History uses a station's share after it has waited 10 s for room.

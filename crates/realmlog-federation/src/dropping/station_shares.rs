@@ -192,6 +192,11 @@ impl Context {
         if resumed_count > 0 {
             self.resubscribe_to_all();
         }
+        self.store_pauses();
+    }
+
+    /// Also call it at a shutdown, which can precede the round of maintenance after a pause.
+    pub fn store_pauses(&self) {
         if let Err(error) = self.save_pauses() {
             tracing::warn!(%error, "cannot store the pause of a station");
         }
