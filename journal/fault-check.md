@@ -101,7 +101,7 @@ address the first one. A node pushes to a peer whether or not it has subscribed,
 ## A revocation lost in a restore
 
 `station_restore` revoked one key with `--wait` and then committed more events, so three routes carried that revocation. It now also revokes a
-key while the federation is idle, and restarts the peers' leaders. The planted bug `skip_idle_notice` is the defect that the check had missed. It no longer breaks P5: the archive returns those revocations, and a station without one refuses to sign. The script therefore expects a failure of liveness, and tries seed 3, which has no archive there, after seed 2.
+key while the federation is idle, and restarts the peers' leaders. The planted bug `skip_idle_notice` is the defect that the check had missed. It no longer breaks P5: the archive returns those revocations, and a station without one refuses to sign. The script therefore expects a failure of liveness, with seed 3, which has no archive there. An independent reader calls that weaker, since any timeout counts. `bodies_from_first_peer` was missed in 400 seeds, for a cause that is unknown, and the search for `denial_by_mirror` was stopped after 40 minutes without a find.
 
 ## Errors that a node hides
 
