@@ -140,6 +140,7 @@ Each note records one design decision: the problem, the options with their numbe
 - [The load generator](load-generator.md)
 - [What a benchmark run counts](benchmark-accounting.md)
 - [Benchmark runs through 0.3.0](past-runs.md)
+- [What the fixes since 6391ee76 cost](cost-of-fixes.md)
 
 ## Testing
 
